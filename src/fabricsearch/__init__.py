@@ -1,0 +1,1 @@
+"""Search GPU cluster wirings for the Pareto front of step time, resilience and cost."""

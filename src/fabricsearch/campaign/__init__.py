@@ -1,0 +1,1 @@
+"""The user's campaign file: types, checks and messages."""

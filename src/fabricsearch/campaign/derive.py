@@ -1,0 +1,36 @@
+"""Fill in the defaults that depend on other fields."""
+
+from typing import TypeVar
+
+from fabricsearch.campaign.fields import Section
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
+
+S = TypeVar("S", bound=Section)
+
+
+def with_derived_defaults(campaign: Campaign) -> Campaign:
+    """The campaign with every `derived()` field that the user left out worked out."""
+    fastest_nic_gbps = max(nic.ports * nic.gbps for nic in campaign.hardware.nics)
+    return campaign.model_copy(
+        update={
+            "cluster": _fill(campaign.cluster, host_gbps=fastest_nic_gbps),
+            "workloads": tuple(_workload(w, campaign.cluster.gpus) for w in campaign.workloads),
+        }
+    )
+
+
+def _workload(workload: Workload, cluster_gpus: int) -> Workload:
+    workload = _fill(workload, gpus=cluster_gpus)
+    model = _fill(workload.model, ffn_hidden=4 * workload.model.hidden)
+    model = _fill(
+        model, expert_hidden=model.ffn_hidden, moe_layers=model.layers if model.experts else 0
+    )
+    replica_gpus = workload.parallel.tp * workload.parallel.pp
+    parallel = _fill(workload.parallel, dp=max(1, workload.gpus // workload.copies // replica_gpus))
+    return workload.model_copy(update={"model": model, "parallel": parallel})
+
+
+def _fill(section: S, **defaults: int) -> S:
+    unset = {name: v for name, v in defaults.items() if name not in section.model_fields_set}
+    return section.model_copy(update=unset)

@@ -1,0 +1,15 @@
+"""The one exception for mistakes in what a user gave us."""
+
+
+class InputError(Exception):
+    """A mistake that the user can mend: exit status 2, or HTTP 422.
+
+    Each problem is one line that says where the mistake is and how to mend it.
+    """
+
+    def __init__(self, *problems: str) -> None:
+        super().__init__(*problems)
+        self.problems = problems
+
+    def __str__(self) -> str:
+        return "\n".join(self.problems)

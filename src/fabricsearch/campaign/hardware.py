@@ -1,0 +1,109 @@
+"""The cluster, its floor and the catalogue of parts."""
+
+from typing import Annotated
+
+from pydantic import Field
+
+from fabricsearch.campaign.fields import (
+    Count,
+    Gbps,
+    Metres,
+    Name,
+    Price,
+    Section,
+    Share,
+    Watts,
+    derived,
+)
+
+MAX_GPUS = 131_072
+MAX_PARTS = 64
+
+
+class Cluster(Section):
+    """The GPUs to be joined, and the room that they stand in."""
+
+    gpus: Annotated[int, Field(ge=2, le=MAX_GPUS)]
+    """Any multiple of gpus_per_server."""
+    gpus_per_server: Annotated[int, Field(ge=1, le=1024)] = 8
+    """One scale-up (NVLink) domain."""
+    scale_up_gbps: Gbps = 3600
+    """Scale-up bandwidth of a GPU, each direction."""
+    gpu_tflops: Annotated[float, Field(ge=0.001, le=1e6)] = 500
+    """Sustained while computing, not the data-sheet peak."""
+    host_gbps: Gbps = derived()
+    """Caps all of one GPU's NIC traffic (PCIe). Default: the fastest NIC's total."""
+    scattered_share: Share = 0.1
+    """Weight of a scattered job placement in step time."""
+    hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
+    """Latency of each link that a flow crosses."""
+    servers_per_rack: Count = 4
+    """Servers fill racks in rank order."""
+    racks_per_row: Count = 16
+    """Server racks in a row."""
+    rack_pitch_m: Metres = 0.6
+    """Distance between neighbouring racks of a row."""
+    row_pitch_m: Metres = 2.4
+    """Distance between neighbouring rows."""
+    cable_slack_m: Metres = 2
+    """Added to every cable, for the rise and the bends."""
+    switch_height_u: Count = 2
+    """Rack units that a switch takes."""
+    switch_space_u: Annotated[int, Field(ge=0, le=1000)] = 8
+    """Rack units left for switches in a server rack."""
+    network_rack_u: Count = 42
+    """Rack units for switches in a network rack."""
+
+
+class Switch(Section):
+    """A switch model."""
+
+    name: Name
+    price: Price
+    """Of one switch."""
+    watts: Watts = 0
+    """Without optics."""
+    ports: Annotated[
+        dict[Gbps, Annotated[int, Field(ge=1, le=4096)]], Field(min_length=1, max_length=16)
+    ]
+    """For each speed in Gbps, its ports if all run at that speed. Speeds mix pro rata."""
+
+
+class Nic(Section):
+    """A network card model. Each card serves one GPU, which may leave a port unused."""
+
+    name: Name
+    ports: Annotated[int, Field(ge=1, le=8)]
+    """Ports on one card."""
+    gbps: Gbps
+    """Speed of each port."""
+    price: Price
+    """Of one card."""
+    watts: Watts = 0
+    """Without optics."""
+
+
+class Cable(Section):
+    """One whole link, both transceivers included."""
+
+    name: Name
+    gbps: Gbps
+    """Speed of the link."""
+    max_m: Annotated[float, Field(gt=0, le=100_000)]
+    """Its reach."""
+    price: Price
+    """Of one link."""
+    price_per_m: Price = 0
+    """Added for each metre."""
+    watts: Watts = 0
+    """Both ends together."""
+
+
+class Hardware(Section):
+    """The catalogue. Prices are plain numbers in one currency."""
+
+    switches: Annotated[tuple[Switch, ...], Field(min_length=1, max_length=MAX_PARTS)]
+    nics: Annotated[tuple[Nic, ...], Field(min_length=1, max_length=MAX_PARTS)]
+    cables: Annotated[tuple[Cable, ...], Field(min_length=1, max_length=MAX_PARTS)]
+    price_per_watt: Annotated[float, Field(ge=0, le=10_000)] = 0
+    """Price of one watt over the fabric's life."""

@@ -1,0 +1,57 @@
+"""The whole campaign."""
+
+from typing import Annotated, Literal
+
+from pydantic import Field
+
+from fabricsearch.campaign.fields import AnyCase, Count, Name, Section
+from fabricsearch.campaign.hardware import Cluster, Hardware
+from fabricsearch.campaign.workload import Workload
+
+MAX_EVALUATIONS = 1_000_000
+MAX_WORKLOADS = 16
+
+Routing = Literal["ecmp", "spray"]
+
+
+class Limits(Section):
+    """A wiring that breaks one of these is never scored."""
+
+    max_tiers: Annotated[int, Field(ge=1, le=4)] = 3
+    """Tiers of switches."""
+    max_nics_per_gpu: Annotated[int, Field(ge=1, le=8)] = 1
+    """Network cards that one GPU may have."""
+    gpu_forwarding: bool = False
+    """May a GPU relay between its own NIC ports, as in BCube?"""
+    survive_any_switch: bool = False
+    """True refuses wirings in which one switch can cut GPUs off."""
+    max_cost: Annotated[float, Field(gt=0, le=1e15)] | None = None
+    """The most that the fabric may cost."""
+    max_watts: Annotated[float, Field(gt=0, le=1e12)] | None = None
+    """The most power that the fabric may draw."""
+    max_switches: Count | None = None
+    """The most switches that the fabric may have."""
+
+
+class Search(Section):
+    """How long to search, and from where."""
+
+    evaluations: Annotated[int, Field(ge=1, le=MAX_EVALUATIONS)] = 100_000
+    """Distinct wirings to screen."""
+    seed: Annotated[int, Field(ge=0, lt=2**63)] = 1
+    """Seeds the search. Scores do not depend on it."""
+    start_from_known: bool = True
+    """False keeps the textbook designs out of the campaign altogether."""
+
+
+class Campaign(Section):
+    """A question for fabricsearch: a cluster, a catalogue, workloads and a budget."""
+
+    name: Name
+    cluster: Cluster
+    hardware: Hardware
+    workloads: Annotated[tuple[Workload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]
+    routing: Annotated[Routing, AnyCase] = "ecmp"
+    """ecmp hashes each flow to one path. spray spreads it over all shortest paths."""
+    limits: Limits = Limits()
+    search: Search = Search()

@@ -1,0 +1,1 @@
+"""Genomes, textbook designs, graphs, keys, the floor plan and the bill of materials."""

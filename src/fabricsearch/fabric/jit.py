@@ -1,0 +1,61 @@
+"""Compile kernels with numba, once a machine."""
+
+import hashlib
+import os
+import re
+from collections.abc import Callable
+from functools import cache
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+from platformdirs import user_cache_path
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+_SOURCE_ROOT = Path(__file__).parents[2]
+_IMPORT = re.compile(r"^from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
+
+
+def cache_root() -> Path:
+    """Where compiled kernels are kept."""
+    return Path(os.environ.get("FABRICSEARCH_CACHE") or user_cache_path("fabricsearch"))
+
+
+def kernel(function: F) -> F:
+    """Compile a function without fast-math, so that it gives the same bits everywhere."""
+    return _compile(function, inline="never")
+
+
+def inline_kernel(function: F) -> F:
+    """A small kernel that is pasted into its callers, which saves counting array references."""
+    return _compile(function, inline="always")
+
+
+def _compile(function: F, inline: str) -> F:
+    # numba checks only a kernel's own file, so it would keep a stale copy of a callee from another
+    # file. Each module therefore caches under a digest of all the source that it can reach.
+    previous = numba.config.CACHE_DIR
+    numba.config.CACHE_DIR = str(cache_root() / _fingerprint(function.__module__))
+    try:
+        return cast(F, numba.njit(cache=True, error_model="numpy", inline=inline)(function))
+    finally:
+        numba.config.CACHE_DIR = previous
+
+
+@cache
+def _fingerprint(module: str) -> str:
+    reached: set[str] = set()
+    pending = [module]
+    while pending:
+        if (name := pending.pop()) not in reached:
+            reached.add(name)
+            for parent, names in _IMPORT.findall(_source(name)):
+                pending += [parent, *(f"{parent}.{child}" for child in re.findall(r"\w+", names))]
+    return hashlib.sha256("".join(map(_source, sorted(reached))).encode()).hexdigest()[:16]
+
+
+@cache
+def _source(module: str) -> str:
+    path = _SOURCE_ROOT.joinpath(*module.split(".")).with_suffix(".py")
+    return path.read_text(encoding="utf-8") if path.is_file() else ""

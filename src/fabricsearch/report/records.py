@@ -1,0 +1,44 @@
+"""The records that users read: a campaign's front and its status."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from fabricsearch.simulate.result import Result, Stage
+
+State = Literal["queued", "running", "done", "cancelled", "failed"]
+
+
+class Front(Struct, frozen=True, kw_only=True):
+    """The non-dominated scored results of one stage with position <= `upto`."""
+
+    campaign: str
+    stage: Stage
+    simulator: str
+    upto: int
+    saved: int
+    """That stage's results in the prefix, failed ones included."""
+    failed: int = 0
+    members: list[Result]
+
+
+class Status(Struct, frozen=True, kw_only=True):
+    """How far a campaign has got."""
+
+    id: str
+    name: str
+    team: str
+    state: State
+    stopped_because: str | None = None
+    """`budget` or `exhausted` once it is done."""
+    message: str | None = None
+    """Why it is waiting, or why its front is empty."""
+    budget: int
+    saved: dict[Stage, int]
+    failed: int = 0
+    duplicates: int = 0
+    repeated: int = 0
+    final_position: int | None = None
+    submitted_at: float = 0
+    """Unix time."""
+    finished_at: float | None = None

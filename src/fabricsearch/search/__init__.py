@@ -1,0 +1,1 @@
+"""Fronts, ask/tell NSGA-II and the choice of what to re-check."""

@@ -1,0 +1,1 @@
+"""Partitions, breeders, workers, the HTTP API and the node supervisor."""

@@ -1,0 +1,1 @@
+"""Traffic, routing, max-min sharing, failures, the screen and the fine stage."""

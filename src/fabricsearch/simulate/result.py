@@ -1,0 +1,50 @@
+"""The record of one evaluation. Servers import this, so it loads no kernel."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from fabricsearch.fabric.design import Design
+
+Stage = Literal["screen", "fine"]
+STAGES: tuple[Stage, ...] = ("screen", "fine")
+
+# Raise these with any change to the genome, the key or a score's last bit.
+SIMULATOR: dict[Stage, str] = {"screen": "screen-1", "fine": "fine-1"}
+
+
+class WorkloadScore(Struct, frozen=True, gc=False):
+    """One workload's step times. `failure_s` is None if a failure cuts GPUs off."""
+
+    packed_s: float
+    scattered_s: float | None
+    failure_s: float | None
+
+
+class Result(Struct, frozen=True, kw_only=True, gc=False):
+    """A scored wiring, or a failed one, which has a `reason` and no scores."""
+
+    key: str
+    stage: Stage
+    simulator: str
+    position: int = 0
+    """The store's revision when it was saved; 0 if it has not been."""
+    outcome: Literal["scored", "failed"] = "scored"
+    reason: str | None = None
+    step_time_s: float | None = None
+    step_time_error_s: float | None = None
+    """Standard error over hash seeds, for the fine stage."""
+    resilience: float | None = None
+    cost: int | float | None = None
+    failure_slowdown: float | None = None
+    gpus_cut_off: int | None = None
+    workloads: dict[str, WorkloadScore] = {}
+    switches: int | None = None
+    links: int | None = None
+    watts: int | float | None = None
+    known_as: str | None = None
+    """The textbook family, if it is one of that family's builds."""
+    source: Literal["search", "textbook", "user", "reused"] = "search"
+    design: Design
+    needs: bytes = b""
+    """What the wiring needs from a catalogue, packed, so that it can be priced again."""

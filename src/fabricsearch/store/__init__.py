@@ -1,0 +1,1 @@
+"""The ordered, fenced log, over etcd or SQLite."""

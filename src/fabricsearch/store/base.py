@@ -1,0 +1,90 @@
+"""The contract of a store: ordered keys, one revision counter and guarded transactions."""
+
+from collections.abc import AsyncIterator, Sequence
+from typing import NamedTuple, Protocol
+
+MAX_OPERATIONS = 128
+"""The most guards, writes or spans in one call."""
+MAX_COMMIT_BYTES = 1024 * 1024
+
+
+class Unavailable(Exception):
+    """No answer from a majority in time. A commit that raises this may or may not have landed."""
+
+
+class StoreFull(Exception):
+    """The commit was refused for lack of space. Reads and deletions go on."""
+
+
+class Span(NamedTuple):
+    """Keys from `start` up to but not including `end`, or just `start` if `end` is empty."""
+
+    start: bytes
+    end: bytes = b""
+    limit: int = 0
+    """The most entries to return, in key order. 0 is no limit."""
+
+
+def prefix(start: bytes, limit: int = 0) -> Span:
+    """Every key that begins with `start`, whose last byte is not 0xff."""
+    return Span(start, start[:-1] + bytes([start[-1] + 1]), limit)
+
+
+class Entry(NamedTuple):
+    """A key, its value and the revision of the commit that last wrote it."""
+
+    key: bytes
+    value: bytes
+    revision: int
+
+
+class Snapshot(NamedTuple):
+    """The entries of each span asked for, all as of one revision."""
+
+    revision: int
+    spans: list[list[Entry]]
+
+
+class Guard(NamedTuple):
+    """Holds if `key` has exactly `value`, or, for None, does not exist."""
+
+    key: bytes
+    value: bytes | None
+
+
+class Transaction(NamedTuple):
+    """Writes that land together if every guard holds. No key is written or deleted twice."""
+
+    guards: Sequence[Guard] = ()
+    puts: Sequence[tuple[bytes, bytes]] = ()
+    deletes: Sequence[Span] = ()
+
+
+class Usage(NamedTuple):
+    """How full the store is."""
+
+    used_bytes: int
+    quota_bytes: int
+    disk_free_bytes: int
+
+
+class Store(Protocol):
+    """A linearizable key-value store. Every call answers or raises within a few seconds."""
+
+    async def read(self, *spans: Span) -> Snapshot:
+        """Read at one revision, which includes every commit that returned before this call."""
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        """Its revision once it is durable on a majority, or None if a guard did not hold.
+
+        The transaction is sent once. After `Unavailable` it may still land at any later time.
+        """
+
+    def watch(self, span: Span) -> AsyncIterator[list[Entry]]:
+        """Hints of what is written from now on. Any may be missed; a deletion has no value."""
+
+    async def usage(self) -> Usage:
+        """How full the store is."""
+
+    async def close(self) -> None:
+        """Let go of connections and files."""
