@@ -1,0 +1,46 @@
+"""The `fabricsearch` command.
+
+Modules that define commands import their libraries inside each command, so that help is quick.
+"""
+
+import sys
+from typing import NoReturn
+
+import typer
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli import campaign_files
+from fabricsearch.cli.output import note
+
+EXIT_FAILED = 1
+EXIT_BAD_INPUT = 2
+
+app = typer.Typer(
+    help="Search GPU cluster wirings for the Pareto front of step time, resilience and cost.",
+    no_args_is_help=True,
+    rich_markup_mode=None,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+)
+app.add_typer(campaign_files.app)
+
+
+def main() -> None:
+    """Run the command line. Only a fault in fabricsearch itself ends in a traceback."""
+    try:
+        app(prog_name="fabricsearch")
+    except InputError as error:
+        _exit(EXIT_BAD_INPUT, str(error))
+    except (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError) as error:
+        _exit(EXIT_BAD_INPUT, _describe(error))
+    except OSError as error:
+        _exit(EXIT_FAILED, _describe(error))
+
+
+def _describe(error: OSError) -> str:
+    return f"{error.filename}: {error.strerror}" if error.filename else str(error)
+
+
+def _exit(status: int, message: str) -> NoReturn:
+    note(message)
+    sys.exit(status)

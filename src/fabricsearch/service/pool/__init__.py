@@ -1,0 +1,1 @@
+"""The evaluator processes of one worker agent."""

@@ -1,0 +1,43 @@
+"""What the pool tells its agent. Each step of a task ends in exactly one of these."""
+
+from msgspec import Struct
+
+from fabricsearch.simulate.result import Result
+
+
+class _Event(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    task: int
+    cpu_s: float
+    """Processor time that this step took."""
+
+
+class Keyed(_Event, frozen=True):
+    """The wiring is built. The task stays in the pool until it is scored or dropped."""
+
+    key: str
+
+
+class Scored(_Event, frozen=True):
+    """The task is done."""
+
+    result: Result
+
+
+class Refused(_Event, frozen=True):
+    """The design cannot be read or built, or breaks the named limit."""
+
+    limit: str
+    problem: str
+
+
+class Crashed(_Event, frozen=True):
+    """The task itself raised an error, killed its evaluator, hung or ran out of memory."""
+
+    reason: str
+
+
+class Interrupted(_Event, frozen=True):
+    """Something else killed or stopped the evaluator. That says nothing about the task."""
+
+
+Event = Keyed | Scored | Refused | Crashed | Interrupted
