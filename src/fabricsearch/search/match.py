@@ -1,0 +1,60 @@
+"""Whether a front holds a design that is as good as a given one, for practical purposes."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.search.front import Points, points_of
+from fabricsearch.simulate.result import Result
+
+_TABLE_SIDE = 512
+
+
+class Tolerance(NamedTuple):
+    """How much worse a match may be: shares of cost and step time, and an amount of resilience."""
+
+    cost: float = 0.01
+    step_time: float = 0.005
+    resilience: float = 0.01
+
+
+MATCH = Tolerance()
+CLOSE_MATCH = Tolerance(step_time=0.001)
+
+
+def matches(front: Iterable[Result], design: Result, tolerance: Tolerance = MATCH) -> bool:
+    """Whether some member of the front is no worse than the design, within the tolerance."""
+    return bool(matched(points_of(front), points_of([design]), tolerance).any())
+
+
+def matched_share(front: Points, designs: Points, tolerance: Tolerance = MATCH) -> float:
+    """The share of the designs that the front matches; 1 if there are none."""
+    return float(matched(front, designs, tolerance).mean()) if len(designs) else 1.0
+
+
+def matched(front: Points, designs: Points, tolerance: Tolerance = MATCH) -> NDArray[np.bool_]:
+    """For each design, whether the front matches it."""
+    worst = designs * [1 + tolerance.cost, 1 + tolerance.step_time, 1]
+    worst[:, 2] += tolerance.resilience
+    found = np.zeros(len(designs), dtype=np.bool_)
+    for start in range(0, len(front), _TABLE_SIDE):
+        found[~found] = _reaches(front[start : start + _TABLE_SIDE], worst[~found])
+    return found
+
+
+def _reaches(front: Points, targets: Points) -> NDArray[np.bool_]:
+    """For each target, whether some point is at or below it in all three objectives.
+
+    table[i, j] is the least third objective among points that are within the i lowest values of
+    the first and the j lowest of the second, so a target takes two binary searches.
+    """
+    firsts, rows = np.unique(front[:, 0], return_inverse=True)
+    seconds, columns = np.unique(front[:, 1], return_inverse=True)
+    table = np.full((len(firsts) + 1, len(seconds) + 1), np.inf)
+    np.minimum.at(table, (rows + 1, columns + 1), front[:, 2])
+    table = np.minimum.accumulate(np.minimum.accumulate(table, axis=0), axis=1)
+    row = np.searchsorted(firsts, targets[:, 0], side="right")
+    column = np.searchsorted(seconds, targets[:, 1], side="right")
+    return np.asarray(table[row, column] <= targets[:, 2])

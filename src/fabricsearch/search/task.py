@@ -1,0 +1,19 @@
+"""What the search asks a worker to do."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from fabricsearch.fabric.design import Design
+from fabricsearch.simulate.result import Stage
+
+
+class Task(Struct, frozen=True, gc=False):
+    """One evaluation. Its result must carry the same `design`, `source` and `known_as`."""
+
+    stage: Stage
+    design: Design
+    source: Literal["search", "textbook", "user", "reused"] = "search"
+    known_as: str | None = None
+    key: str | None = None
+    """Known for a fine task, whose wiring has been screened."""
