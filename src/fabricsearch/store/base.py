@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Sequence
 from typing import NamedTuple, Protocol
 
 MAX_OPERATIONS = 128
-"""The most guards, writes or spans in one call."""
+"""The most guards, the most writes (puts and deletes together) and the most spans in one call."""
 MAX_COMMIT_BYTES = 1024 * 1024
 
 
@@ -12,8 +12,11 @@ class Unavailable(Exception):
     """No answer from a majority in time. A commit that raises this may or may not have landed."""
 
 
-class StoreFull(Exception):
-    """The commit was refused for lack of space. Reads and deletions go on."""
+class StoreFull(Unavailable):
+    """There is no space. Reads go on, and so do commits that only delete.
+
+    The outcome is unknown here too: etcd may apply the write that crosses its quota.
+    """
 
 
 class Span(NamedTuple):
@@ -28,6 +31,12 @@ class Span(NamedTuple):
 def prefix(start: bytes, limit: int = 0) -> Span:
     """Every key that begins with `start`, whose last byte is not 0xff."""
     return Span(start, start[:-1] + bytes([start[-1] + 1]), limit)
+
+
+def check_spans(spans: Sequence[Span]) -> None:
+    """Raise ValueError for a read that etcd would refuse."""
+    if len(spans) > MAX_OPERATIONS:
+        raise ValueError(f"a read holds at most {MAX_OPERATIONS} spans")
 
 
 class Entry(NamedTuple):
@@ -59,6 +68,19 @@ class Transaction(NamedTuple):
     puts: Sequence[tuple[bytes, bytes]] = ()
     deletes: Sequence[Span] = ()
 
+    def check(self) -> None:
+        """Raise ValueError for what etcd would refuse, so that both stores behave alike."""
+        keys = [key for key, _ in self.puts]
+        if max(len(self.guards), len(keys) + len(self.deletes)) > MAX_OPERATIONS:
+            raise ValueError(f"a transaction holds at most {MAX_OPERATIONS} guards and writes")
+        pairs = [*self.guards, *self.puts]
+        if sum(len(key) + len(value or b"") for key, value in pairs) > MAX_COMMIT_BYTES:
+            raise ValueError(f"a transaction holds at most {MAX_COMMIT_BYTES} bytes")
+        if len(set(keys)) < len(keys) or any(
+            key == start or start <= key < end for start, end, _ in self.deletes for key in keys
+        ):
+            raise ValueError("a transaction writes each key at most once")
+
 
 class Usage(NamedTuple):
     """How full the store is."""
@@ -69,7 +91,7 @@ class Usage(NamedTuple):
 
 
 class Store(Protocol):
-    """A linearizable key-value store. Every call answers or raises within a few seconds."""
+    """A linearizable key-value store. No call waits more than a few seconds for an answer."""
 
     async def read(self, *spans: Span) -> Snapshot:
         """Read at one revision, which includes every commit that returned before this call."""
@@ -78,6 +100,7 @@ class Store(Protocol):
         """Its revision once it is durable on a majority, or None if a guard did not hold.
 
         The transaction is sent once. After `Unavailable` it may still land at any later time.
+        One that changes nothing takes no new revision, and returns the latest.
         """
 
     def watch(self, span: Span) -> AsyncIterator[list[Entry]]:

@@ -1,0 +1,1 @@
+"""The node supervisor, and the files that describe a cluster."""

@@ -1,0 +1,46 @@
+"""What a server process and a worker agent are told when they start."""
+
+import sys
+from typing import TypeVar
+
+import msgspec
+
+from fabricsearch.store.etcd_gateway import EtcdConfig
+from fabricsearch.store.tls import Tls
+
+Config = TypeVar("Config")
+
+
+class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """One server process. Its node starts it only after catching up with the cluster."""
+
+    cluster: str
+    """The cluster's identity. A restore from backup has a new one."""
+    name: str
+    """Unique in the cluster, and the same after a restart."""
+    node: str
+    listen_host: str
+    listen_port: int
+    url: str
+    """Where clients, workers and other servers reach it."""
+    tls: Tls | None
+    etcd: EtcdConfig
+    admin_token: str
+    """Belongs to the first team, and manages the other teams' tokens."""
+    worker_token: str
+    partitions: int
+
+
+class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """One worker agent. It learns the cluster's identity from the servers."""
+
+    servers: tuple[str, ...]
+    token: str
+    ca: str | None
+    """Path of the only certificate authority to trust, if the servers use TLS."""
+    evaluators: int
+
+
+def from_stdin(kind: type[Config]) -> Config:
+    """A child process's configuration. It arrives on a pipe, since it holds tokens."""
+    return msgspec.json.decode(sys.stdin.buffer.read(), type=kind)

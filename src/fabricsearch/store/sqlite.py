@@ -1,0 +1,192 @@
+"""The store in one SQLite file, for a service that runs in a single process."""
+
+import asyncio
+import contextlib
+import shutil
+import sqlite3
+import zlib
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.store.base import (
+    Entry,
+    Snapshot,
+    Span,
+    StoreFull,
+    Transaction,
+    Usage,
+    check_spans,
+)
+
+FORMAT = 1
+_SCHEMA = f"""
+    BEGIN;
+    CREATE TABLE entries (key BLOB PRIMARY KEY, checksum INTEGER, revision INTEGER, value BLOB);
+    CREATE TABLE head (revision INTEGER, checksum_total INTEGER);
+    INSERT INTO head VALUES (1, 0);
+    PRAGMA user_version = {FORMAT};
+    COMMIT;
+"""
+_IN_SPAN = "FROM entries WHERE key >= ? AND key < ?"
+Value = TypeVar("Value")
+
+
+class Damaged(InputError):
+    """The store's files no longer hold what was written to them."""
+
+
+class SqliteStore:
+    """A `Store` at `path`, which is made if need be. One process at a time may have it open.
+
+    SQLite drops everything after a bad frame of its write-ahead log, and does not check values.
+    So each entry has a checksum, the head has their total, and a file beside the database holds
+    a revision that is known to have been saved.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._mark = path.with_name(f"{path.name}-mark")
+        self._watchers: dict[asyncio.Queue[list[Entry]], Span] = {}
+        self._thread = ThreadPoolExecutor(1, "store")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with self._explained():
+            self._db = sqlite3.connect(path, timeout=1, check_same_thread=False)
+            try:
+                self._open()
+            except BaseException:
+                self._db.close()
+                raise
+
+    async def read(self, *spans: Span) -> Snapshot:
+        check_spans(spans)
+        return await self._run(lambda: self._read(spans))
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        transaction.check()
+        revision, changes = await self._run(lambda: self._commit(transaction))
+        for queue, span in self._watchers.items():
+            start, end = _bounds(span)
+            hints = [entry for entry in changes if start <= entry.key < end]
+            if hints and not queue.full():
+                queue.put_nowait(hints)
+        return revision
+
+    async def watch(self, span: Span) -> AsyncIterator[list[Entry]]:
+        queue: asyncio.Queue[list[Entry]] = asyncio.Queue(1024)
+        self._watchers[queue] = span
+        try:
+            while True:
+                yield await queue.get()
+        finally:
+            del self._watchers[queue]
+
+    async def usage(self) -> Usage:
+        disk = shutil.disk_usage(self._path)
+        return Usage(self._path.stat().st_size, disk.total, disk.free)
+
+    async def close(self) -> None:
+        await self._run(self._db.close)
+        self._thread.shutdown()
+
+    async def _run(self, work: Callable[[], Value]) -> Value:
+        with self._explained():
+            return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+    def _open(self) -> None:
+        for pragma in ("locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL"):
+            self._db.execute(f"PRAGMA {pragma}")
+        saved = int.from_bytes(self._mark.read_bytes()) if self._mark.exists() else 0
+        (found,) = self._db.execute("PRAGMA user_version").fetchone()
+        if found == 0:
+            self._db.executescript(_SCHEMA)
+        elif found != FORMAT:
+            raise InputError(f"{self._path} has format {found}, and this version reads {FORMAT}")
+        self._verify(saved)
+        self._mark.touch()
+
+    def _verify(self, saved: int) -> None:
+        (verdict,) = self._db.execute("PRAGMA integrity_check(1)").fetchone()
+        if verdict != "ok":
+            raise self._damaged(verdict)
+        rows = self._db.execute("SELECT key, value, revision, checksum FROM entries")
+        total = sum(_checksum(self._checked(row)) for row in rows)
+        head = self._db.execute("SELECT revision, checksum_total FROM head").fetchone()
+        if head is None or head[1] != total:
+            raise self._damaged("entries are missing")
+        self._revision: int = head[0]
+        if self._revision < saved:
+            raise self._damaged(f"it ends at position {self._revision}, but {saved} was saved")
+
+    def _read(self, spans: Sequence[Span]) -> Snapshot:
+        return Snapshot(self._revision, [self._select(span) for span in spans])
+
+    def _select(self, span: Span) -> list[Entry]:
+        query = f"SELECT key, value, revision, checksum {_IN_SPAN} ORDER BY key LIMIT ?"
+        rows = self._db.execute(query, (*_bounds(span), span.limit or -1))
+        return [self._checked(row) for row in rows]
+
+    def _commit(self, transaction: Transaction) -> tuple[int | None, list[Entry]]:
+        for key, expected in transaction.guards:
+            if next((entry.value for entry in self._select(Span(key))), None) != expected:
+                return None, []
+        with self._mark.open("r+b") as mark:
+            mark.write(self._revision.to_bytes(8))
+        revision = self._revision + 1
+        written = [Entry(key, value, revision) for key, value in transaction.puts]
+        with self._db:
+            deleted = [row for span in transaction.deletes for row in self._delete(span)]
+            replaced = [row for entry in written for row in self._delete(Span(entry.key))]
+            if not written and not deleted:
+                return self._revision, []
+            rows = [(entry.key, _checksum(entry), revision, entry.value) for entry in written]
+            self._db.executemany("INSERT INTO entries VALUES (?, ?, ?, ?)", rows)
+            growth = sum(row[1] for row in rows) - sum(row[1] for row in deleted + replaced)
+            self._db.execute(
+                "UPDATE head SET revision = ?, checksum_total = checksum_total + ?",
+                (revision, growth),
+            )
+        self._revision = revision
+        return revision, [Entry(key, b"", revision) for key, _ in deleted] + written
+
+    def _delete(self, span: Span) -> list[tuple[bytes, int]]:
+        rows = self._db.execute(f"SELECT key, checksum {_IN_SPAN}", _bounds(span)).fetchall()
+        if rows:
+            self._db.execute(f"DELETE {_IN_SPAN}", _bounds(span))
+        return rows
+
+    def _checked(self, row: tuple[bytes, bytes, int, int]) -> Entry:
+        entry = Entry(*row[:3])
+        if tuple(map(type, entry)) != (bytes, bytes, int) or _checksum(entry) != row[3]:
+            raise self._damaged(f"the entry {entry.key!r} fails its checksum")
+        return entry
+
+    def _damaged(self, how: str) -> Damaged:
+        return Damaged(f"{self._path} is damaged: {how}. Restore a copy, or use a new folder")
+
+    @contextlib.contextmanager
+    def _explained(self) -> Iterator[None]:
+        """Turn SQLite's errors into the store's."""
+        try:
+            yield
+        except sqlite3.ProgrammingError:
+            raise
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if code == sqlite3.SQLITE_BUSY:
+                raise InputError(f"{self._path} is in use by another process") from error
+            if code == sqlite3.SQLITE_FULL:
+                raise StoreFull(f"the disk that holds {self._path} is full") from error
+            if code in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR):
+                raise InputError(f"{self._path} cannot be written: {error}") from error
+            raise self._damaged(str(error)) from error
+
+
+def _bounds(span: Span) -> tuple[bytes, bytes]:
+    return span.start, span.end or span.start + b"\0"
+
+
+def _checksum(entry: Entry) -> int:
+    return zlib.crc32(entry.value, zlib.crc32(b"%d %b" % (entry.revision, entry.key)))
