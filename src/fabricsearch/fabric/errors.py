@@ -4,8 +4,15 @@ from fabricsearch.campaign.errors import InputError
 
 
 class Unbuildable(InputError):
-    """The design breaks a limit, or the catalogue cannot build it. `limit` names which."""
+    """The design breaks a limit, or the catalogue cannot build it.
+
+    `limit` is a field of the campaign's limits, or one of `genome`, `cable_list`, `size`,
+    `switch_ports`, `nic_ports`, `cable_reach` and `connectivity`.
+    """
 
     def __init__(self, limit: str, problem: str) -> None:
         super().__init__(problem)
         self.limit = limit
+
+    def __reduce__(self) -> tuple[type["Unbuildable"], tuple[str, str]]:
+        return Unbuildable, (self.limit, str(self))
