@@ -15,12 +15,15 @@ def with_derived_defaults(campaign: Campaign) -> Campaign:
     return campaign.model_copy(
         update={
             "cluster": _fill(campaign.cluster, host_gbps=fastest_nic_gbps),
-            "workloads": tuple(_workload(w, campaign.cluster.gpus) for w in campaign.workloads),
+            "workloads": tuple(
+                derive_workload(w, campaign.cluster.gpus) for w in campaign.workloads
+            ),
         }
     )
 
 
-def _workload(workload: Workload, cluster_gpus: int) -> Workload:
+def derive_workload(workload: Workload, cluster_gpus: int) -> Workload:
+    """The same for one workload."""
     workload = _fill(workload, gpus=cluster_gpus)
     model = _fill(workload.model, ffn_hidden=4 * workload.model.hidden)
     model = _fill(

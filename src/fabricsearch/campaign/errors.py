@@ -1,4 +1,8 @@
-"""The one exception for mistakes in what a user gave us."""
+"""Mistakes in what a user gave us."""
+
+from typing import NamedTuple
+
+FieldPath = tuple[str | int, ...]
 
 
 class InputError(Exception):
@@ -13,3 +17,10 @@ class InputError(Exception):
 
     def __str__(self) -> str:
         return "\n".join(self.problems)
+
+
+class Problem(NamedTuple):
+    """What is wrong with one field of a campaign, such as ("workloads", 0, "parallel", "tp")."""
+
+    path: FieldPath
+    text: str

@@ -1,11 +1,11 @@
 """The kinds of value in a campaign file, and how people may spell them."""
 
 import re
-from decimal import Decimal
 from typing import Annotated, Any
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, model_validator
 
+_EXPONENT = re.compile(r"[-+]?[0-9]+\.?[0-9]*[eE][-+]?[0-9]+")
 _SPEED = re.compile(r"([0-9]+(?:\.[0-9]+)?)\s*([GT])(?:bps|b/s|bit/s|bE|E|b)?", re.IGNORECASE)
 
 
@@ -13,19 +13,38 @@ class Section(BaseModel):
     """A part of the campaign file. The docstring under a field is its help text."""
 
     model_config = ConfigDict(
-        frozen=True, extra="forbid", allow_inf_nan=False, use_attribute_docstrings=True
+        frozen=True,
+        extra="forbid",
+        allow_inf_nan=False,
+        validate_default=True,
+        use_attribute_docstrings=True,
     )
+
+    @model_validator(mode="before")
+    @classmethod
+    def _as_people_type(cls, given: object) -> object:
+        """A field left blank is a field left out, and a whole number may be written `1e5`."""
+        if not isinstance(given, dict):
+            return given
+        values = dict(given)
+        for name, field in cls.model_fields.items():
+            value = values.get(name)
+            if value is None:
+                values.pop(name, None)
+            elif field.annotation is not str and isinstance(value, str):
+                values[name] = float(value) if _EXPONENT.fullmatch(value) else value
+        return values
 
 
 def derived() -> Any:
     """The default of a field that `parse_campaign` works out from other sections."""
-    return Field(default_factory=int)
+    return Field(default_factory=int, validate_default=False)
 
 
 def speed_in_gbps(value: object) -> object:
     """Turn `400G`, `400 Gbps` or `1.6T` into a number of Gbps. Other values pass unchanged."""
     if isinstance(value, str) and (match := _SPEED.fullmatch(value.strip())):
-        return Decimal(match[1]) * (1000 if match[2] in "Tt" else 1)
+        return float(match[1] + ("e3" if match[2] in "Tt" else ""))
     return value
 
 
@@ -34,7 +53,7 @@ def _lower_case(value: object) -> object:
 
 
 AnyCase = BeforeValidator(_lower_case)
-Name = Annotated[str, Field(min_length=1, max_length=200)]
+Name = Annotated[str, Field(min_length=1, max_length=200, pattern=r"^[^\x00-\x1f\x7f-\x9f]*$")]
 Count = Annotated[int, Field(ge=1, le=10_000_000)]
 Gbps = Annotated[int, Field(ge=1, le=1_000_000), BeforeValidator(speed_in_gbps)]
 Price = Annotated[float, Field(ge=0, le=1e9)]

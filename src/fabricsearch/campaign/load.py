@@ -1,23 +1,82 @@
-"""Read a campaign file."""
+"""Read a campaign file, and list all of its mistakes together."""
 
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 from pydantic import ValidationError
-from ruamel.yaml import YAML
 
-from fabricsearch.campaign.derive import with_derived_defaults
-from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.checks import check_cluster, check_hardware, check_names, check_workload
+from fabricsearch.campaign.derive import derive_workload, with_derived_defaults
+from fabricsearch.campaign.document import MAX_BYTES as MAX_BYTES
+from fabricsearch.campaign.document import Document
+from fabricsearch.campaign.errors import InputError, Problem
+from fabricsearch.campaign.fields import Section
+from fabricsearch.campaign.hardware import Cluster, Hardware
+from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
+
+MAX_MESSAGES = 50
+
+S = TypeVar("S", bound=Section)
+Check = Callable[[Campaign], Iterable[Problem]]
 
 
-def load_campaign(path: Path) -> Campaign:
-    """The checked campaign in a file, with every default filled in."""
-    return parse_campaign(path.read_bytes(), str(path))
-
-
-def parse_campaign(data: bytes, source: str = "campaign") -> Campaign:
-    """The checked campaign in `data`. Messages name it as `source`."""
+def load_campaign(path: Path, check: Check | None = None) -> Campaign:
+    """The checked campaign in a file."""
     try:
-        return with_derived_defaults(Campaign.model_validate(YAML(typ="safe").load(data)))
+        with path.open("rb") as file:
+            data = file.read(MAX_BYTES + 1)
+    except OSError as error:
+        raise InputError(f"{path}: cannot be read: {error.strerror}") from None
+    return parse_campaign(data, str(path), check)
+
+
+def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = None) -> Campaign:
+    """The checked campaign in `data`, with every default filled in. Messages name it `source`.
+
+    `check` looks for further problems in a campaign that has no others.
+    """
+    document = Document.parse(data, source)
+    problems = list(_disagreements(document.values))
+    try:
+        campaign = with_derived_defaults(Campaign.model_validate(document.values))
     except ValidationError as error:
-        raise InputError(f"{source}: {error}") from None
+        raise _refusal(document, problems_in(error) + problems) from None
+    if check and not problems:
+        problems += check(campaign)
+    if problems or document.repeated:
+        raise _refusal(document, problems)
+    return campaign
+
+
+def _disagreements(values: object) -> Iterator[Problem]:
+    """Check each section that parses, so that a mistake in one doesn't hide those in another."""
+    if not isinstance(values, dict):
+        return
+    listed = values.get("workloads")
+    workloads = [_section(Workload, item) for item in listed] if isinstance(listed, list) else []
+    yield from check_names(("workloads",), (w.name if w else None for w in workloads))
+    if hardware := _section(Hardware, values.get("hardware")):
+        yield from check_hardware(hardware)
+    if cluster := _section(Cluster, values.get("cluster")):
+        yield from check_cluster(cluster)
+        for index, workload in enumerate(workloads):
+            if workload:
+                yield from check_workload(index, derive_workload(workload, cluster.gpus), cluster)
+
+
+def _section(kind: type[S], values: object) -> S | None:
+    try:
+        return kind.model_validate(values)
+    except ValidationError:
+        return None
+
+
+def _refusal(document: Document, problems: list[Problem]) -> InputError:
+    in_file_order = sorted(problems, key=lambda problem: document.line_of(problem.path))
+    messages = document.repeated + [document.message(problem) for problem in in_file_order]
+    if len(messages) > MAX_MESSAGES:
+        messages[MAX_MESSAGES:] = [f"and {len(messages) - MAX_MESSAGES} more mistakes"]
+    return InputError(*messages)

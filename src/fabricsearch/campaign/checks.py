@@ -1,0 +1,88 @@
+"""Find numbers in a campaign that don't agree with one another."""
+
+from collections.abc import Iterable, Iterator
+
+from fabricsearch.campaign.errors import FieldPath, Problem
+from fabricsearch.campaign.hardware import Cluster, Hardware
+from fabricsearch.campaign.workload import Model, Workload
+
+
+def check_cluster(cluster: Cluster) -> Iterator[Problem]:
+    """The cluster is made of whole servers, and has a network to choose."""
+    size = cluster.gpus_per_server
+    if cluster.gpus % size:
+        above = (cluster.gpus // size + 1) * size
+        text = f"{cluster.gpus} is not a multiple of gpus_per_server ({size}); the next is {above}"
+        yield Problem(("cluster", "gpus"), text)
+
+
+def check_hardware(hardware: Hardware) -> Iterator[Problem]:
+    """Each part has a name of its own."""
+    yield from check_names(("hardware", "switches"), (part.name for part in hardware.switches))
+    yield from check_names(("hardware", "nics"), (part.name for part in hardware.nics))
+    yield from check_names(("hardware", "cables"), (part.name for part in hardware.cables))
+
+
+def check_names(path: FieldPath, names: Iterable[str | None]) -> Iterator[Problem]:
+    """No two entries of the list at `path` share a name."""
+    seen: set[str | None] = set()
+    for index, name in enumerate(names):
+        if name is not None and name in seen:
+            yield Problem((*path, index, "name"), f"{name!r} is used twice; rename one of them")
+        seen.add(name)
+
+
+def check_workload(index: int, workload: Workload, cluster: Cluster) -> Iterator[Problem]:
+    """The workload, with its defaults filled in, fits the cluster and itself."""
+    for path, text in [*_ranks(workload, cluster), *_schedule(workload), *_experts(workload.model)]:
+        yield Problem(("workloads", index, *path), text)
+
+
+def _ranks(workload: Workload, cluster: Cluster) -> Iterator[Problem]:
+    tp, pp, dp = workload.parallel.tp, workload.parallel.pp, workload.parallel.dp
+    ep, experts = workload.parallel.ep, workload.model.experts
+    gpus, leftover = divmod(workload.gpus, workload.copies)
+    if workload.gpus > cluster.gpus:
+        yield Problem(("gpus",), f"{workload.gpus} is more than the cluster's {cluster.gpus} GPUs")
+    if cluster.gpus_per_server % tp:
+        text = f"{tp} must divide gpus_per_server ({cluster.gpus_per_server})"
+        yield Problem(("parallel", "tp"), text)
+    if sorted(workload.parallel.order) != ["dp", "pp", "tp"]:
+        yield Problem(("parallel", "order"), "must name each of tp, dp and pp once")
+    if ep > 1 and (not experts or experts % ep):
+        yield Problem(("parallel", "ep"), f"{ep} must divide the model's experts ({experts})")
+    if leftover:
+        yield Problem(("copies",), f"{workload.copies} must divide the {workload.gpus} GPUs")
+    elif gpus % (tp * pp):
+        text = (
+            f"tp x pp = {tp} x {pp} = {tp * pp} must divide the job's {gpus} GPUs; "
+            "change them, or set the workload's gpus to leave spares"
+        )
+        yield Problem(("parallel", "pp"), text)
+    elif tp * pp * dp != gpus:
+        text = f"tp x pp x dp = {tp * pp * dp}, but the job has {gpus} GPUs; use {gpus // tp // pp}"
+        yield Problem(("parallel", "dp"), text)
+    elif tp * dp % ep:
+        yield Problem(("parallel", "ep"), f"{ep} must divide tp x dp ({tp * dp})")
+
+
+def _schedule(workload: Workload) -> Iterator[Problem]:
+    parallel, layers = workload.parallel, workload.model.layers
+    least_batch = parallel.dp * workload.micro_batch
+    if workload.global_batch < least_batch:
+        text = f"{workload.global_batch} must be at least dp x micro_batch ({least_batch})"
+        yield Problem(("global_batch",), text)
+    if parallel.pp > layers:
+        yield Problem(("parallel", "pp"), f"{parallel.pp} is more than the {layers} layers")
+
+
+def _experts(model: Model) -> Iterator[Problem]:
+    if not model.experts:
+        if model.top_k or model.moe_layers:
+            yield Problem(("model", "experts"), "is needed with top_k or moe_layers; add it")
+        return
+    if not 1 <= model.top_k <= model.experts:
+        yield Problem(("model", "top_k"), f"must be given, from 1 to experts ({model.experts})")
+    if model.moe_layers > model.layers:
+        text = f"{model.moe_layers} is more than the {model.layers} layers"
+        yield Problem(("model", "moe_layers"), text)

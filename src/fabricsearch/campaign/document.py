@@ -1,0 +1,153 @@
+"""Turn YAML into plain values that remember their lines.
+
+Scalars stay text, so a switch called `12.80` keeps its name and each field parses its own kind.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from ruamel.yaml import YAML
+from ruamel.yaml.composer import Composer, MaxDepthExceededError
+from ruamel.yaml.error import MarkedYAMLError
+from ruamel.yaml.nodes import MappingNode, Node, ScalarNode, SequenceNode
+from ruamel.yaml.reader import ReaderError
+
+from fabricsearch.campaign.errors import FieldPath, InputError, Problem
+from fabricsearch.campaign.fields import speed_in_gbps
+
+MAX_BYTES = 256 * 1024
+MAX_DEPTH = 16
+MAX_VALUES = 10_000
+
+_NULL = "tag:yaml.org,2002:null"
+_MERGE = "tag:yaml.org,2002:merge"
+
+
+@dataclass
+class Document:
+    """The values of a file, with keys in lower case, and the line of each."""
+
+    source: str
+    values: object = None
+    repeated: list[str] = field(default_factory=list)
+    """A message for each key that is given twice."""
+    _lines: dict[FieldPath, int] = field(default_factory=dict)
+    _visits: int = 0
+
+    @classmethod
+    def parse(cls, data: bytes, source: str) -> "Document":
+        """Read `data`, or raise InputError if it is not YAML within the limits."""
+        document = cls(source)
+        root = _compose(data, source)
+        document._lines[()] = root.start_mark.line + 1
+        document.values = document._value(root, (), depth=0)
+        return document
+
+    def line_of(self, path: FieldPath) -> int:
+        """The line of a field, or, if it was left out, of the section that it belongs in."""
+        while path not in self._lines:
+            path = path[:-1]
+        return self._lines[path]
+
+    def message(self, problem: Problem, line: int | None = None) -> str:
+        """The problem with its file, line and field."""
+        name = "".join(
+            f"[{part}]" if isinstance(part, int) else f".{repr(part[:60])[1:-1]}"
+            for part in problem.path
+        )
+        where = f"{self.source}:{line or self.line_of(problem.path)}"
+        return ": ".join(filter(None, [where, name.removeprefix("."), problem.text]))
+
+    def _value(self, node: Node, path: FieldPath, depth: int) -> object:
+        self._visits += 1
+        if self._visits > MAX_VALUES or depth > MAX_DEPTH:
+            raise InputError(
+                f"{self.source}:{node.start_mark.line + 1}: with its aliases written out, the file "
+                f"passes the limit of {MAX_VALUES:,} values or {MAX_DEPTH} levels of nesting"
+            )
+        if isinstance(node, MappingNode):
+            return self._mapping(node, path, depth)
+        if isinstance(node, SequenceNode):
+            for index, item in enumerate(node.value):
+                self._lines[*path, index] = item.start_mark.line + 1
+            return [self._value(item, (*path, i), depth + 1) for i, item in enumerate(node.value)]
+        return None if node.tag == _NULL else node.value.strip()
+
+    def _mapping(self, node: MappingNode, path: FieldPath, depth: int) -> dict[str, object]:
+        values: dict[str, object] = {}
+        for key, value in node.value:
+            if key.tag == _MERGE:
+                for base in reversed(value.value) if isinstance(value, SequenceNode) else [value]:
+                    merged = self._value(base, path, depth + 1)
+                    values |= merged if isinstance(merged, dict) else {"<<": merged}
+        own_lines: dict[str, int] = {}
+        for key, value in node.value:
+            if key.tag == _MERGE:
+                continue
+            name, line = _key_name(key), key.start_mark.line + 1
+            if name in own_lines:
+                text = f"repeated key, already given on line {own_lines[name]}; keep one of them"
+                self.repeated.append(self.message(Problem((*path, name), text), line))
+                continue
+            own_lines[name] = self._lines[*path, name] = line
+            values[name] = self._value(value, (*path, name), depth + 1)
+        return values
+
+
+def _key_name(key: Node) -> str:
+    """One spelling for each key, so that `400` beside `400G` counts as a repeat."""
+    if not isinstance(key, ScalarNode):
+        return "(a list or section used as a key)"
+    name = speed_in_gbps(key.value.strip(" ").lower())
+    return str(name).removesuffix(".0")
+
+
+class _TooManyValues(Exception):
+    pass
+
+
+class _BoundedComposer(Composer):
+    """Stops at the limit, so that a dense file is refused before all of it has been parsed."""
+
+    nodes = 0
+
+    def compose_node(self, parent: Any, index: Any) -> Any:
+        self.nodes += 1
+        if self.nodes > MAX_VALUES:
+            raise _TooManyValues
+        return super().compose_node(parent, index)
+
+
+def _compose(data: bytes, source: str) -> Node:
+    if len(data) > MAX_BYTES:
+        raise InputError(f"{source}: a campaign file may hold at most {MAX_BYTES // 1024} KiB")
+    yaml = YAML(typ="safe", pure=True)
+    yaml.Composer = _BoundedComposer
+    yaml.max_depth = MAX_DEPTH
+    try:
+        root: Node | None = yaml.compose(data)
+    except _TooManyValues:
+        raise InputError(f"{source}: the file holds more than {MAX_VALUES:,} values") from None
+    except MaxDepthExceededError as error:
+        line = error.problem_mark.line + 1
+        raise InputError(f"{source}:{line}: nested deeper than {MAX_DEPTH} levels") from None
+    except MarkedYAMLError as error:
+        raise InputError(_syntax_message(error, source)) from None
+    except ReaderError as error:
+        line = data.count(b"\n", 0, error.position) + 1
+        raise InputError(
+            f"{source}:{line}: this is not plain UTF-8 text ({error.reason}); save it as UTF-8"
+        ) from None
+    if root is None:
+        raise InputError(f"{source}:1: the file is empty; `fabricsearch init` writes an example")
+    return root
+
+
+def _syntax_message(error: MarkedYAMLError, source: str) -> str:
+    text = f"{source}:{error.problem_mark.line + 1}: not valid YAML: "
+    if error.context and error.context_mark:
+        text += f"{error.context} (line {error.context_mark.line + 1}), "
+    advice = "check the indentation, and put quotes around text that holds : # [ ] { } or a comma"
+    if "\\t" in error.problem:
+        advice = "use spaces, not tabs"
+    return f"{text}{error.problem}; {advice}"

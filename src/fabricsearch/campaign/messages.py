@@ -1,0 +1,86 @@
+"""Say in the user's terms why a value was refused, and how to mend it."""
+
+import re
+from difflib import get_close_matches
+from typing import Any, get_args
+
+from pydantic import ValidationError
+from pydantic_core import ErrorDetails
+
+from fabricsearch.campaign.errors import FieldPath, Problem
+from fabricsearch.campaign.model import Campaign
+
+_WANTED = {
+    "int": "a whole number",
+    "float": "a plain number",
+    "finite": "a finite number",
+    "bool": "true or false",
+    "string": "text on one line",
+    "tuple": "a list",
+    "dict": "speeds and their port counts, such as {400: 32}",
+    "model": "a section of `key: value` lines",
+}
+_BOUNDS = {"ge": "at least", "gt": "more than", "le": "at most", "lt": "less than"}
+_COMMAS = "write numbers without commas, and with a point for decimals"
+
+
+def problems_in(error: ValidationError) -> list[Problem]:
+    """One problem for each refused value."""
+    details = error.errors()
+    # A list whose every item was refused is also reported as too short, which would mislead.
+    return [
+        Problem(tuple(part for part in detail["loc"] if part != "[key]"), _explain(detail))
+        for detail in details
+        if not (detail["type"] == "too_short" and detail["input"])
+    ]
+
+
+def _explain(detail: ErrorDetails) -> str:
+    kind, context, given = detail["type"], detail.get("ctx", {}), detail["input"]
+    if kind == "missing":
+        return "is missing; add it"
+    if kind == "extra_forbidden":
+        return _unknown_key(detail["loc"])
+    if kind in ("too_short", "string_too_short"):
+        return "is empty; fill it in"
+    if kind in ("too_long", "string_too_long"):
+        unit = "entries" if kind == "too_long" else "characters"
+        return f"has {len(given):,} {unit}, and the limit is {context['max_length']:,}"
+    advice = f"; {_COMMAS}" if isinstance(given, str) and re.search(r"\d,\d", given) else ""
+    return f"must be {_wanted(detail)}, not {_shown(given)}{advice}"
+
+
+def _wanted(detail: ErrorDetails) -> str:
+    context = detail.get("ctx", {})
+    for bound, words in _BOUNDS.items():
+        if bound in context:
+            return f"{words} {context[bound]:,.15g}"
+    return str(context.get("expected") or _WANTED.get(detail["type"].split("_")[0], detail["msg"]))
+
+
+def _shown(given: object) -> str:
+    if isinstance(given, dict):
+        return "a section"
+    if isinstance(given, list):
+        return "a list"
+    return "blank" if given is None else repr(str(given)[:60])
+
+
+def _unknown_key(path: FieldPath) -> str:
+    key = str(path[-1])
+    if key[:1].isdigit():
+        return f"unknown key; inside {{ }} a comma ends a value, so {_COMMAS}"
+    if "\xa0" in key:
+        return "unknown key; replace the non-breaking spaces on this line with ordinary ones"
+    known = _fields_of(path[:-1])
+    if close := get_close_matches(key[:60], known, n=1):
+        return f"unknown key; did you mean {close[0]}?"
+    return f"unknown key; the keys here are {', '.join(known)}"
+
+
+def _fields_of(path: FieldPath) -> list[str]:
+    section: Any = Campaign
+    for part in path:
+        is_item = isinstance(part, int)
+        section = get_args(section)[0] if is_item else section.model_fields[part].annotation
+    return list(section.model_fields)
