@@ -1,0 +1,43 @@
+PYTHON ?= python3
+BIN := $(CURDIR)/.venv/bin
+ETCD_DIR := $(CURDIR)/.tools/etcd
+export PATH := $(BIN):$(PATH):$(ETCD_DIR)/usr/bin
+
+# The demo's budget grows with the cores, so that it takes about as long on any machine.
+CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
+DEMO_EVALUATIONS ?= $(shell expr $(CORES) \* 200)
+
+.PHONY: demo install test lint etcd pins clean
+
+demo: install
+	$(BIN)/fabricsearch run examples/16k.yaml --out out/demo --evaluations $(DEMO_EVALUATIONS)
+
+install: .venv/installed
+
+test: lint etcd
+	$(BIN)/pytest -n auto --maxprocesses 12 --dist worksteal
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+etcd:
+	@command -v etcd >/dev/null || scripts/unpack-etcd $(ETCD_DIR)
+
+# Pin the versions that are installed now.
+pins: .venv/installed-dev
+	$(BIN)/pip freeze --exclude-editable > constraints.txt
+
+clean:
+	rm -rf .venv .tools out
+
+.venv/installed: pyproject.toml constraints.txt
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable .
+	touch $@
+
+.venv/installed-dev: .venv/installed
+	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable '.[dev]'
+	touch $@
