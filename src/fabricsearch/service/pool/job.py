@@ -1,22 +1,19 @@
-"""What passes between the pool and its own processes, over local sockets, as MessagePack."""
+"""What passes between the pool and its own processes, over local sockets."""
 
 import struct
-from typing import Literal
+from typing import Literal, Protocol
 
 import msgspec
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.simulate.result import Stage
+from fabricsearch.fabric.graph import Wiring
+from fabricsearch.simulate.result import Result, Stage
 
 Step = Literal["key"] | Stage
 
 LENGTH = struct.Struct("<I")
-"""Goes before each message to or from an evaluator."""
-FORKER_REQUEST = struct.Struct("<q")
-"""The process to reap, or 0 to fork one that serves the socket sent with the request."""
-FORKER_REPLY = struct.Struct("<qqdq")
-"""A process, and if it was reaped its exit code, processor seconds and peak bytes of memory."""
+"""Goes before each message, which is MessagePack."""
 
 
 class Job(Struct, frozen=True, array_like=True, gc=False):
@@ -26,10 +23,34 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     step: Step
     campaign_json: bytes
     design: Design
-    cpu_limit_s: float
 
 
-def frame(message: Struct) -> bytes:
+class Ending(Struct, frozen=True, array_like=True):
+    """How a process ended."""
+
+    exit_code: int
+    """Minus the signal's number, if one killed it."""
+    cpu_s: float
+    peak_bytes: int
+
+
+class Engine(Protocol):
+    """The module that does an evaluator's work."""
+
+    def prove(self) -> None:
+        """Get every kernel ready, and raise unless known wirings get their known scores."""
+
+    def cpu_limit_s(self, job: Job) -> float:
+        """The processor time after which the job counts as hung."""
+
+    def build(self, job: Job) -> Wiring:
+        """The job's wiring. Raises InputError if there is none."""
+
+    def score(self, job: Job, wiring: Wiring, stage: Stage) -> Result:
+        """The wiring's result. Raises InputError if it breaks a limit."""
+
+
+def frame(message: object) -> bytes:
     """A message with its length before it."""
     body = msgspec.msgpack.encode(message)
     return LENGTH.pack(len(body)) + body

@@ -1,0 +1,38 @@
+"""Tell a task that killed its evaluator from one that was merely there."""
+
+import contextlib
+import signal
+from pathlib import Path
+
+import psutil
+
+from fabricsearch.service.pool.job import Ending
+
+_MAX_MEMORY_BYTES = 8 * 2**30
+_OWN_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT}
+
+
+def default_memory_limit_bytes() -> int:
+    """What one evaluator may use: twice the need of the largest fabric, if the machine has it."""
+    limits = [_MAX_MEMORY_BYTES, psutil.virtual_memory().total]
+    with contextlib.suppress(OSError, ValueError):
+        limits.append(int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return min(limits)
+
+
+def own_fault(ending: Ending, memory_limit_bytes: int) -> str | None:
+    """What the task did to its evaluator, or None if something else ended it.
+
+    The kernel's out-of-memory killer and an operator send the same signal. A task is blamed for it
+    only if its evaluator had grown to half the limit, and not because the machine was crowded.
+    """
+    number = -ending.exit_code
+    if number <= 0:
+        return f"ended its evaluator with status {ending.exit_code}"
+    if number == signal.SIGPROF:
+        return "hung: it used up its processor time"
+    if number in _OWN_SIGNALS:
+        return f"killed its evaluator with {signal.Signals(number).name}"
+    if number == signal.SIGKILL and ending.peak_bytes > memory_limit_bytes / 2:
+        return "ran out of memory"
+    return None

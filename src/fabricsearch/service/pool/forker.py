@@ -1,0 +1,112 @@
+"""The agent's side of the template process."""
+
+import asyncio
+import os
+import socket
+import subprocess
+import sys
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from fabricsearch.service.pool import template
+from fabricsearch.service.pool.job import LENGTH, Ending
+
+_ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
+
+
+class ProofFailed(Exception):
+    """This machine does not give known wirings their known scores, so it must take no work."""
+
+
+@dataclass(frozen=True)
+class Child:
+    """An evaluator process, the template that forked it, and the socket that it serves."""
+
+    pid: int
+    template_pid: int
+    connection: socket.socket
+
+
+class Forker:
+    """Starts and ends evaluator processes. If the template dies, the next fork starts another."""
+
+    def __init__(self, engine: str, memory_limit_bytes: int) -> None:
+        self._engine = engine
+        self.memory_limit_bytes = memory_limit_bytes
+        self._template: subprocess.Popen[bytes] | None = None
+        self._control = socket.socket(socket.AF_UNIX)
+        self._turn = asyncio.Lock()
+
+    async def fork(self) -> Child:
+        """A new evaluator. The first call waits for the kernels and the proof."""
+        async with self._turn:
+            while True:
+                template_pid = self._template.pid if self._template else await self._start()
+                ours, theirs = socket.socketpair()
+                try:
+                    with theirs:
+                        socket.send_fds(
+                            self._control, [LENGTH.pack(template.FORK)], [theirs.fileno()]
+                        )
+                    return Child(await self._receive(int), template_pid, ours)
+                except ConnectionError:
+                    ours.close()
+                    self.close()
+
+    async def end(self, child: Child) -> Ending | None:
+        """Kill an evaluator if it lives, and say how it ended. None if its template died."""
+        async with self._turn:
+            if self._template is None or self._template.pid != child.template_pid:
+                return None
+            try:
+                self._control.send(LENGTH.pack(child.pid))
+                ending: Ending = await self._receive(Ending)
+            except ConnectionError:
+                self.close()
+                return None
+            return ending
+
+    def close(self) -> None:
+        """End the template, and with it every evaluator."""
+        self._control.close()
+        if self._template:
+            self._template.kill()
+            self._template.wait()
+            self._template = None
+
+    async def _start(self) -> int:
+        self._control.close()
+        self._control, theirs = socket.socketpair()
+        self._control.setblocking(False)
+        with theirs:
+            arguments = [self._engine, theirs.fileno(), os.getpid(), self.memory_limit_bytes]
+            self._template = subprocess.Popen(
+                [sys.executable, "-P", "-m", template.__name__, *map(str, arguments)],
+                pass_fds=[theirs.fileno()],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                env={**os.environ, **_ONE_THREAD, "PYTHONPATH": os.pathsep.join(sys.path)},
+            )
+        try:
+            failure = await self._receive(str | None)
+        except ConnectionError:
+            failure = "the process that ran it died"
+        if failure:
+            self.close()
+            raise ProofFailed(f"This machine failed its proof of known scores: {failure}")
+        return self._template.pid
+
+    async def _receive(self, kind: Any) -> Any:
+        [size] = LENGTH.unpack(await self._receive_bytes(LENGTH.size))
+        return msgspec.msgpack.decode(await self._receive_bytes(size), type=kind)
+
+    async def _receive_bytes(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            more = await asyncio.get_running_loop().sock_recv(self._control, size - len(data))
+            if not more:
+                raise ConnectionResetError
+            data += more
+        return data

@@ -1,0 +1,135 @@
+"""The pool: one evaluator process a core, and the choice of what each does next."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fabricsearch.fabric.design import Design
+from fabricsearch.service.pool.blame import default_memory_limit_bytes
+from fabricsearch.service.pool.events import Event, Keyed
+from fabricsearch.service.pool.forker import Forker
+from fabricsearch.service.pool.job import Job, Step
+from fabricsearch.service.pool.process import EvaluatorProcess
+from fabricsearch.simulate.result import Stage
+
+_PATIENCE_S = 0.25
+"""How long a task waits for the evaluator that has its wiring, while others have work to do."""
+
+
+@dataclass(slots=True)
+class _Task:
+    id: int
+    campaign_json: bytes
+    design: Design
+    step: Step = "key"
+    home: int = -1
+    """The evaluator that built its wiring."""
+    queued_at_s: float = 0
+
+
+class EvaluatorPool:
+    """Runs tasks in two steps, `key` and then `score` or `drop`, and reports each by `on_event`.
+
+    Any event but `Keyed` takes the task out of the pool. Keep `capacity` tasks in it, so that an
+    evaluator has another wiring to build while the first one's claim is on its way.
+    """
+
+    def __init__(
+        self,
+        processes: int,
+        on_event: Callable[[Event], None],
+        *,
+        engine: str = "fabricsearch.service.pool.engine",
+        memory_limit_bytes: int | None = None,
+        check_interval_s: float = 1,
+    ) -> None:
+        self.processes = processes
+        self.capacity = 2 * processes
+        self._on_event = on_event
+        self._forker = Forker(engine, memory_limit_bytes or default_memory_limit_bytes())
+        self._check_interval_s = check_interval_s
+        self._evaluators: list[EvaluatorProcess] = []
+        self._loops: list[asyncio.Task[None]] = []
+        self._tasks: dict[int, _Task] = {}
+        self._to_key: dict[int, _Task] = {}
+        self._to_score: dict[int, _Task] = {}
+        self._idle: dict[int, asyncio.Future[_Task]] = {}
+
+    async def start(self) -> None:
+        """Return once every evaluator is ready. Raises ProofFailed."""
+        try:
+            for _ in range(self.processes):
+                self._evaluators.append(await EvaluatorProcess.start(self._forker))
+        except BaseException:
+            await self.close()
+            raise
+        self._loops = [asyncio.create_task(self._work(slot)) for slot in range(self.processes)]
+        self._loops.append(asyncio.create_task(self._watch()))
+
+    async def failure(self) -> None:
+        """Never return, but raise if the pool breaks, as when a new template fails the proof."""
+        await asyncio.shield(asyncio.gather(*self._loops))
+
+    def key(self, task: int, campaign_json: bytes, design: Design) -> None:
+        """Build a wiring. `campaign_json` is a checked campaign's `model_dump_json`."""
+        self._tasks[task] = _Task(task, campaign_json, design)
+        self._enqueue(self._tasks[task], self._to_key)
+
+    def score(self, task: int, stage: Stage) -> None:
+        """Score a task that has been keyed."""
+        self._tasks[task].step = stage
+        self._enqueue(self._tasks[task], self._to_score)
+
+    def drop(self, task: int) -> None:
+        """Forget a task at any point. No more is heard of it."""
+        for tasks in (self._tasks, self._to_key, self._to_score):
+            tasks.pop(task, None)
+
+    async def close(self) -> None:
+        """End every process at once."""
+        for loop in self._loops:
+            loop.cancel()
+        await asyncio.gather(*self._loops, return_exceptions=True)
+        for evaluator in self._evaluators:
+            evaluator.close()
+        self._idle.clear()
+        self._forker.close()
+
+    def _enqueue(self, task: _Task, queue: dict[int, _Task]) -> None:
+        if self._idle:
+            slot = task.home if task.home in self._idle else next(iter(self._idle))
+            self._idle.pop(slot).set_result(task)
+        else:
+            task.queued_at_s = time.monotonic()
+            queue[task.id] = task
+
+    async def _next(self, slot: int) -> _Task:
+        overdue_s = time.monotonic() - _PATIENCE_S
+        for task in self._to_score.values():
+            if task.home == slot or task.queued_at_s < overdue_s:
+                return self._to_score.pop(task.id)
+        for queue in (self._to_key, self._to_score):
+            if queue:
+                return queue.pop(next(iter(queue)))
+        self._idle[slot] = asyncio.get_running_loop().create_future()
+        return await self._idle[slot]
+
+    async def _work(self, slot: int) -> None:
+        while True:
+            task = await self._next(slot)
+            evaluator = self._evaluators[slot]
+            event = await evaluator.run(Job(task.id, task.step, task.campaign_json, task.design))
+            if self._tasks.get(task.id) is task:
+                task.home = slot
+                if not isinstance(event, Keyed):
+                    del self._tasks[task.id]
+                self._on_event(event)
+            if not evaluator.alive:
+                self._evaluators[slot] = await EvaluatorProcess.start(self._forker)
+
+    async def _watch(self) -> None:
+        while True:
+            await asyncio.sleep(self._check_interval_s)
+            for evaluator in self._evaluators:
+                evaluator.check()

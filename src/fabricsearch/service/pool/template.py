@@ -1,0 +1,96 @@
+"""The template process: it loads the kernels once, passes the proof, and forks evaluators.
+
+Forked evaluators start in a millisecond and share the compiled code's memory. The agent itself
+never loads numba. Run as `python -m fabricsearch.service.pool.template ENGINE FD PARENT LIMIT`.
+"""
+
+import contextlib
+import ctypes
+import gc
+import importlib
+import os
+import resource
+import signal
+import socket
+import sys
+from pathlib import Path
+from typing import NoReturn, cast
+
+from fabricsearch.service.pool.evaluator import serve
+from fabricsearch.service.pool.job import LENGTH, Ending, Engine, frame
+
+FORK = 0
+"""A request is this, sent with the socket to serve, or the process to end and reap."""
+
+_PR_SET_PDEATHSIG = 1
+_NICENESS = 5
+_MAXRSS_BYTES = 1 if sys.platform == "darwin" else 1024
+
+
+def die_with(parent: int) -> None:
+    """Have Linux kill this process when its parent ends, however that happens.
+
+    Elsewhere a process ends when it next uses its socket.
+    """
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(0)
+
+
+def main(engine_name: str, control: socket.socket, agent: int, memory_limit_bytes: int) -> None:
+    """Report the proof's failure, or None, and then answer requests until the agent hangs up."""
+    die_with(agent)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        engine = cast(Engine, importlib.import_module(engine_name))
+        engine.prove()
+    except Exception as error:
+        control.sendall(frame(f"{type(error).__name__}: {error}"))
+        return
+    gc.freeze()
+    control.sendall(frame(None))
+    while True:
+        request, descriptors, _, _ = socket.recv_fds(control, LENGTH.size, 1)
+        if not request:
+            return
+        [pid] = LENGTH.unpack(request)
+        if pid != FORK:
+            control.sendall(frame(_reap(pid)))
+            continue
+        template = os.getpid()
+        with socket.socket(fileno=descriptors[0]) as connection:
+            if (pid := os.fork()) == 0:
+                control.close()
+                _become_evaluator(connection, engine, template, memory_limit_bytes)
+        control.sendall(frame(pid))
+
+
+def _become_evaluator(
+    connection: socket.socket, engine: Engine, template: int, memory_limit_bytes: int
+) -> NoReturn:
+    try:
+        die_with(template)
+        # Heartbeats and the store come first, for processor time and when memory runs out.
+        os.nice(_NICENESS)
+        with contextlib.suppress(OSError):
+            Path("/proc/self/oom_score_adj").write_text("1000")
+        with contextlib.suppress(ValueError):  # A lower limit is already in force.
+            resource.setrlimit(resource.RLIMIT_DATA, (memory_limit_bytes, memory_limit_bytes))
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        serve(connection, engine)
+    finally:
+        os._exit(0)
+
+
+def _reap(pid: int) -> Ending:
+    os.kill(pid, signal.SIGKILL)
+    _, status, usage = os.wait4(pid, 0)
+    cpu_s = usage.ru_utime + usage.ru_stime
+    return Ending(os.waitstatus_to_exitcode(status), cpu_s, usage.ru_maxrss * _MAXRSS_BYTES)
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(ConnectionError):
+        name, descriptor, parent, limit = sys.argv[1:]
+        main(name, socket.socket(fileno=int(descriptor)), int(parent), int(limit))
