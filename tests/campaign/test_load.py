@@ -12,7 +12,8 @@ from fabricsearch.campaign.load import MAX_BYTES, load_campaign, parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.template import starter_campaign
 
-EXAMPLES = sorted((Path(__file__).parents[2] / "examples").rglob("*.yaml"))
+ROOT = Path(__file__).parents[2]
+EXAMPLES = sorted([*ROOT.glob("examples/*.yaml"), *ROOT.glob("benchmarks/teams/*.yaml")])
 CLEAN = """\
 name: small
 cluster:
@@ -131,6 +132,7 @@ def test_a_name_stays_text(name):
         ("global_batch: 64", "global_batch: 64\n    gpus: 128", "more than the cluster's 64"),
         ("  gpus: 64", "\tgpus: 64", "use spaces, not tabs"),
         ("  gpus: 64", "\xa0\xa0gpus: 64", "non-breaking spaces"),
+        ("name: small", "name:\xa0small", "non-breaking spaces"),
         ("200: 64}}", "200: 64}", "not valid YAML"),
     ],
 )

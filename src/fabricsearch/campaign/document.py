@@ -132,7 +132,7 @@ def _compose(data: bytes, source: str) -> Node:
         line = error.problem_mark.line + 1
         raise InputError(f"{source}:{line}: nested deeper than {MAX_DEPTH} levels") from None
     except MarkedYAMLError as error:
-        raise InputError(_syntax_message(error, source)) from None
+        raise InputError(_syntax_message(error, data, source)) from None
     except ReaderError as error:
         line = data.count(b"\n", 0, error.position) + 1
         raise InputError(
@@ -143,11 +143,13 @@ def _compose(data: bytes, source: str) -> Node:
     return root
 
 
-def _syntax_message(error: MarkedYAMLError, source: str) -> str:
+def _syntax_message(error: MarkedYAMLError, data: bytes, source: str) -> str:
     text = f"{source}:{error.problem_mark.line + 1}: not valid YAML: "
     if error.context and error.context_mark:
         text += f"{error.context} (line {error.context_mark.line + 1}), "
     advice = "check the indentation, and put quotes around text that holds : # [ ] { } or a comma"
     if "\\t" in error.problem:
         advice = "use spaces, not tabs"
+    elif "\N{NO-BREAK SPACE}".encode() in data:
+        advice = "replace the file's non-breaking spaces with ordinary ones"
     return f"{text}{error.problem}; {advice}"

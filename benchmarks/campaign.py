@@ -1,0 +1,77 @@
+"""Time one campaign through `fabricsearch run`: wall time, core-seconds and peak memory.
+
+python -m benchmarks.campaign [examples/16k.yaml] [--evaluations 20000] [--workers N]
+"""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+
+SAMPLE_INTERVAL_S = 1.0
+
+
+@dataclass
+class Usage:
+    """What a tree of processes has used, sampled while it runs."""
+
+    cpu_s: dict[int, float] = field(default_factory=dict)
+    peak_total_bytes: int = 0
+    peak_process_bytes: int = 0
+
+    def sample(self, root: psutil.Process) -> None:
+        total_bytes = 0
+        for process in [root, *root.children(recursive=True)]:
+            with contextlib.suppress(psutil.Error):
+                times, memory = process.cpu_times(), process.memory_full_info()
+                self.cpu_s[process.pid] = times.user + times.system
+                total_bytes += memory.pss  # Pages that processes share are counted once.
+                self.peak_process_bytes = max(self.peak_process_bytes, memory.rss)
+        self.peak_total_bytes = max(self.peak_total_bytes, total_bytes)
+
+
+def measure(campaign: Path, options: list[str]) -> dict[str, object]:
+    """Run the campaign in a new folder."""
+    with tempfile.TemporaryDirectory() as out:
+        command = [sys.executable, "-m", "fabricsearch", "run", str(campaign), "--out", out]
+        usage, started = Usage(), time.monotonic()
+        with psutil.Popen(command + options, stdout=subprocess.DEVNULL) as run:
+            while run.poll() is None:
+                usage.sample(run)
+                with contextlib.suppress(psutil.TimeoutExpired):
+                    run.wait(SAMPLE_INTERVAL_S)
+        wall_s = time.monotonic() - started
+        status = json.loads(Path(out, "status.json").read_bytes())
+        front = json.loads(Path(out, "front.json").read_bytes())
+    if status["state"] != "done":
+        raise SystemExit(f"the campaign ended as {status['state']}")
+    return {
+        "wall_s": round(wall_s, 1),
+        "core_s": round(sum(usage.cpu_s.values())),
+        "peak_total_mb": usage.peak_total_bytes // 10**6,
+        "peak_process_mb": usage.peak_process_bytes // 10**6,
+        "saved": status["saved"],
+        "failed": status["failed"],
+        "front": len(front["members"]),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campaign", type=Path, nargs="?", default=Path("examples/16k.yaml"))
+    parser.add_argument("--evaluations", default="20000")
+    arguments, run_options = parser.parse_known_args()
+    measure(Path("examples/256.yaml"), ["--evaluations", "20"])  # Compiles the kernels.
+    options = ["--evaluations", arguments.evaluations, *run_options]
+    print(json.dumps(measure(arguments.campaign, options)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,69 @@
+# Heavy: three mixtures of experts, four tiers and four ports a GPU, hashed.
+# Prices are illustrative.
+name: heavy-ecmp
+cluster:
+  gpus: 16384
+hardware:
+  switches:
+    - {name: 12.8T, price: 13000, watts: 550, ports: {400: 32, 200: 64}}
+    - {name: 25.6T, price: 19000, watts: 750, ports: {800: 32, 400: 64, 200: 128}}
+    - {name: 51.2T, price: 37000, watts: 913, ports: {800: 64, 400: 128, 200: 256}}
+  nics:
+    - {name: 1x400G, ports: 1, gbps: 400, price: 1700, watts: 25}
+    - {name: 2x200G, ports: 2, gbps: 200, price: 1800, watts: 25}
+    - {name: 2x400G, ports: 2, gbps: 400, price: 2400, watts: 40}
+    - {name: 4x200G, ports: 4, gbps: 200, price: 2600, watts: 42}
+    - {name: 1x800G, ports: 1, gbps: 800, price: 2300, watts: 40}
+  cables:
+    - {name: dac-200, gbps: 200, max_m: 3, price: 90}
+    - {name: dac-400, gbps: 400, max_m: 3, price: 160}
+    - {name: dac-800, gbps: 800, max_m: 2, price: 220}
+    - {name: optic-200, gbps: 200, max_m: 500, price: 700, price_per_m: 1, watts: 10}
+    - {name: optic-400, gbps: 400, max_m: 500, price: 1300, price_per_m: 1, watts: 18}
+    - {name: optic-800, gbps: 800, max_m: 500, price: 2400, price_per_m: 1, watts: 30}
+workloads:
+  - name: moe-256
+    model:
+      layers: 61
+      hidden: 7168
+      seq_len: 4096
+      ffn_hidden: 18432
+      gated: true
+      vocab: 129280
+      experts: 256
+      top_k: 8
+      expert_hidden: 2048
+      moe_layers: 58
+    parallel: {pp: 8, ep: 256}
+    global_batch: 32768
+  - name: moe-128
+    model:
+      layers: 48
+      hidden: 5120
+      seq_len: 4096
+      ffn_hidden: 16384
+      gated: true
+      experts: 128
+      top_k: 2
+      expert_hidden: 8192
+      moe_layers: 24
+    parallel: {pp: 4, ep: 128}
+    global_batch: 32768
+  - name: mixtral
+    model:
+      layers: 56
+      hidden: 6144
+      seq_len: 4096
+      ffn_hidden: 16384
+      gated: true
+      kv_ratio: 0.1667
+      experts: 8
+      top_k: 2
+    parallel: {tp: 2, pp: 8, ep: 8}
+    global_batch: 16384
+routing: ecmp
+limits:
+  max_tiers: 4
+search:
+  evaluations: 100000
+  seed: 9
