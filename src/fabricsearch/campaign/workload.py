@@ -6,6 +6,9 @@ from pydantic import Field
 
 from fabricsearch.campaign.fields import AnyCase, Count, Name, Section, Share, derived
 
+# Bounds micro-batches x pp x virtual_stages, and micro-batches x moe_layers.
+MAX_PASSES = 200_000
+
 Axis = Annotated[Literal["tp", "dp", "pp"], AnyCase]
 
 
@@ -33,7 +36,7 @@ class Model(Section):
     expert_hidden: Count = derived()
     """Width of one expert. Default: ffn_hidden."""
     moe_layers: Annotated[int, Field(ge=0, le=1024)] = derived()
-    """Layers that have experts. Default: all of them, if there are experts."""
+    """Layers that have experts, evenly spread. Default: all of them, if there are experts."""
 
 
 class Parallel(Section):
@@ -50,7 +53,7 @@ class Parallel(Section):
     virtual_stages: Annotated[int, Field(ge=1, le=64)] = 1
     """Model chunks on each stage (interleaved 1F1B)."""
     order: tuple[Axis, Axis, Axis] = ("tp", "dp", "pp")
-    """Rank order, fastest first."""
+    """Rank order, fastest first. With tp above 1 it starts with tp, which stays in a server."""
 
 
 class Workload(Section):
@@ -76,8 +79,21 @@ class Workload(Section):
     gradient_bytes: Annotated[float, Field(gt=0, le=16)] = 2
     """Bytes sent for each gradient."""
     activation_bytes: Annotated[float, Field(gt=0, le=16)] = 2
-    """Bytes sent for each element of a token's activation."""
+    """Bytes sent for each element of a token's activation, between stages and within TP."""
+    token_bytes: Annotated[float, Field(gt=0, le=16)] = 2
+    """Bytes for each element of a token sent to or from an expert. FP8 out and BF16 back is 1.5."""
     dp_overlap: Share = 0
-    """Share of the gradient all-reduce that may run beside computation."""
+    """Share of the gradient all-reduce that may run beside the last micro-batch's backward pass."""
+    ep_overlap: Share = 0
+    """Share of each expert all-to-all that may run beside the computation before it."""
+    tp_overlap: Share = 0
+    """Share of the tensor-parallel time on the scale-up links that computation hides."""
+    pp_overlap: bool = True
+    """False makes a stage wait for each send to the next stage before it computes again."""
     flows_per_pair: Annotated[int, Field(ge=1, le=64)] = 1
     """Flows between two GPUs on each pair of ports. ECMP hashes each on its own."""
+
+    @property
+    def micro_batches(self) -> int:
+        """Micro-batches that one pipeline runs in a step. A partly filled one counts whole."""
+        return -(-self.global_batch // (self.parallel.dp * self.micro_batch))

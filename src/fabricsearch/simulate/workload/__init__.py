@@ -1,0 +1,1 @@
+"""The workload model that the screen and the fine stage share."""

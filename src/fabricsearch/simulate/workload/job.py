@@ -1,0 +1,118 @@
+"""A workload placed on GPUs: everything about a step that does not depend on the wiring."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.workload import Workload
+from fabricsearch.simulate.workload.costs import Costs, Floats, scale_up_s, workload_costs
+from fabricsearch.simulate.workload.schedule import Schedule, pipeline_schedule
+from fabricsearch.simulate.workload.traffic import (
+    Gpus,
+    Round,
+    Traffic,
+    all_reduce_rounds,
+    bytes_within_servers,
+    members_per_server,
+    placement,
+    rank_grid,
+    traffic_between,
+)
+
+SCATTERED = 0
+"""The shuffle that scores use."""
+
+
+class PhaseTimes(NamedTuple):
+    """For each stage: the rounds of its all-reduce, one send each way, and one all-to-all."""
+
+    all_reduce_s: Floats
+    send_forward_s: Floats
+    send_backward_s: Floats
+    all_to_all_s: Floats
+
+
+class Job(NamedTuple):
+    """Traffic that the workload lacks has no rows."""
+
+    workload: Workload
+    schedule: Schedule
+    compute_s: Floats
+    """Of each pass in the schedule."""
+    all_to_alls: NDArray[np.int64]
+    """In each pass."""
+    send_forward: Traffic
+    send_backward: Traffic
+    all_to_all: Traffic
+    all_reduce: tuple[Round, ...]
+    """One after another: the dense gradients' rounds, then the experts'."""
+    server_reduce_s: Floats
+    """For each stage, the part of the all-reduce that comes before and after those rounds."""
+    within_servers: PhaseTimes
+    """What the phases take if the fabric takes no time, and only the scale-up links do."""
+
+
+def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) -> Job:
+    """The job packed (None), or on shuffled servers. Build it once a campaign."""
+    parallel = workload.parallel
+    costs, schedule = workload_costs(workload, cluster), pipeline_schedule(workload)
+    grid = rank_grid(workload, placement(cluster, shuffle))
+    forward, backward = (_pipeline_traffic(workload, costs, grid, way) for way in (1, -1))
+    expert_groups = grid.reshape(parallel.pp, -1, parallel.ep)
+    has_experts = costs.forward_all_to_alls.reshape(-1, parallel.pp).any(axis=0)
+    all_to_all = traffic_between(
+        expert_groups, expert_groups, np.where(has_experts, costs.expert_message_bytes, 0.0)
+    )
+    rounds, server_reduce_s = _all_reduce(workload, cluster, costs, grid)
+
+    def local_s(traffic: Traffic) -> Floats:
+        sent_bytes = bytes_within_servers(traffic, parallel.pp, cluster.gpus_per_server)
+        return scale_up_s(sent_bytes, cluster)
+
+    rounds_s = sum((r.steps * local_s(r.traffic) for r in rounds), np.zeros(parallel.pp))
+    way = schedule.backward.astype(np.int64), schedule.chunk
+    return Job(
+        workload,
+        schedule,
+        np.stack([costs.forward_s, costs.backward_s])[way],
+        np.stack([costs.forward_all_to_alls, costs.backward_all_to_alls])[way],
+        forward,
+        backward,
+        all_to_all,
+        rounds,
+        server_reduce_s,
+        PhaseTimes(rounds_s, local_s(forward), local_s(backward), local_s(all_to_all)),
+    )
+
+
+def _pipeline_traffic(workload: Workload, costs: Costs, grid: Gpus, way: int) -> Traffic:
+    stages = workload.parallel.pp
+    stage_bytes = np.full(stages, costs.pipeline_message_bytes)
+    if workload.parallel.virtual_stages == 1 or stages == 1:
+        stage_bytes[-1 if way == 1 else 0] = 0
+    senders = grid.reshape(stages, -1, 1)
+    return traffic_between(senders, np.roll(senders, -way, axis=0), stage_bytes)
+
+
+def _all_reduce(
+    workload: Workload, cluster: Cluster, costs: Costs, grid: Gpus
+) -> tuple[tuple[Round, ...], Floats]:
+    """Members that share a server reduce there first, so that each sends its own share onward."""
+    stages = workload.parallel.pp
+    by_expert = grid.reshape(stages, workload.copies, -1, workload.parallel.ep)
+    rounds: list[Round] = []
+    server_s = np.zeros(stages)
+    for ranks, held_bytes in (
+        (grid, costs.dense_gradient_bytes),
+        (by_expert, costs.expert_gradient_bytes),
+    ):
+        groups = ranks.swapaxes(2, 3).reshape(stages, -1, ranks.shape[2])
+        local = members_per_server(groups, cluster.gpus_per_server)
+        servers = groups.shape[2] // local
+        by_place = groups.reshape(stages, -1, servers, local).swapaxes(2, 3)
+        across = by_place.reshape(stages, -1, servers)
+        rounds += all_reduce_rounds(across, held_bytes / local, workload.collective)
+        server_s += scale_up_s(held_bytes * (2 * (local - 1) / local), cluster)
+    return tuple(rounds), server_s
