@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fabricsearch.fabric.jit import kernel
+from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job, PhaseTimes
 from fabricsearch.simulate.workload.schedule import NO_PASS, Schedule
 
@@ -40,9 +41,9 @@ def step_time_s(
 @kernel
 def _longest_path_s(
     schedule: Schedule,
-    compute_s: NDArray[np.float64],
+    compute_s: Floats,
     all_to_alls: NDArray[np.int64],
-    server_reduce_s: NDArray[np.float64],
+    server_reduce_s: Floats,
     phases: PhaseTimes,
     overlap: _Overlap,
 ) -> float:
