@@ -1,0 +1,79 @@
+"""Everything that the report and the pages say about a campaign as a whole."""
+
+from dataclasses import dataclass
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
+from fabricsearch.report import text
+from fabricsearch.report.document import Section, Table
+from fabricsearch.report.point import points
+from fabricsearch.report.records import Front, Status
+from fabricsearch.report.rivals import rivals_section, textbook_section
+from fabricsearch.simulate.result import Result
+
+OWN_WIRINGS_SHOWN = 10
+
+
+@dataclass(frozen=True)
+class Overview:
+    """A campaign and one stage's front."""
+
+    campaign: Campaign
+    status: Status
+    front: Front
+    marked: list[Result]
+    """That stage's textbook designs and users' own wirings, on the front or not."""
+
+    def own_wirings(self) -> list[Result]:
+        """The users' latest wirings, newest first."""
+        own = [result for result in self.marked if result.source == "user"]
+        return sorted(own, key=lambda result: -result.position)[:OWN_WIRINGS_SHOWN]
+
+
+def benchmark_sections(overview: Overview) -> list[Section]:
+    """How the users' own wirings and the textbook designs fare against the front."""
+    front = points(overview.front.members)
+    sections = [
+        rivals_section(point, front) for own in overview.own_wirings() for point in points([own])
+    ]
+    if textbook := points(result for result in overview.marked if result.known_as):
+        sections.append(textbook_section(textbook, front))
+    return sections
+
+
+def question_section(campaign: Campaign) -> Section:
+    """What the campaign asked, for a reader who has not seen its file."""
+    cluster, limits = campaign.cluster, campaign.limits
+    routing = {"ecmp": "hashed to one path (ECMP)", "spray": "sprayed over all shortest paths"}
+    bounds = [text.count(limits.max_tiers, "tier"), text.count(limits.max_nics_per_gpu, "NIC")]
+    bounds[1] += " a GPU"
+    bounds += [f"a cost of {text.money(limits.max_cost)}"] if limits.max_cost else []
+    bounds += [text.power(limits.max_watts)] if limits.max_watts else []
+    bounds += [text.count(limits.max_switches, "switch")] if limits.max_switches else []
+    return Section(
+        "What was asked",
+        [
+            f"{text.count(cluster.gpus, 'GPU')} in servers of {cluster.gpus_per_server}, each "
+            f"sustaining {cluster.gpu_tflops:g} TFLOP/s. Flows are {routing[campaign.routing]}. "
+            f"At most {text.listed(bounds)}.",
+            "Step time is the weighted geometric mean over these workloads, with a weight of "
+            f"{cluster.scattered_share:.0%} on a scattered placement of the servers.",
+        ],
+        Table(
+            ["Workload", "Model", "Weight", "GPUs", "TP", "PP", "DP", "EP", "Batch"],
+            [_workload_row(workload) for workload in campaign.workloads],
+            words=(0, 1),
+        ),
+    )
+
+
+def _workload_row(workload: Workload) -> list[str]:
+    model, parallel = workload.model, workload.parallel
+    size = f"{model.layers} layers of {model.hidden:,}"
+    numbers = (workload.gpus, parallel.tp, parallel.pp, parallel.dp, parallel.ep)
+    return [
+        workload.name + (f" ({workload.copies} copies)" if workload.copies > 1 else ""),
+        f"{size}, {model.experts} experts" if model.experts else size,
+        f"{workload.weight:g}",
+        *(f"{number:,}" for number in (*numbers, workload.global_batch)),
+    ]

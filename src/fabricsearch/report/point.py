@@ -1,0 +1,84 @@
+"""A scored result as a point of the plot and a row of a table."""
+
+import math
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from fabricsearch.report import text
+from fabricsearch.search.family import family_of
+from fabricsearch.simulate.result import Result, Stage
+
+KEY_DIGITS = 8
+COLUMNS = ["Wiring", "Family", "Cost", "Step time", "Resilience", "Worst switch down", "Power"]
+
+# Differences in step time below these shares mean nothing, even where no hashing is involved.
+RESOLUTION: dict[Stage, float] = {"screen": 0.005, "fine": 0.001}
+
+
+class Point(Struct, frozen=True):
+    """The scores of a result that has them."""
+
+    result: Result
+    cost: float
+    step_time_s: float
+    resilience: float
+    watts: float
+
+    @property
+    def key(self) -> str:
+        return self.result.key
+
+    @property
+    def name(self) -> str:
+        """The start of the key, and whose wiring it is if it is not the search's own."""
+        origin = self.result.known_as or ("yours" if self.result.source == "user" else None)
+        return self.key[:KEY_DIGITS] + (f" ({origin})" if origin else "")
+
+    @property
+    def survives(self) -> bool:
+        """Whether every GPU stays connected, whichever switch fails."""
+        return not self.result.gpus_cut_off
+
+    @property
+    def worst_failure(self) -> str:
+        if self.result.failure_slowdown is None:
+            return f"{text.count(self.result.gpus_cut_off or 0, 'GPU')} cut off"
+        return f"{text.percent(self.result.failure_slowdown - 1)} slower"
+
+    def cells(self) -> list[str]:
+        """Its row under `COLUMNS`."""
+        return [
+            self.name,
+            family_of(self.result.design),
+            text.money(self.cost),
+            text.seconds(self.step_time_s),
+            f"{self.resilience:.3f}",
+            self.worst_failure,
+            text.power(self.watts),
+        ]
+
+    def noise(self, other: "Point") -> float:
+        """The share by which two step times can differ through the simulator's error alone."""
+        errors = ((p.result.step_time_error_s or 0) / p.step_time_s for p in (self, other))
+        return max(2 * math.hypot(*errors), RESOLUTION[self.result.stage])
+
+    def as_fast_as(self, other: "Point") -> bool:
+        """Whether the simulator cannot tell their step times apart."""
+        return math.isclose(self.step_time_s, other.step_time_s, rel_tol=self.noise(other))
+
+    def ties_with(self, other: "Point") -> bool:
+        """Whether it can tell neither step time nor resilience apart. Cost has no error."""
+        return self.as_fast_as(other) and math.isclose(
+            self.resilience, other.resilience, rel_tol=self.noise(other)
+        )
+
+
+def points(results: Iterable[Result]) -> list[Point]:
+    """The scored results, cheapest first."""
+    scored = [
+        Point(r, r.cost, r.step_time_s, r.resilience, r.watts or 0)
+        for r in results
+        if r.cost is not None and r.step_time_s is not None and r.resilience is not None
+    ]
+    return sorted(scored, key=lambda p: (p.cost, p.step_time_s, -p.resilience, p.key))

@@ -1,0 +1,81 @@
+"""Views for the terminal. Each is a rich renderable in which users' text is only text."""
+
+from collections.abc import Iterable
+
+import rich.box
+import rich.table
+from rich.console import Group, RenderableType
+from rich.text import Text
+
+from fabricsearch.report.document import Section, Table
+from fabricsearch.report.overview import Overview, benchmark_sections
+from fabricsearch.report.point import COLUMNS, points
+from fabricsearch.report.progress import progress_line, stage_note, trust_section
+from fabricsearch.report.records import Front, Status
+from fabricsearch.report.rivals import rivals_section
+from fabricsearch.report.shortlist import shortlist_section
+from fabricsearch.report.text import printable
+from fabricsearch.simulate.result import Result
+
+
+def front_view(front: Front) -> RenderableType:
+    """Every member, cheapest first."""
+    table = Table(COLUMNS, [point.cells() for point in points(front.members)], words=(0, 1))
+    return sections_view([Section("Front", [stage_note(front)], table)])
+
+
+def shortlist_view(overview: Overview) -> RenderableType:
+    """The finalists, and what beats the textbook designs and the users' own wirings."""
+    front = overview.front
+    heading = Section(overview.status.name, [stage_note(front)])
+    return sections_view([heading, shortlist_section(front.members), *benchmark_sections(overview)])
+
+
+def rivals_view(result: Result, front: Front) -> RenderableType:
+    """A scored wiring, and the members of a front of the same stage that beat it."""
+    members = points(front.members)
+    return sections_view(rivals_section(point, members) for point in points([result]))
+
+
+def status_view(status: Status) -> RenderableType:
+    """Progress, and whether to search longer."""
+    heading = Section(f"{status.name} ({status.id})", [progress_line(status)])
+    return sections_view([heading, trust_section(status)])
+
+
+def statuses_view(statuses: Iterable[Status]) -> RenderableType:
+    """A line for each campaign."""
+    rows = [[s.id, s.name, s.team, progress_line(s)] for s in statuses]
+    return _table(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
+
+
+def sections_view(sections: Iterable[Section]) -> RenderableType:
+    """Sections, one under another."""
+    parts: list[RenderableType] = []
+    for section in sections:
+        parts.append(Text(printable(section.title), style="bold"))
+        parts += [Text(printable(sentence)) for sentence in section.sentences]
+        if section.table and section.table.rows:
+            parts += ["", _table(section.table)]
+        parts.append("")
+    return Group(*parts[:-1])
+
+
+def _table(table: Table) -> rich.table.Table:
+    view = rich.table.Table(
+        box=rich.box.SIMPLE_HEAD, show_edge=False, pad_edge=False, collapse_padding=True
+    )
+    for index, title in enumerate(table.columns):
+        # A narrow terminal folds words. It never cuts a key or a number short.
+        is_words = index in table.words
+        view.add_column(
+            Text(printable(title)),
+            justify="left" if is_words else "right",
+            overflow="fold",
+            min_width=None if is_words else max((len(r[index]) for r in table.rows), default=0),
+        )
+    for row in table.rows:
+        view.add_row(*(Text(printable(cell)) for cell in row))
+    if table.total:
+        view.add_row(*(Text(printable(cell)) for cell in table.total), style="bold")
+    return view

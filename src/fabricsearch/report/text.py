@@ -1,0 +1,83 @@
+"""Numbers as people read them, and users' names as harmless text."""
+
+import csv
+import io
+import re
+from collections.abc import Iterable, Sequence
+
+MISSING = "n/a"
+
+# Control characters drive a terminal, and the direction marks reorder the text around them.
+_CONTROL = re.compile("[\x00-\x1f\x7f-\x9f\u2028\u2029\u202a-\u202e\u2066-\u2069\ufffe\uffff]")
+_FORMULA = re.compile(r"\s*[=+\-@]")
+
+
+def printable(text: str) -> str:
+    """The text with every control character spelt out, as in `\\x1b`."""
+    return _CONTROL.sub(lambda match: ascii(match[0])[1:-1], text)
+
+
+def inert(text: str) -> str:
+    """The text as a CSV cell that a spreadsheet shows, and does not run as a formula."""
+    text = printable(text)
+    return f"'{text}" if _FORMULA.match(text) else text
+
+
+def csv_text(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
+    """A CSV file. Callers pass users' names through `inert`, once a name and not once a row."""
+    buffer = io.StringIO()
+    writer = csv.writer(buffer, lineterminator="\n")
+    writer.writerow(columns)
+    writer.writerows(rows)
+    return buffer.getvalue()
+
+
+def money(amount: float) -> str:
+    """A rounded price, as in `57.28M`. A campaign names no currency."""
+    if abs(amount) >= 1e6:
+        return f"{amount / 1e6:,.{2 if abs(amount) >= 1e7 else 3}f}M"
+    return f"{amount:,.0f}"
+
+
+def seconds(time_s: float) -> str:
+    """A simulated time, to four figures."""
+    return f"{time_s:,.0f} s" if time_s >= 1000 else f"{time_s:#.4g} s" if time_s else "0 s"
+
+
+def power(watts: float) -> str:
+    """Power in W or kW."""
+    return f"{watts / 1000:,.{0 if watts >= 1e5 else 1}f} kW" if watts >= 1000 else f"{watts:.0f} W"
+
+
+def duration(time_s: float) -> str:
+    """A wait, as in `3 min 20 s`."""
+    minutes, whole_s = divmod(round(time_s), 60)
+    if minutes >= 60:
+        return f"{minutes // 60} h {minutes % 60} min"
+    return f"{minutes} min {whole_s} s" if minutes else f"{whole_s} s"
+
+
+def percent(share: float) -> str:
+    """A share, with enough figures to tell small ones apart."""
+    return f"{share:,.{2 if 0 < abs(share) < 0.01 else 1}%}"
+
+
+def change(value: float, reference: float) -> str:
+    """How far a value is from a reference, as in `+3.2%`."""
+    if value == reference:
+        return "same"
+    if not reference:
+        return MISSING
+    return ("+" if value > reference else "") + percent(value / reference - 1)
+
+
+def count(number: int, noun: str, plural: str = "") -> str:
+    """A number and its noun, as in `1 switch` or `1,024 switches`."""
+    if number != 1:
+        noun = plural or noun + ("es" if noun.endswith(("ch", "sh")) else "s")
+    return f"{number:,} {noun}"
+
+
+def listed(items: Sequence[str]) -> str:
+    """Items in a sentence: `a, b and c`."""
+    return " and ".join(filter(None, [", ".join(items[:-1]), *items[-1:]]))
