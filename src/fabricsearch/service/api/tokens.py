@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from fabricsearch.store.base import Span, Store, Transaction, prefix
 
-Role = Literal["admin", "team", "worker"]
+Role = Literal["admin", "team", "worker", "monitor"]
 
 _PREFIX = b"tokens/"
 _ID_DIGITS = 16
@@ -21,7 +21,7 @@ class Grant(Struct, frozen=True):
     """What a token allows.
 
     A team reaches its own campaigns. An admin reaches all campaigns and manages tokens. A worker
-    takes work and submits scores, and nothing else.
+    takes work and submits scores, and a monitor reads metrics; neither does anything else.
     """
 
     role: Role

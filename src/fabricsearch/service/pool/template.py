@@ -5,7 +5,6 @@ never loads numba. Run as `python -m fabricsearch.service.pool.template ENGINE F
 """
 
 import contextlib
-import ctypes
 import gc
 import importlib
 import os
@@ -16,32 +15,20 @@ import sys
 from pathlib import Path
 from typing import NoReturn, cast
 
+from fabricsearch.service.lifetime import die_with
 from fabricsearch.service.pool.evaluator import serve
 from fabricsearch.service.pool.job import LENGTH, Ending, Engine, frame
 
 FORK = 0
 """A request is this, sent with the socket to serve, or the process to end and reap."""
 
-_PR_SET_PDEATHSIG = 1
 _NICENESS = 5
 _MAXRSS_BYTES = 1 if sys.platform == "darwin" else 1024
-
-
-def die_with(parent: int) -> None:
-    """Have Linux kill this process when its parent ends, however that happens.
-
-    Elsewhere a process ends when it next uses its socket.
-    """
-    if sys.platform == "linux":
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent:
-        os._exit(0)
 
 
 def main(engine_name: str, control: socket.socket, agent: int, memory_limit_bytes: int) -> None:
     """Report the proof's failure, or None, and then answer requests until the agent hangs up."""
     die_with(agent)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     try:
         engine = cast(Engine, importlib.import_module(engine_name))
         engine.prove()

@@ -1,0 +1,99 @@
+"""Put the API together and serve it."""
+
+import contextlib
+import socket
+import ssl
+from collections.abc import AsyncIterator
+from functools import cache
+
+import msgspec
+from aiohttp import web
+
+from fabricsearch.service.api import campaign_routes, token_routes
+from fabricsearch.service.api.call import BACKEND, Backend, Call, reply
+from fabricsearch.service.api.metrics import Metrics
+from fabricsearch.service.api.middleware import check_token, json_errors
+from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.api.openapi import openapi_schema, package_version
+from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.shapes import Health
+from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
+from fabricsearch.store.base import Span, Store, Unavailable
+
+ADMIN_TEAM = "admin"
+_OFFLOAD_PROCESSES = 4
+_BACKLOG = 4096
+_METRICS = web.AppKey("metrics", Metrics)
+
+
+@contextlib.asynccontextmanager
+async def serve_api(
+    server: "Server",
+    store: Store,
+    *,
+    admin_token: str,
+    worker_token: str,
+    listener: socket.socket,
+    tls: ssl.SSLContext | None,
+) -> AsyncIterator[None]:
+    """Answer clients, browsers and workers on a bound socket."""
+    bootstrap = {
+        token_hash(admin_token): Grant("admin", ADMIN_TEAM),
+        token_hash(worker_token): Grant("worker", "workers"),
+    }
+    metrics = Metrics(lambda: server.counters)
+    offload = Offload(_OFFLOAD_PROCESSES)
+    app = web.Application(middlewares=[metrics.observe, json_errors, check_token])
+    app[BACKEND] = Backend(server.campaigns, store, Tokens(store, bootstrap), offload)
+    app[_METRICS] = metrics
+    app.on_response_prepare.append(_add_headers)
+    for operation in OPERATIONS:
+        app.router.add_route(operation.method, operation.path, operation.handle)
+    app.router.add_get("/internal/worker", server.hub.serve)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
+    await runner.setup()
+    try:
+        await web.SockSite(runner, listener, ssl_context=tls, backlog=_BACKLOG).start()
+        yield
+    finally:
+        await runner.cleanup()
+        offload.close()
+
+
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.setdefault("Cache-Control", "no-store")
+    response.headers["X-Content-Type-Options"] = "nosniff"
+
+
+async def health(call: Call) -> web.Response:
+    """Whether this server can reach a majority of the store."""
+    await call.backend.store.read(Span(b"health"))
+    return reply(Health(ok=True, version=package_version()))
+
+
+async def prometheus(call: Call) -> web.Response:
+    """This server's metrics, for Prometheus."""
+    usage = None
+    with contextlib.suppress(Unavailable):
+        usage = await call.backend.store.usage()
+    text = call.request.app[_METRICS].render(usage)
+    return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4"})
+
+
+async def openapi(call: Call) -> web.Response:
+    """This schema."""
+    return reply(_encoded_schema())
+
+
+@cache
+def _encoded_schema() -> bytes:
+    return msgspec.json.encode(openapi_schema(OPERATIONS))
+
+
+OPERATIONS = [
+    *campaign_routes.OPERATIONS,
+    *token_routes.OPERATIONS,
+    Operation("GET", "/healthz", health, Health),
+    Operation("GET", "/metrics", prometheus, str, media_type="text/plain"),
+    Operation("GET", "/openapi.json", openapi, dict),
+]

@@ -1,0 +1,101 @@
+"""What a handler needs of its request: the caller, the service, and checked input."""
+
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.api.tokens import Grant, Tokens
+from fabricsearch.service.campaigns import Campaigns
+from fabricsearch.store.base import Store
+
+T = TypeVar("T")
+
+SMALL_BODY_BYTES = 16 * 1024
+
+
+@dataclass(frozen=True)
+class Backend:
+    """Everything that stands behind the API."""
+
+    campaigns: Campaigns
+    store: Store
+    tokens: Tokens
+    offload: Offload
+
+
+BACKEND = web.AppKey("backend", Backend)
+GRANT = web.RequestKey("grant", Grant)
+
+
+class Call:
+    """One request."""
+
+    def __init__(self, request: web.Request) -> None:
+        self.request = request
+        self.backend = request.app[BACKEND]
+        self.campaigns = self.backend.campaigns
+
+    @property
+    def grant(self) -> Grant:
+        """What the caller's token allows."""
+        return self.request[GRANT]
+
+    @property
+    def team(self) -> str | None:
+        """The team whose campaigns the caller may reach, or None for all."""
+        return None if self.grant.role == "admin" else self.grant.team
+
+    @property
+    def id(self) -> str:
+        """The campaign or token that the path names."""
+        return self.request.match_info["id"]
+
+    async def campaign(self) -> Campaign:
+        """The input of the campaign that the path names."""
+        return await self.campaigns.campaign(self.team, self.id)
+
+    def query(self, kind: type[T]) -> T:
+        """The query string, as a struct."""
+        try:
+            return msgspec.convert(dict(self.request.query), kind, strict=False)
+        except (msgspec.ValidationError, UnicodeError) as error:
+            raise InputError(f"In the query: {error}") from None
+
+    async def body(self, kind: type[T]) -> T:
+        """A small JSON body, as a struct."""
+        return decode_body(await self.read(SMALL_BODY_BYTES), kind)
+
+    async def read(self, max_bytes: int) -> bytes:
+        """The body. One that is too large is refused without being read to its end."""
+        chunks: list[bytes] = []
+        size = 0
+        while max(size, self.request.content_length or 0) <= max_bytes:
+            try:
+                chunk = await self.request.content.readany()
+            except web.RequestPayloadError:
+                raise web.HTTPBadRequest(text="The body could not be decoded.") from None
+            if not chunk:
+                return b"".join(chunks)
+            chunks.append(chunk)
+            size += len(chunk)
+        message = f"The body is over the limit of {max_bytes:,} bytes."
+        raise web.HTTPRequestEntityTooLarge(max_bytes, size, text=message)
+
+
+def decode_body(body: bytes, kind: type[T]) -> T:
+    """A JSON body, as a struct."""
+    try:
+        return msgspec.json.decode(body, type=kind)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InputError(f"In the body: {error}") from None
+
+
+def reply(value: object, status: int = 200) -> web.Response:
+    """A JSON response. Bytes are taken to be JSON already."""
+    body = value if isinstance(value, bytes) else msgspec.json.encode(value)
+    return web.Response(body=body, status=status, content_type="application/json")

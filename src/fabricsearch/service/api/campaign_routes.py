@@ -1,0 +1,177 @@
+"""Operations on campaigns."""
+
+import contextlib
+
+import msgspec
+from aiohttp import web
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.feasibility import check_feasible
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.resolve import design_from_json
+from fabricsearch.report.records import Front, Status
+from fabricsearch.service.api.call import SMALL_BODY_BYTES, Call, decode_body, reply
+from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.reuse import reused_results
+from fabricsearch.service.api.shapes import (
+    Archival,
+    Evaluation,
+    Extension,
+    FrontQuery,
+    ResultsQuery,
+    StageQuery,
+    SubmitQuery,
+)
+from fabricsearch.simulate.result import Result, Stage
+
+MAX_EVALUATION_BYTES = 128 * 2**20
+_MAX_IDEMPOTENCY_KEY = 200
+_JSON_LINES = "application/x-ndjson"
+
+
+async def submit(call: Call) -> web.Response:
+    """Start a campaign. The body is the campaign file."""
+    query = call.query(SubmitQuery)
+    key = call.request.headers.get("Idempotency-Key")
+    if key is not None and not (0 < len(key) <= _MAX_IDEMPOTENCY_KEY and key.isascii()):
+        raise InputError(f"Idempotency-Key must be 1 to {_MAX_IDEMPOTENCY_KEY} ASCII characters.")
+    data = await call.read(MAX_BYTES)
+    campaign = await call.backend.offload.run(parse_campaign, data, query.filename, check_feasible)
+    reused = await reused_results(call, query.earlier, campaign) if query.earlier else None
+    return reply(await call.campaigns.submit(call.grant.team, campaign, key, reused))
+
+
+async def list_campaigns(call: Call) -> web.Response:
+    """The status of each of the team's campaigns."""
+    return reply(await call.campaigns.statuses(call.team))
+
+
+async def status(call: Call) -> web.Response:
+    """How far a campaign has got."""
+    return reply(await call.campaigns.status(call.team, call.id))
+
+
+async def campaign_input(call: Call) -> web.Response:
+    """The campaign as it was submitted, with every default filled in."""
+    return reply((await call.campaign()).model_dump_json().encode())
+
+
+async def front(call: Call) -> web.Response:
+    """The front, now or as it was.
+
+    It is exactly the non-dominated set of the results up to its `upto`. An `upto` in the future is
+    refused.
+    """
+    query = call.query(FrontQuery)
+    return reply(await call.campaigns.front(call.team, call.id, query.stage, query.upto))
+
+
+async def marked(call: Call) -> web.Response:
+    """The results of the textbook designs and of users' own."""
+    return reply(await call.campaigns.marked(call.team, call.id, call.query(StageQuery).stage))
+
+
+async def results(call: Call) -> web.StreamResponse:
+    """Saved results, one a line, in position order and up to a whole position.
+
+    If the server fails midway, the body ends without its last chunk, which HTTP clients report.
+    """
+    query = call.query(ResultsQuery)
+    if call.request.version < (1, 1):
+        raise web.HTTPVersionNotSupported(text="HTTP/1.0 could not show a broken stream.")
+    pages = call.campaigns.results(call.team, call.id, query.stage, query.after)
+    async with contextlib.aclosing(pages):
+        first = await anext(pages, b"")
+        response = web.StreamResponse(headers={"Content-Type": _JSON_LINES})
+        await response.prepare(call.request)
+        await response.write(first)
+        async for page in pages:
+            await response.write(page)
+    await response.write_eof()
+    return response
+
+
+async def result(call: Call) -> web.Response:
+    """The saved result for one key."""
+    stage, key = call.query(StageQuery).stage, call.request.match_info["key"]
+    if found := await call.campaigns.lookup(call.team, call.id, stage, key):
+        return reply(found)
+    raise web.HTTPNotFound(text=f"The campaign has no {stage} result with the key {key}.")
+
+
+async def cable_list(call: Call) -> web.Response:
+    """A user's cable list, which results name by its hash."""
+    text = await call.campaigns.cable_list(call.team, call.id, call.request.match_info["sha256"])
+    return web.Response(text=text, content_type="text/csv")
+
+
+async def evaluate(call: Call) -> web.Response:
+    """A design's stored result. If it is new, it is scored and saved first."""
+    campaign = await call.campaign()
+    body = await call.read(MAX_EVALUATION_BYTES)
+    design, stage = _plain_genome(body) or await call.backend.offload.run(_design, body, campaign)
+    return reply(await call.campaigns.evaluate(call.team, call.id, design, stage))
+
+
+def _plain_genome(body: bytes) -> tuple[Design, Stage] | None:
+    """The common request that is too quick to be worth another process."""
+    if len(body) > SMALL_BODY_BYTES:
+        return None
+    wanted = decode_body(body, Evaluation)
+    try:
+        return msgspec.convert(wanted.design, Genome), wanted.stage
+    except msgspec.ValidationError:
+        return None
+
+
+def _design(body: bytes, campaign: Campaign) -> tuple[Design, Stage]:
+    wanted = decode_body(body, Evaluation)
+    return design_from_json(wanted.design, campaign), wanted.stage
+
+
+async def extend(call: Call) -> web.Response:
+    """Raise the budget, and search on from the saved results."""
+    return reply(await call.campaigns.extend(call.team, call.id, (await call.body(Extension)).budget))
+
+
+async def cancel(call: Call) -> web.Response:
+    """Stop a campaign. What it has saved stays."""
+    return reply(await call.campaigns.cancel(call.team, call.id))
+
+
+async def archive(call: Call) -> web.Response:
+    """Drop a finished campaign's results, and keep its input and fronts.
+
+    Download the results first. It is refused if any is newer than `upto`.
+    """
+    return reply(await call.campaigns.archive(call.team, call.id, (await call.body(Archival)).upto))
+
+
+async def delete(call: Call) -> web.Response:
+    """Delete a campaign and all that it has saved."""
+    await call.campaigns.delete(call.team, call.id)
+    return web.Response(status=204)
+
+
+_ALL, _ONE = "/v1/campaigns", "/v1/campaigns/{id}"
+_ONCE = {"Idempotency-Key": "A request that repeats this gets the campaign that the first made."}
+
+OPERATIONS = [
+    Operation("POST", _ALL, submit, Status, SubmitQuery, body=Campaign, headers=_ONCE),
+    Operation("GET", _ALL, list_campaigns, list[Status]),
+    Operation("GET", _ONE, status, Status),
+    Operation("DELETE", _ONE, delete, None),
+    Operation("GET", f"{_ONE}/campaign", campaign_input, Campaign),
+    Operation("GET", f"{_ONE}/front", front, Front, FrontQuery),
+    Operation("GET", f"{_ONE}/marked", marked, list[Result], StageQuery),
+    Operation("GET", f"{_ONE}/results", results, Result, ResultsQuery, media_type=_JSON_LINES),
+    Operation("GET", f"{_ONE}/results/{{key}}", result, Result, StageQuery),
+    Operation("GET", f"{_ONE}/cables/{{sha256}}", cable_list, str, media_type="text/csv"),
+    Operation("POST", f"{_ONE}/evaluations", evaluate, Result, body=Evaluation),
+    Operation("POST", f"{_ONE}/extend", extend, Status, body=Extension),
+    Operation("POST", f"{_ONE}/cancel", cancel, Status),
+    Operation("POST", f"{_ONE}/archive", archive, Status, body=Archival),
+]

@@ -1,0 +1,68 @@
+"""Prometheus metrics and the access log. Neither says anything of a campaign's contents."""
+
+import logging
+import time
+from collections.abc import Callable, Iterator
+
+import msgspec
+from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
+from prometheus_client.core import GaugeMetricFamily, Metric, UnknownMetricFamily
+from prometheus_client.registry import Collector
+
+from fabricsearch.service.api.call import GRANT
+from fabricsearch.service.api.middleware import route_of
+from fabricsearch.store.base import Usage
+
+_log = logging.getLogger(__name__)
+
+
+class Metrics(Collector):
+    """One server's metrics. `counters` gives the service's own, as a struct of numbers."""
+
+    def __init__(self, counters: Callable[[], msgspec.Struct]) -> None:
+        self._counters = counters
+        self._usage: Usage | None = None
+        self._registry = CollectorRegistry()
+        self._registry.register(self)
+        ProcessCollector(registry=self._registry)
+        self._durations = Histogram(
+            "fabricsearch_http_request_seconds",
+            "Time taken to answer.",
+            ["method", "route", "status"],
+            registry=self._registry,
+        )
+
+    @web.middleware
+    async def observe(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Time and log a request."""
+        started_s = time.monotonic()
+        response = await handler(request)
+        taken_s, route = time.monotonic() - started_s, route_of(request)
+        method = request.method if request.method in hdrs.METH_ALL else "other"
+        self._durations.labels(method, route, response.status).observe(taken_s)
+        routine = method == "GET" and response.status < 400
+        fields = {
+            "method": method,
+            "path": request.path,
+            "status": response.status,
+            "ms": round(taken_s * 1000, 1),
+            "team": request[GRANT].team if GRANT in request else None,
+            "peer": request.remote,
+        }
+        _log.log(logging.DEBUG if routine else logging.INFO, "request", extra=fields)
+        return response
+
+    def render(self, usage: Usage | None) -> bytes:
+        """Prometheus's text format. `usage` is None if the store did not answer."""
+        self._usage = usage
+        return generate_latest(self._registry)
+
+    def collect(self) -> Iterator[Metric]:
+        """The figures that are read at each scrape."""
+        for name, value in msgspec.structs.asdict(self._counters()).items():
+            yield UnknownMetricFamily(f"fabricsearch_{name}", name.replace("_", " "), value)
+        store = {"up": self._usage is not None, **(self._usage._asdict() if self._usage else {})}
+        for name, value in store.items():
+            yield GaugeMetricFamily(f"fabricsearch_store_{name}", name.replace("_", " "), value)

@@ -1,0 +1,53 @@
+"""Slow work, done outside the process that acknowledges results.
+
+A thread will not do: while one computes, the event loop waits for the interpreter's lock after
+every system call.
+"""
+
+import asyncio
+import multiprocessing
+import os
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from typing import TypeVar, TypeVarTuple
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.lifetime import die_with
+from fabricsearch.store.base import Unavailable
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+
+class Offload:
+    """A few child processes, each started when it is first needed."""
+
+    def __init__(self, processes: int) -> None:
+        self._processes = processes
+        self._executor: ProcessPoolExecutor | None = None
+
+    async def run(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        """Call a module's function in a child. If the child dies, the caller may try again."""
+        executor = self._executor = self._executor or ProcessPoolExecutor(
+            self._processes, multiprocessing.get_context("spawn"), die_with, (os.getpid(),)
+        )
+        try:
+            return await asyncio.wrap_future(executor.submit(_call, function, *arguments))
+        except BrokenProcessPool:
+            if self._executor is executor:
+                self.close()
+            raise Unavailable("A helper process of this server died.") from None
+
+    def close(self) -> None:
+        """Let the children go."""
+        if self._executor:
+            self._executor.shutdown(wait=False, cancel_futures=True)
+            self._executor = None
+
+
+def _call(function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+    try:
+        return function(*arguments)
+    except InputError as error:  # Its subclasses take other arguments, and would not unpickle.
+        raise InputError(*error.problems) from None

@@ -1,0 +1,31 @@
+"""The table of operations, from which both the routes and the OpenAPI schema are made."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from aiohttp import web
+
+from fabricsearch.service.api.call import Call
+
+CallHandler = Callable[[Call], Awaitable[web.StreamResponse]]
+
+
+@dataclass(frozen=True)
+class Operation:
+    """A route. Its handler's name and docstring go into the schema too."""
+
+    method: str
+    path: str
+    handler: CallHandler
+    answer: Any
+    """The type of a successful answer, or of each of its lines. None is 204 No Content."""
+    query: Any = None
+    body: Any = None
+    media_type: str = "application/json"
+    headers: dict[str, str] = field(default_factory=dict)
+    """Optional request headers, and what each does."""
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        """The handler, as aiohttp calls it."""
+        return await self.handler(Call(request))

@@ -1,0 +1,83 @@
+"""The API's own queries, bodies and answers. The client shares them, so they import no server."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct, field
+
+from fabricsearch.service.api.tokens import Role
+from fabricsearch.simulate.result import Stage
+
+Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Label = Annotated[str, Meta(min_length=1, max_length=200)]
+
+
+class _Input(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class SubmitQuery(_Input, frozen=True):
+    """How to read a submitted campaign."""
+
+    filename: Annotated[str, Meta(max_length=4096, description="Named in messages.")] = "campaign"
+    earlier: Annotated[Label | None, Meta(description="A campaign whose scores to reuse.")] = field(
+        name="from", default=None
+    )
+
+
+class StageQuery(_Input, frozen=True):
+    """One stage's results."""
+
+    stage: Stage = "fine"
+
+
+class FrontQuery(StageQuery, frozen=True):
+    """One stage's front, now or as it was."""
+
+    upto: Annotated[Position | None, Meta(description="The last position. Default: now.")] = None
+
+
+class ResultsQuery(_Input, frozen=True):
+    """A stretch of the log."""
+
+    stage: Annotated[Stage | None, Meta(description="Default: both.")] = None
+    after: Annotated[Position, Meta(description="Leave out positions up to this one.")] = 0
+
+
+class Evaluation(_Input, frozen=True):
+    """A design to score: a textbook name, a genome, a cable list, or a result that holds one."""
+
+    design: str | dict[str, Any]
+    stage: Stage = "screen"
+
+
+class Extension(_Input, frozen=True):
+    """A campaign's new total budget."""
+
+    budget: Annotated[int, Meta(ge=1)]
+
+
+class Archival(_Input, frozen=True):
+    """The last position of which the caller has a safe copy."""
+
+    upto: Position
+
+
+class NewToken(_Input, frozen=True):
+    """Who a token is for."""
+
+    team: Label
+    role: Role = "team"
+    note: Annotated[str, Meta(max_length=1000)] = ""
+
+
+class Health(Struct, frozen=True):
+    """This server can reach a majority of the store."""
+
+    ok: bool
+    version: str
+
+
+class Error(Struct, frozen=True):
+    """What went wrong. Several mistakes take a line each."""
+
+    error: str

@@ -1,0 +1,39 @@
+"""Operations on tokens."""
+
+from aiohttp import web
+
+from fabricsearch.service.api.call import Call, reply
+from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.shapes import NewToken
+from fabricsearch.service.api.tokens import Grant, Token
+
+
+async def whoami(call: Call) -> web.Response:
+    """The caller's team and role."""
+    return reply(call.grant)
+
+
+async def list_tokens(call: Call) -> web.Response:
+    """The tokens that have been created, without their secrets."""
+    return reply(await call.backend.tokens.all())
+
+
+async def create_token(call: Call) -> web.Response:
+    """Create a token. Its secret is in this answer and nowhere else."""
+    wanted = await call.body(NewToken)
+    return reply(await call.backend.tokens.create(Grant(wanted.role, wanted.team), wanted.note))
+
+
+async def revoke_token(call: Call) -> web.Response:
+    """Revoke a token, on every server at once."""
+    if not await call.backend.tokens.revoke(call.id):
+        raise web.HTTPNotFound(text=f"There is no token {call.id}.")
+    return web.Response(status=204)
+
+
+OPERATIONS = [
+    Operation("GET", "/v1/whoami", whoami, Grant),
+    Operation("GET", "/v1/tokens", list_tokens, list[Token]),
+    Operation("POST", "/v1/tokens", create_token, Token, body=NewToken),
+    Operation("DELETE", "/v1/tokens/{id}", revoke_token, None),
+]
