@@ -17,12 +17,12 @@ _CONTROL = re.compile("[\x00-\x09\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
 
 def say(text: str) -> None:
     """Print a line of plain text."""
-    print(_inert(text), flush=True)
+    print(inert(text), flush=True)
 
 
 def note(text: str) -> None:
     """Print a line of plain text on standard error."""
-    print(_inert(text), file=sys.stderr, flush=True)
+    print(inert(text), file=sys.stderr, flush=True)
 
 
 def show(view: "RenderableType") -> None:
@@ -47,5 +47,6 @@ def pretty_json(value: object) -> bytes:
     return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
 
 
-def _inert(text: str) -> str:
+def inert(text: str) -> str:
+    """The text with anything that a terminal would obey spelled out."""
     return _CONTROL.sub(lambda match: ascii(match[0])[1:-1], text)

@@ -134,7 +134,9 @@ def _design(body: bytes, campaign: Campaign) -> tuple[Design, Stage]:
 
 async def extend(call: Call) -> web.Response:
     """Raise the budget, and search on from the saved results."""
-    return reply(await call.campaigns.extend(call.team, call.id, (await call.body(Extension)).budget))
+    return reply(
+        await call.campaigns.extend(call.team, call.id, (await call.body(Extension)).budget)
+    )
 
 
 async def cancel(call: Call) -> web.Response:

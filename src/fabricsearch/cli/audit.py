@@ -1,0 +1,119 @@
+"""Check a campaign's fronts against its saved results, with none of the service's front code."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+from msgspec import Struct
+
+from fabricsearch.cli.source import Source
+from fabricsearch.report.records import Front, Status
+from fabricsearch.simulate.result import STAGES, Result, Stage
+
+
+class StageAudit(Struct, frozen=True):
+    """One stage's figures, as recomputed."""
+
+    upto: int
+    saved: int
+    front_size: int
+    front_exact: bool
+    keys_saved_twice: int
+
+
+class Audit(Struct, frozen=True):
+    """What an audit found. It is `ok` if there are no problems."""
+
+    campaign: str
+    ok: bool
+    stages: dict[Stage, StageAudit]
+    problems: list[str]
+
+
+def audit(source: Source) -> Audit:
+    """The campaign may be running: results are read last, so they cover what was read before."""
+    status = source.status()
+    fronts = {stage: source.front(stage) for stage in STAGES}
+    results = list(source.results())
+    problems = list(_log_problems(status, results))
+    stages = {}
+    for stage, front in fronts.items():
+        saved = [result for result in results if result.stage == stage]
+        prefix = [result for result in saved if result.position <= front.upto]
+        expected = non_dominated([result for result in prefix if _has_sane_scores(result)])
+        wrong = list(_front_problems(front, prefix, expected))
+        twice = [key for key, count in Counter(r.key for r in saved).items() if count > 1]
+        stages[stage] = StageAudit(front.upto, len(prefix), len(expected), not wrong, len(twice))
+        problems += [f"The {stage} front {problem}" for problem in wrong]
+        problems += _some(f"Saved twice at the {stage} stage", twice)
+        if len(prefix) < status.saved[stage]:
+            problems.append(
+                f"The status counts {status.saved[stage]:,} {stage} results, but the front that was"
+                f" read after it covers {len(prefix):,}."
+            )
+    return Audit(status.id, not problems, stages, problems)
+
+
+def non_dominated(results: list[Result]) -> list[Result]:
+    """By the definition. The first in lexicographic order is never dominated, so it is kept, all
+    that it dominates are dropped, and so on with the rest."""
+    points = np.array([(r.cost, r.step_time_s, r.resilience) for r in results], dtype=float)
+    cost, time_s, fragility = (points.reshape(-1, 3) * (1, 1, -1)).T
+    rest = np.lexsort((fragility, time_s, cost))
+    kept = []
+    while len(rest):
+        first, rest = rest[0], rest[1:]
+        kept.append(results[first])
+        better = (time_s[rest] < time_s[first]) | (fragility[rest] < fragility[first])
+        tied = (
+            (cost[rest] == cost[first])
+            & (time_s[rest] == time_s[first])
+            & (fragility[rest] == fragility[first])
+        )
+        rest = rest[better | tied]
+    return kept
+
+
+def _front_problems(front: Front, prefix: list[Result], expected: list[Result]) -> Iterator[str]:
+    should = {result.key: result for result in expected}
+    has = {member.key: member for member in front.members}
+    yield from _some("misses", sorted(should.keys() - has.keys()))
+    yield from _some("has dominated or unsaved members", sorted(has.keys() - should.keys()))
+    altered = [key for key, member in has.items() if should.get(key, member) != member]
+    yield from _some("has members that differ from the saved results", altered)
+    if len(has) < len(front.members):
+        yield "lists a member twice."
+    if front.saved != len(prefix):
+        yield f"counts {front.saved:,} results, but its prefix has {len(prefix):,}."
+    yield from _some(
+        "covers results of another simulator",
+        [result.key for result in prefix if result.simulator != front.simulator],
+    )
+
+
+def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
+    yield from _some(
+        "Out of position order", [b.key for a, b in pairwise(results) if b.position < a.position]
+    )
+    yield from _some(
+        "Scores are missing or out of range",
+        [r.key for r in results if r.outcome == "scored" and not _has_sane_scores(r)],
+    )
+    screened = sum(result.stage == "screen" and result.source != "user" for result in results)
+    if status.stopped_because == "budget" and screened < status.budget:
+        yield f"It stopped on its budget of {status.budget:,} with {screened:,} results saved."
+
+
+def _has_sane_scores(result: Result) -> bool:
+    cost, time_s, resilience = result.cost, result.step_time_s, result.resilience
+    if result.outcome != "scored" or cost is None or time_s is None or resilience is None:
+        return False
+    return 0 <= cost < math.inf and 0 < time_s < math.inf and -1 <= resilience <= 1
+
+
+def _some(problem: str, keys: list[str]) -> Iterator[str]:
+    if keys:
+        more = f" and {len(keys) - 3:,} more" if len(keys) > 3 else ""
+        yield f"{problem}: {', '.join(keys[:3])}{more}."

@@ -1,0 +1,229 @@
+"""A typed client of the HTTP API."""
+
+import math
+import os
+import secrets
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+from urllib.parse import quote
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.source import Source
+from fabricsearch.cli.transport import Broken, Request, Transport
+from fabricsearch.fabric.design import Design
+from fabricsearch.report.records import Front, Status
+from fabricsearch.service.api.shapes import NewToken
+from fabricsearch.service.api.tokens import Grant, Role, Token
+from fabricsearch.simulate.result import Result, Stage
+
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+
+_POLL_S = 0.25
+_SLOW_TIMEOUT_S = 20
+_REUSE_TIMEOUT_S = 300
+_RESULT = msgspec.json.Decoder(Result)
+_encode, _decode = msgspec.json.encode, msgspec.json.decode
+
+
+class Client:
+    """A connection to a cluster, which fails over between its servers.
+
+    Arguments default to FABRICSEARCH_SERVERS, FABRICSEARCH_TOKEN and FABRICSEARCH_CA. A call raises
+    InputError for a mistake, ServiceError for a refusal, and Unreachable after `patience_s`.
+    """
+
+    def __init__(
+        self,
+        servers: str | Sequence[str] | None = None,
+        token: str | None = None,
+        ca: str | Path | None = None,
+        patience_s: float = 20,
+    ) -> None:
+        servers = servers or _setting("FABRICSEARCH_SERVERS", "the servers' URLs, with commas")
+        if isinstance(servers, str):
+            servers = servers.replace(",", " ").split() or [servers]
+        token = (token or _setting("FABRICSEARCH_TOKEN", "your team's token")).strip()
+        if not (token and token.isascii() and token.isprintable()):
+            raise InputError("The token has characters that no token has. Copy it again.")
+        ca = ca or os.environ.get("FABRICSEARCH_CA")
+        self._transport = Transport(servers, token, str(ca) if ca else None, patience_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._transport.close()
+
+    def submit(
+        self,
+        file: str | Path | Mapping[str, Any],
+        *,
+        reuse: str | None = None,
+        idempotency_key: str | None = None,
+    ) -> "Remote":
+        """Start a campaign from its file's path or contents, reusing an earlier one's scores."""
+        query = {"from": reuse}
+        if isinstance(file, Mapping):
+            body = _encode(file)
+        else:
+            body, query["filename"] = (
+                _read_campaign(Path(file)),
+                str(file).encode(errors="replace").decode(),
+            )
+        headers = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}
+        request = Request("POST", "/v1/campaigns", query, body, headers)
+        if reuse:
+            self.campaign(reuse).status()  # Find a live server before trusting it for minutes.
+            request = replace(request, timeout_s=_REUSE_TIMEOUT_S)
+        return self.campaign(_decode(self._transport.send(request), type=Status).id)
+
+    def campaign(self, campaign_id: str) -> "Remote":
+        """A campaign that was submitted earlier."""
+        return Remote(self._transport, campaign_id)
+
+    def campaigns(self) -> list[Status]:
+        """The status of each of the team's campaigns."""
+        return _decode(self._transport.send(Request("GET", "/v1/campaigns")), type=list[Status])
+
+    def whoami(self) -> Grant:
+        """The token's team and role."""
+        return _decode(self._transport.send(Request("GET", "/v1/whoami")), type=Grant)
+
+    def create_token(self, team: str, role: Role = "team", note: str = "") -> Token:
+        """A new token, with its secret. Needs an admin token, as the next two do."""
+        request = Request("POST", "/v1/tokens", body=_encode(NewToken(team, role, note)))
+        return _decode(self._transport.send(request), type=Token)
+
+    def tokens(self) -> list[Token]:
+        """The tokens that have been created, without their secrets."""
+        return _decode(self._transport.send(Request("GET", "/v1/tokens")), type=list[Token])
+
+    def revoke_token(self, token_id: str) -> None:
+        """Revoke a token by its id."""
+        self._transport.send(Request("DELETE", f"/v1/tokens/{_segment(token_id)}"))
+
+
+class Remote(Source):
+    """A campaign on a service."""
+
+    def __init__(self, transport: Transport, campaign_id: str) -> None:
+        self.id = campaign_id
+        self._transport = transport
+        self._path = f"/v1/campaigns/{_segment(campaign_id)}"
+
+    def input(self) -> "Campaign":
+        from fabricsearch.campaign.model import Campaign
+
+        return Campaign.model_validate_json(self._get("/campaign"))
+
+    def status(self) -> Status:
+        return _decode(self._get(""), type=Status)
+
+    def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
+        return _decode(self._get("/front", stage=stage, upto=upto), type=Front)
+
+    def marked(self, stage: Stage = "fine") -> list[Result]:
+        return _decode(self._get("/marked", stage=stage), type=list[Result])
+
+    def cable_list(self, sha256: str) -> str:
+        return self._get(f"/cables/{_segment(sha256)}").decode()
+
+    def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
+        """Each result once, in position order. A broken stream resumes on another server."""
+        retries = self._transport.retries()
+        while True:
+            request = Request("GET", f"{self._path}/results", {"stage": stage, "after": after})
+            try:
+                for together in _whole_positions(self._transport.attempt(request, retries)):
+                    yield from together
+                    after, retries = together[0].position, self._transport.retries()
+                return
+            except Broken as error:
+                self._transport.fail_over(retries, error)
+
+    def wait(self, progress: Callable[[Status], object] = lambda status: None) -> Status:
+        """The final status. This outlasts any outage, as the campaign does."""
+        while True:
+            status = _decode(
+                self._transport.send(Request("GET", self._path), math.inf), type=Status
+            )
+            progress(status)
+            if status.state not in ("queued", "running"):
+                return status
+            time.sleep(_POLL_S)
+
+    def score(
+        self, design: Design | str, stage: Stage = "screen", patience_s: float = 3600
+    ) -> Result:
+        """The stored result of a design or a textbook name, which is scored first if it is new."""
+        self.status()
+        body = _encode({"design": design, "stage": stage})
+        request = Request("POST", f"{self._path}/evaluations", {}, body, {}, _SLOW_TIMEOUT_S)
+        return _RESULT.decode(self._transport.send(request, patience_s))
+
+    def extend(self, budget: int) -> Status:
+        """Raise the total of evaluations to `budget`, and search on."""
+        return self._post("/extend", budget=budget)
+
+    def cancel(self) -> Status:
+        """Stop the search. What is saved stays."""
+        return self._post("/cancel")
+
+    def archive(self, file: str | Path) -> Status:
+        """Move the results into a new zip file, which `Saved` reads. The input and fronts stay."""
+        from fabricsearch.cli.saved import write_archive
+
+        return self._post("/archive", upto=write_archive(self, Path(file)))
+
+    def delete(self) -> None:
+        """Delete the campaign and all that it has saved."""
+        self._transport.send(Request("DELETE", self._path))
+
+    def _get(self, path: str, **query: str | int | None) -> bytes:
+        return self._transport.send(Request("GET", self._path + path, query))
+
+    def _post(self, path: str, **body: int) -> Status:
+        request = Request("POST", self._path + path, body=_encode(body))
+        return _decode(self._transport.send(request), type=Status)
+
+
+def _whole_positions(chunks: Iterable[bytes]) -> Iterator[list[Result]]:
+    """The results of each position, once the stream has shown that there are no more of them."""
+    together: list[Result] = []
+    rest = b""
+    for chunk in chunks:
+        lines, _, rest = (rest + chunk).rpartition(b"\n")
+        for result in _RESULT.decode_lines(lines):
+            if together and result.position != together[0].position:
+                yield together
+                together = []
+            together.append(result)
+    if rest:
+        raise Broken("the results ended in the middle of a line")
+    if together:
+        yield together
+
+
+def _read_campaign(path: Path) -> bytes:
+    from fabricsearch.campaign.load import MAX_BYTES
+
+    with path.open("rb") as file:
+        return file.read(MAX_BYTES + 1)
+
+
+def _segment(text: str) -> str:
+    if not text.strip("."):
+        raise InputError(f"{text!r} is not an id.")
+    return quote(text, safe="", errors="replace")
+
+
+def _setting(name: str, meaning: str) -> str:
+    if value := os.environ.get(name):
+        return value
+    raise InputError(f"Set {name} to {meaning}. After `cluster up`, cluster.json has them.")

@@ -1,0 +1,142 @@
+"""A campaign's records as files: the folder of a run, or an archive, which is the same, zipped."""
+
+import re
+import zipfile
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import IO, TYPE_CHECKING, TypeVar
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.files import atomic_file
+from fabricsearch.cli.output import pretty_json
+from fabricsearch.cli.source import Source
+from fabricsearch.fabric.design import CableList
+from fabricsearch.report.records import Front, Status
+from fabricsearch.simulate.result import STAGES, Result, Stage
+
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+
+T = TypeVar("T")
+Create = Callable[[str], AbstractContextManager[IO[bytes]]]
+
+INPUT = "campaign.json"
+STATUS = "status.json"
+RESULTS = "results.jsonl"
+MARKED = "marked.json"
+FRONTS: dict[Stage, str] = {"fine": "front.json", "screen": "front-screen.json"}
+
+
+class Saved(Source):
+    """The folder that `run` wrote, or the file that `archive` wrote."""
+
+    def __init__(self, path: str | Path) -> None:
+        self._path = Path(path)
+        try:
+            self._root = self._path if self._path.is_dir() else zipfile.Path(self._path)
+        except zipfile.BadZipFile:
+            raise InputError(f"{path} is neither the folder of a run nor an archive.") from None
+
+    def input(self) -> "Campaign":
+        from fabricsearch.campaign.load import parse_campaign
+
+        return parse_campaign(self._read(INPUT), str(self._path / INPUT))
+
+    def status(self) -> Status:
+        return self._decode(STATUS, self._read(STATUS), Status)
+
+    def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
+        last = self._decode(FRONTS[stage], self._read(FRONTS[stage]), Front)
+        if upto is None:
+            return last
+        if upto > last.upto:
+            raise InputError(f"Position {upto} is in the future: the last is {last.upto}.")
+        from fabricsearch.search.front import front_of
+
+        prefix = [result for result in self.results(stage) if result.position <= upto]
+        failed = sum(result.outcome == "failed" for result in prefix)
+        return msgspec.structs.replace(
+            last, upto=upto, saved=len(prefix), failed=failed, members=front_of(prefix)
+        )
+
+    def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
+        with self._open(RESULTS) as lines:
+            for line in lines:
+                result = self._decode(RESULTS, line, Result)
+                if stage in (None, result.stage) and result.position > after:
+                    yield result
+
+    def marked(self, stage: Stage = "fine") -> list[Result]:
+        both = self._decode(MARKED, self._read(MARKED), list[Result])
+        return [result for result in both if result.stage == stage]
+
+    def cable_list(self, sha256: str) -> str:
+        return self._read(_cable_file(sha256)).decode()
+
+    def _open(self, name: str) -> IO[bytes]:
+        file = self._root / name
+        if not file.is_file():
+            raise InputError(f"{self._path} has no {name}. `run` writes it when it finishes.")
+        return file.open("rb")
+
+    def _read(self, name: str) -> bytes:
+        with self._open(name) as file:
+            return file.read()
+
+    def _decode(self, name: str, data: bytes, kind: type[T]) -> T:
+        try:
+            return msgspec.json.decode(data, type=kind)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{self._path / name} is damaged: {error}") from None
+
+
+def write_records(source: Source, create: Create) -> int:
+    """Write all but the status, and return the last position that was written."""
+    with create(INPUT) as file:
+        file.write(source.input().model_dump_json(indent=2).encode() + b"\n")
+    for stage, name in FRONTS.items():
+        with create(name) as file:
+            file.write(pretty_json(source.front(stage)))
+    with create(MARKED) as file:
+        file.write(pretty_json([result for stage in STAGES for result in source.marked(stage)]))
+    last_position, cable_lists = 0, set()
+    with create(RESULTS) as file:
+        for result in source.results():
+            file.write(msgspec.json.encode(result) + b"\n")
+            last_position = result.position
+            if isinstance(result.design, CableList) and not result.design.csv:
+                cable_lists.add(result.design.sha256)
+    for sha256 in sorted(cable_lists):
+        with create(_cable_file(sha256)) as file:
+            file.write(source.cable_list(sha256).encode())
+    return last_position
+
+
+def write_archive(source: Source, path: Path) -> int:
+    """Put a checked copy of a finished campaign on disk, and return its last position."""
+    from fabricsearch.cli.audit import audit
+
+    status = source.status()
+    if status.state in ("queued", "running"):
+        raise InputError(f"Campaign {status.id} is {status.state}. Wait for it, or cancel it.")
+    if path.exists():
+        raise InputError(f"{path} exists already. Name another file.")
+    with (
+        atomic_file(path) as file,
+        zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
+    ):
+        last_position = write_records(source, lambda n: archive.open(n, "w", force_zip64=True))
+        archive.writestr(STATUS, pretty_json(status))
+    if problems := audit(Saved(path)).problems:
+        raise Failure("\n".join([f"Nothing was dropped, as {path} fails its audit:", *problems]))
+    return last_position
+
+
+def _cable_file(sha256: str) -> str:
+    if not re.fullmatch("[0-9a-f]{64}", sha256):
+        raise InputError(f"{sha256!r} is not the hash of a cable list.")
+    return f"cables-{sha256}.csv"

@@ -1,0 +1,70 @@
+"""One campaign's records, wherever they are: on a service, in a run's folder or in an archive."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.frame import to_frame
+from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.report.records import Front, Status
+from fabricsearch.simulate.result import Result, Stage
+
+if TYPE_CHECKING:
+    from pandas import DataFrame
+
+    from fabricsearch.campaign.model import Campaign
+
+
+class Source(ABC):
+    """What can be read of a campaign."""
+
+    @abstractmethod
+    def input(self) -> "Campaign":
+        """The campaign file, with every default filled in."""
+
+    @abstractmethod
+    def status(self) -> Status:
+        """How far it has got."""
+
+    @abstractmethod
+    def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
+        """The front, now or as it was at a position."""
+
+    @abstractmethod
+    def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
+        """The results of one stage or both, in position order."""
+
+    @abstractmethod
+    def marked(self, stage: Stage = "fine") -> list[Result]:
+        """The results of the textbook designs and of users' own."""
+
+    @abstractmethod
+    def cable_list(self, sha256: str) -> str:
+        """The text of a user's cable list."""
+
+    def frame(self, stage: Stage | None = None) -> "DataFrame":
+        """The results as a pandas data frame."""
+        return to_frame(self.results(stage))
+
+    def design(self, key: str) -> Design:
+        """The design whose key begins with these digits, with a cable list's text filled in."""
+        design = self._find(key.lower()).design
+        if isinstance(design, CableList) and not design.csv:
+            return CableList(csv=self.cable_list(design.sha256))
+        return design
+
+    def _find(self, start: str) -> Result:
+        """Keys that people type come from a front, so the long search comes last."""
+        for results in self._likeliest_first():
+            found = {result.key: result for result in results if result.key.startswith(start)}
+            if len(found) > 1:
+                raise InputError(f"{len(found):,} keys begin with {start}. Give more digits.")
+            if found:
+                return found.popitem()[1]
+        raise InputError(f"No result has a key that begins with {start}.")
+
+    def _likeliest_first(self) -> Iterator[Iterator[Result] | list[Result]]:
+        yield self.front("fine").members + self.front("screen").members
+        yield self.marked("screen")
+        yield self.results()

@@ -1,0 +1,145 @@
+"""HTTP to whichever server answers."""
+
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import httpx
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.errors import ServiceError, Unreachable
+from fabricsearch.service.api.shapes import Error
+
+_CONNECT_TIMEOUT_S = 2
+_MAX_DOUBLINGS = 5
+_PAUSE_S = 0.25
+_TRY_AGAIN = (502, 503, 504)
+_BAD_INPUT = (413, 422)
+
+
+@dataclass(frozen=True)
+class Request:
+    """A request that is safe to repeat."""
+
+    method: str
+    path: str
+    query: Mapping[str, str | int | None] = field(default_factory=dict)
+    body: bytes | None = None
+    headers: Mapping[str, str] = field(default_factory=dict)
+    timeout_s: float = 5
+    """How long a server may stay silent. It doubles once every server has had a turn."""
+
+
+class Broken(Exception):
+    """One attempt failed, perhaps after it took effect. Another may work."""
+
+
+@dataclass
+class Retries:
+    """One request's failures so far."""
+
+    give_up_at_s: float
+    count: int = 0
+    reasons: dict[str, str] = field(default_factory=dict)
+
+
+class Transport:
+    """Stays with one server until it fails, and then tries each in turn."""
+
+    def __init__(
+        self, servers: Sequence[str], token: str, ca: str | None, patience_s: float
+    ) -> None:
+        self._servers = [_checked_url(server) for server in servers]
+        self._current = 0
+        self._patience_s = patience_s
+        uses_tls = any(server.startswith("https") for server in self._servers)
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"},
+            # Loading the system's authorities is slow, so plain HTTP gets a context with none.
+            verify=_trust(ca) if uses_tls else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
+            trust_env=False,
+        )
+
+    def retries(self, patience_s: float | None = None) -> Retries:
+        """A fresh allowance of time for failures."""
+        return Retries(time.monotonic() + (patience_s or self._patience_s))
+
+    def send(self, request: Request, patience_s: float | None = None) -> bytes:
+        """The body of the answer, from whichever server gives one."""
+        retries = self.retries(patience_s)
+        while True:
+            try:
+                return b"".join(self.attempt(request, retries))
+            except Broken as error:
+                self.fail_over(retries, error)
+            except ServiceError as error:
+                if request.method == "DELETE" and error.status == 404 and retries.count:
+                    return b""  # An earlier attempt got through.
+                raise
+
+    def attempt(self, request: Request, retries: Retries) -> Iterator[bytes]:
+        """The body from the current server, as it arrives."""
+        doublings = min(retries.count // len(self._servers), _MAX_DOUBLINGS)
+        try:
+            with self._http.stream(
+                request.method,
+                self._servers[self._current] + request.path,
+                params={name: v for name, v in request.query.items() if v is not None},
+                content=request.body,
+                headers=request.headers,
+                timeout=httpx.Timeout(request.timeout_s * 2**doublings, connect=_CONNECT_TIMEOUT_S),
+            ) as response:
+                if not response.is_success:
+                    raise _refusal(response)
+                yield from response.iter_bytes()
+        except httpx.TransportError as error:
+            raise Broken(str(error) or type(error).__name__) from None
+
+    def fail_over(self, retries: Retries, error: Broken) -> None:
+        """Move to the next server. Give up only once all have been tried and time is up."""
+        retries.reasons[self._servers[self._current]] = str(error)
+        retries.count += 1
+        self._current = (self._current + 1) % len(self._servers)
+        if retries.count % len(self._servers):
+            return
+        untrusted = all("CERTIFICATE_VERIFY_FAILED" in text for text in retries.reasons.values())
+        if untrusted or time.monotonic() > retries.give_up_at_s:
+            lines = [f"{server}: {reason}" for server, reason in retries.reasons.items()]
+            advice = ["Set FABRICSEARCH_CA to the cluster's ca.pem."] if untrusted else []
+            raise Unreachable("\n".join(["No server would answer.", *lines, *advice]))
+        time.sleep(_PAUSE_S)
+
+    def close(self) -> None:
+        """Close the connections."""
+        self._http.close()
+
+
+def _refusal(response: httpx.Response) -> Exception:
+    try:
+        message = msgspec.json.decode(response.read(), type=Error).error
+    except msgspec.DecodeError:
+        message = f"HTTP {response.status_code} {response.reason_phrase} from {response.url}"
+    if response.status_code in _TRY_AGAIN:
+        return Broken(message)
+    if response.status_code in _BAD_INPUT:
+        return InputError(*message.splitlines())
+    return ServiceError(message, response.status_code)
+
+
+def _checked_url(server: str) -> str:
+    try:
+        url = httpx.URL(server.strip())
+    except httpx.InvalidURL:
+        url = httpx.URL()
+    if url.scheme not in ("http", "https") or not url.host:
+        raise InputError(f"{server!r} is not a server's URL, such as https://host:7400.")
+    return str(url).rstrip("/")
+
+
+def _trust(ca: str | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca)
+    except OSError as error:
+        raise InputError(f"{ca}: cannot be read as a certificate: {error.strerror}") from None

@@ -1,0 +1,38 @@
+"""A worker agent's process: `python -m fabricsearch.service.agent`, configured on standard input."""
+
+import asyncio
+import contextlib
+import logging
+import signal
+import socket
+import sys
+from functools import partial
+
+import uvloop
+
+from fabricsearch.service.logs import configure_logging
+from fabricsearch.service.node.config import WorkerConfig, from_stdin
+from fabricsearch.service.pool.forker import ProofFailed
+from fabricsearch.service.pool.pool import EvaluatorPool
+from fabricsearch.service.worker.link import work
+
+
+async def _work_until_told(config: WorkerConfig) -> None:
+    working = asyncio.create_task(work(config, partial(EvaluatorPool, config.evaluators)))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, working.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await working
+
+
+def main() -> None:
+    """Work until SIGTERM. A machine that fails the proof exits with status 1."""
+    configure_logging(f"worker on {socket.gethostname()}")
+    try:
+        uvloop.run(_work_until_told(from_stdin(WorkerConfig)))
+    except ProofFailed as error:
+        logging.getLogger(__name__).error(str(error))
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()
