@@ -1,0 +1,120 @@
+"""The part of a wiring that carries traffic between leaves, and its shortest paths.
+
+A leaf is a switch with a GPU on it. Between two leaves traffic follows shortest paths: each node
+splits it between the links that lead one step nearer, in proportion to their speeds.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.jit import kernel
+
+Indices = NDArray[np.int32]
+Distances = NDArray[np.int16]
+"""Links on a shortest path, indexed by leaf and node."""
+
+NONE = -1
+UNREACHABLE = 32_000
+
+
+class Network(NamedTuple):
+    """Nodes are the leaves, then the other switches, then the GPUs if they forward.
+
+    Edges are directed. Those out of node u are first[u] to first[u + 1] - 1, sorted by head and
+    speed, and each stands for `links` parallel links of `gbps`.
+    """
+
+    leaves: int
+    node_of: Indices
+    """For each node of the graph, its node here. NONE for a GPU that does not forward."""
+    first: Indices
+    tail: Indices
+    head: Indices
+    gbps: Indices
+    links: Indices
+
+
+def switch_network(graph: Graph, forwarding: bool) -> Network:
+    """The network of a whole wiring."""
+    is_leaf = np.zeros(graph.gpus + graph.switches, np.bool_)
+    is_leaf[graph.b[graph.a < graph.gpus]] = True
+    switches = np.arange(graph.gpus, len(is_leaf))
+    leaves, others = switches[is_leaf[switches]], switches[~is_leaf[switches]]
+    members = np.concatenate([leaves, others, np.arange(graph.gpus if forwarding else 0)])
+    node_of = np.full(len(is_leaf), NONE, np.int32)
+    node_of[members] = np.arange(len(members))
+    start = 0 if forwarding else np.searchsorted(graph.a, graph.gpus)
+    a, b = node_of[graph.a[start:]], node_of[graph.b[start:]]
+    edges = np.append(a, b), np.append(b, a), *(np.tile(x[start:], 2) for x in graph[4:])
+    return network_of_edges(len(leaves), len(members), node_of, *edges)
+
+
+def network_of_edges(leaves: int, nodes: int, node_of: Indices, *edges: Indices) -> Network:
+    """A network from the tails, heads, speeds and link counts of its edges.
+
+    Edges with the same ends must come in order of speed.
+    """
+    tail, head = edges[:2]
+    order = grouped(tail, nodes, grouped(head, nodes, np.arange(len(head), dtype=np.int32)))
+    first = np.searchsorted(tail[order], np.arange(nodes + 1, dtype=np.int32)).astype(np.int32)
+    return Network(leaves, node_of, first, *(column[order] for column in edges))
+
+
+def without(network: Network, node: int) -> Network:
+    """The network with every link of one node down. Nodes keep their numbers."""
+    live = (network.tail != node) & (network.head != node)
+    edges = (column[live] for column in network[3:])
+    return network_of_edges(network.leaves, len(network.first) - 1, network.node_of, *edges)
+
+
+@kernel
+def grouped(group: Indices, groups: int, items: Indices) -> Indices:
+    """`items` sorted by `group[item]`, which is below `groups`. Equals keep their order."""
+    place = np.zeros(groups + 1, np.int32)
+    for item in items:
+        place[group[item] + 1] += 1
+    for index in range(groups):
+        place[index + 1] += place[index]
+    ordered = np.empty_like(items)
+    for item in items:
+        ordered[place[group[item]]] = item
+        place[group[item]] += 1
+    return ordered
+
+
+def distances(network: Network, failed: int = NONE) -> Distances:
+    """From every leaf to every node, with node `failed` down.
+
+    A failed leaf is UNREACHABLE even from itself, which is how a dead port is recognised.
+    """
+    distance = np.full((network.leaves, len(network.first) - 1), UNREACHABLE, np.int16)
+    _search_breadth_first(network.first, network.head, failed, distance)
+    return distance
+
+
+@kernel
+def _search_breadth_first(first: Indices, head: Indices, failed: int, distance: Distances) -> None:
+    """Search from 64 leaves at once: bit i of a node's word says that leaf i has reached it."""
+    leaves, nodes = distance.shape
+    for start in range(0, leaves, 64):
+        seen, arriving = np.zeros(nodes, np.int64), np.zeros(nodes, np.int64)
+        for leaf in range(start, min(start + 64, leaves)):
+            arriving[leaf] = 1 << (leaf - start)
+        for length in range(UNREACHABLE):
+            frontier, arriving, growing = arriving, np.zeros(nodes, np.int64), False
+            for node in range(nodes):
+                news = frontier[node] & ~seen[node]
+                if news == 0 or node == failed:
+                    continue
+                seen[node] |= news
+                growing = True
+                for edge in range(first[node], first[node + 1]):
+                    arriving[head[edge]] |= news
+                for bit in range(64):
+                    if news >> bit & 1:
+                        distance[start + bit, node] = length
+            if not growing:
+                break
