@@ -1,0 +1,1 @@
+"""The fine stage: an event-driven simulation of the whole training step."""

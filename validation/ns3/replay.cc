@@ -1,0 +1,245 @@
+// Replays a training step packet by packet, over ns-3's own TCP, queues and point-to-point links.
+//
+// Standard input, all separated by white space:
+//   nodes links connections transfers tasks window_bytes
+//   for each link:        node node bits_per_second delay_ns
+//   for each connection:  first_node hops link...
+//   for each transfer:    messages (connection bytes)...
+//   for each task:        transfer size steps followers follower...
+// A task with transfer -1 computes for `size` seconds. Any other sends that share of each of the
+// transfer's messages, `steps` times over. Task 0 starts first, and every other one when it has
+// been named twice as the follower of a task that ended. The output is each task's end in seconds.
+
+#include <ns3/core-module.h>
+#include <ns3/internet-module.h>
+#include <ns3/network-module.h>
+#include <ns3/point-to-point-module.h>
+
+#include <cmath>
+#include <deque>
+#include <iomanip>
+#include <iostream>
+#include <unordered_map>
+#include <vector>
+
+using namespace ns3;
+
+namespace {
+
+constexpr uint32_t kMtuBytes = 9000;
+constexpr uint32_t kSegmentBytes = kMtuBytes - 40;
+constexpr uint16_t kPort = 4791;
+constexpr uint32_t kFirstAddress = 0x0a000000;  // Connection c runs from +2c to +2c+1.
+constexpr uint32_t kFirstInterfaceAddress = 0x64000000;
+const char* const kHandshakesEnd = "10ms";
+
+// Forwards by destination address alone, so that each connection keeps its given path.
+class PathRouting : public Ipv4RoutingProtocol {
+ public:
+  std::unordered_map<uint32_t, Ptr<NetDevice>> next;
+
+  Ptr<Ipv4Route> RouteOutput(Ptr<Packet>, const Ipv4Header& header, Ptr<NetDevice>,
+                             Socket::SocketErrno& error) override {
+    error = Socket::ERROR_NOTERROR;
+    Ptr<Ipv4Route> route = Create<Ipv4Route>();
+    route->SetDestination(header.GetDestination());
+    route->SetSource(Ipv4Address(header.GetDestination().Get() ^ 1));
+    route->SetGateway(Ipv4Address::GetAny());
+    route->SetOutputDevice(next.at(header.GetDestination().Get()));
+    return route;
+  }
+
+  bool RouteInput(Ptr<const Packet> packet, const Ipv4Header& header, Ptr<const NetDevice> from,
+                  UnicastForwardCallback forward, MulticastForwardCallback,
+                  LocalDeliverCallback deliver, ErrorCallback) override {
+    Socket::SocketErrno error;
+    if (next.count(header.GetDestination().Get())) {
+      forward(RouteOutput(nullptr, header, nullptr, error), packet, header);
+    } else {
+      deliver(packet, header, ipv4_->GetInterfaceForDevice(from));
+    }
+    return true;
+  }
+
+  void SetIpv4(Ptr<Ipv4> ipv4) override { ipv4_ = PeekPointer(ipv4); }
+  void NotifyInterfaceUp(uint32_t) override {}
+  void NotifyInterfaceDown(uint32_t) override {}
+  void NotifyAddAddress(uint32_t, Ipv4InterfaceAddress) override {}
+  void NotifyRemoveAddress(uint32_t, Ipv4InterfaceAddress) override {}
+  void PrintRoutingTable(Ptr<OutputStreamWrapper>, Time::Unit) const override {}
+
+ private:
+  Ipv4* ipv4_ = nullptr;
+};
+
+struct Connection {
+  Ptr<Socket> sender;
+  uint64_t unsent = 0, queued = 0, received = 0;
+  std::deque<std::pair<uint64_t, int>> awaited;  // A message's last byte, and its task.
+};
+
+struct Task {
+  int transfer, steps, waits_for = 2, in_flight = 0;
+  double size, end_s = -1;
+  std::vector<int> followers;
+};
+
+NodeContainer nodes;
+std::vector<Ptr<PathRouting>> routing;
+std::vector<NetDeviceContainer> links;
+std::vector<Connection> connections;
+std::vector<std::vector<std::pair<int, double>>> transfers;
+std::vector<Task> tasks;
+
+template <typename T = int>
+T Read() {
+  T value;
+  NS_ABORT_MSG_UNLESS(std::cin >> value, "the input is cut short");
+  return value;
+}
+
+void Advance(int index);
+
+void Push(Connection* connection, Ptr<Socket> socket, uint32_t) {
+  while (uint32_t bytes = std::min<uint64_t>(
+             {connection->unsent, socket->GetTxAvailable(), 8 * kSegmentBytes})) {
+    connection->unsent -= bytes;
+    socket->Send(Create<Packet>(bytes));
+  }
+}
+
+void Receive(Connection* connection, Ptr<Socket> socket) {
+  while (Ptr<Packet> packet = socket->Recv()) connection->received += packet->GetSize();
+  while (!connection->awaited.empty() && connection->awaited.front().first <= connection->received) {
+    int index = connection->awaited.front().second;
+    connection->awaited.pop_front();
+    if (--tasks[index].in_flight == 0) Simulator::ScheduleNow(&Advance, index);
+  }
+}
+
+void Accept(Ptr<Socket> socket, const Address& from) {
+  uint32_t index = (InetSocketAddress::ConvertFrom(from).GetIpv4().Get() - kFirstAddress) / 2;
+  socket->SetRecvCallback(MakeBoundCallback(&Receive, &connections[index]));
+}
+
+// Runs a task's next step, or ends the task.
+void Advance(int index) {
+  Task& task = tasks[index];
+  if (task.steps-- == 0) {
+    task.end_s = (Simulator::Now() - Time(kHandshakesEnd)).GetSeconds();
+    for (int follower : task.followers) {
+      if (--tasks[follower].waits_for == 0) Simulator::ScheduleNow(&Advance, follower);
+    }
+  } else if (task.transfer < 0) {
+    Simulator::Schedule(Seconds(task.size), &Advance, index);
+  } else {
+    for (auto [which, whole_bytes] : transfers[task.transfer]) {
+      Connection& connection = connections[which];
+      uint64_t bytes = std::ceil(whole_bytes * task.size);
+      connection.unsent += bytes;
+      connection.awaited.emplace_back(connection.queued += bytes, index);
+      task.in_flight++;
+      Push(&connection, connection.sender, 0);
+    }
+  }
+}
+
+// As on an RDMA fabric, no packet is dropped, and a window bounds what a connection has in flight.
+void Configure(uint32_t window_bytes) {
+  Config::SetDefault("ns3::TcpL4Protocol::SocketType", TypeIdValue(TcpNewReno::GetTypeId()));
+  Config::SetDefault("ns3::TcpSocket::SegmentSize", UintegerValue(kSegmentBytes));
+  Config::SetDefault("ns3::TcpSocket::InitialCwnd", UintegerValue(window_bytes / kSegmentBytes));
+  Config::SetDefault("ns3::TcpSocket::RcvBufSize", UintegerValue(window_bytes));
+  Config::SetDefault("ns3::TcpSocket::SndBufSize", UintegerValue(2 * window_bytes));
+  Config::SetDefault("ns3::TcpSocket::DelAckCount", UintegerValue(1));
+  Config::SetDefault("ns3::TcpSocketBase::Timestamp", BooleanValue(false));
+  Config::SetDefault("ns3::TcpSocketBase::Sack", BooleanValue(false));
+}
+
+void AddNodes(int count) {
+  nodes.Create(count);
+  InternetStackHelper stack;
+  stack.SetIpv6StackInstall(false);
+  stack.Install(nodes);
+  for (int node = 0; node < count; node++) {
+    routing.push_back(CreateObject<PathRouting>());
+    nodes.Get(node)->GetObject<Ipv4>()->SetRoutingProtocol(routing.back());
+    Ptr<Socket> listener = Socket::CreateSocket(nodes.Get(node), TcpSocketFactory::GetTypeId());
+    listener->Bind(InetSocketAddress(Ipv4Address::GetAny(), kPort));
+    listener->Listen();
+    listener->SetAcceptCallback(MakeNullCallback<bool, Ptr<Socket>, const Address&>(),
+                                MakeCallback(&Accept));
+  }
+}
+
+void ReadLink() {
+  int a = Read(), b = Read();
+  PointToPointHelper helper;
+  helper.SetDeviceAttribute("Mtu", UintegerValue(kMtuBytes));
+  helper.SetDeviceAttribute("DataRate", DataRateValue(DataRate(Read<uint64_t>())));
+  helper.SetChannelAttribute("Delay", TimeValue(NanoSeconds(Read())));
+  helper.SetQueue("ns3::DropTailQueue", "MaxSize", StringValue("10000000p"));
+  helper.DisableFlowControl();
+  links.push_back(helper.Install(nodes.Get(a), nodes.Get(b)));
+  for (int end = 0; end < 2; end++) {
+    Ptr<NetDevice> device = links.back().Get(end);
+    Ptr<Ipv4> ipv4 = device->GetNode()->GetObject<Ipv4>();
+    uint32_t interface = ipv4->AddInterface(device);
+    Ipv4Address address(kFirstInterfaceAddress + 4 * links.size() + 1 + end);
+    ipv4->AddAddress(interface, Ipv4InterfaceAddress(address, Ipv4Mask("/30")));
+    ipv4->SetUp(interface);
+  }
+}
+
+void Connect(Connection* connection, uint32_t destination) {
+  connection->sender->Connect(InetSocketAddress(Ipv4Address(destination), kPort));
+}
+
+void ReadConnection(uint32_t index) {
+  uint32_t source = kFirstAddress + 2 * index, node = Read();
+  Connection* connection = &connections[index];
+  connection->sender = Socket::CreateSocket(nodes.Get(node), TcpSocketFactory::GetTypeId());
+  connection->sender->SetSendCallback(MakeBoundCallback(&Push, connection));
+  for (int hops = Read(); hops > 0; hops--) {
+    NetDeviceContainer& link = links[Read()];
+    int near = link.Get(0)->GetNode()->GetId() == node ? 0 : 1;
+    NS_ABORT_MSG_UNLESS(link.Get(near)->GetNode()->GetId() == node, "a path has a gap");
+    routing[node]->next[source + 1] = link.Get(near);
+    node = link.Get(1 - near)->GetNode()->GetId();
+    routing[node]->next[source] = link.Get(1 - near);
+  }
+  Simulator::ScheduleNow(&Connect, connection, source + 1);
+}
+
+}  // namespace
+
+int main() {
+  Time::SetResolution(Time::PS);
+  int node_count = Read(), link_count = Read();
+  connections.resize(Read());
+  transfers.resize(Read());
+  tasks.resize(Read());
+  Configure(Read());
+  AddNodes(node_count);
+  while (link_count--) ReadLink();
+  for (uint32_t index = 0; index < connections.size(); index++) ReadConnection(index);
+  for (auto& messages : transfers) {
+    messages.resize(Read());
+    for (auto& message : messages) message = {Read(), Read<double>()};
+  }
+  for (Task& task : tasks) {
+    task.transfer = Read();
+    task.size = Read<double>();
+    task.steps = Read();
+    task.followers.resize(Read());
+    for (int& follower : task.followers) follower = Read();
+  }
+  Simulator::Schedule(Time(kHandshakesEnd), &Advance, 0);
+  Simulator::Run();
+  for (const Task& task : tasks) {
+    NS_ABORT_MSG_IF(task.end_s < 0, "a task never ended");
+    std::cout << std::setprecision(12) << task.end_s << "\n";
+  }
+  std::cout.flush();
+  std::_Exit(0);  // Taking 100,000 sockets apart would take longer than the run.
+}
