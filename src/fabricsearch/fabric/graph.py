@@ -1,16 +1,22 @@
 """A wiring as a graph."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+Integers = NDArray[np.integer[Any]]
+
+_NODE_BITS = 20
+_SPEED_BITS = 20
 
 
 class Graph(NamedTuple):
     """Nodes 0 to gpus - 1 are the GPUs in rank order, and the switches follow.
 
     Row i stands for `links[i]` parallel links of `gbps[i]` between `a[i]` and `b[i]`. Rows have
-    a < b, are distinct, and are sorted by (a, b, gbps). No link joins two GPUs.
+    a < b, are distinct, and are sorted by (a, b, gbps). No link joins two GPUs, and every switch
+    has a link.
     """
 
     gpus: int
@@ -26,3 +32,47 @@ class Wiring(NamedTuple):
 
     key: str
     graph: Graph
+
+
+def graph_of_links(gpus: int, ends: Integers, other_ends: Integers, gbps: Integers) -> Graph:
+    """The graph of single links given in any order. Unused switch numbers are closed up."""
+    low, high = np.minimum(ends, other_ends), np.maximum(ends, other_ends)
+    packed = ((low.astype(np.int64) << _NODE_BITS | high) << _SPEED_BITS) | gbps
+    packed, links = count_distinct(packed)
+    a = (packed >> (_NODE_BITS + _SPEED_BITS)).astype(np.int32)
+    b = (packed >> _SPEED_BITS).astype(np.int32) & (2**_NODE_BITS - 1)
+    used = np.zeros(int(b.max()) + 1, np.bool_)
+    used[:gpus] = used[a] = used[b] = True
+    if not used.all():
+        node = np.cumsum(used, dtype=np.int32) - 1
+        a, b = node[a], node[b]
+    speeds = packed.astype(np.int32) & (2**_SPEED_BITS - 1)
+    return Graph(gpus, int(used.sum()) - gpus, a, b, speeds, links.astype(np.int32))
+
+
+def count_distinct(values: Integers) -> tuple[Integers, Integers]:
+    """The distinct values in order, and how often each occurs."""
+    return np.unique(values, return_counts=True)
+
+
+def gpu_rows(graph: Graph) -> int:
+    """The number of rows that join a GPU. They come first."""
+    return int(np.searchsorted(graph.a, np.int32(graph.gpus)))
+
+
+def node_tiers(graph: Graph) -> NDArray[np.int32]:
+    """Each node's hops from the nearest GPU: 0 for a GPU, 1 for a leaf, -1 if there is no path."""
+    tiers = np.full(graph.gpus + graph.switches, -1, np.int32)
+    split = gpu_rows(graph)
+    tiers[: graph.gpus] = 0
+    tiers[graph.b[:split]] = tier = 1
+    a, b = graph.a[split:], graph.b[split:]
+    while (tiers < 0).any():
+        newest = tiers == tier
+        reached = np.zeros_like(newest)
+        reached[b[newest.take(a)]] = reached[a[newest.take(b)]] = True
+        reached &= tiers < 0
+        if not reached.any():
+            break
+        tiers[reached] = tier = tier + 1
+    return tiers

@@ -1,0 +1,89 @@
+"""From a design to a wiring that can be built, or the reason why it cannot."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.bill import Bill, check_limit, price
+from fabricsearch.fabric.build import build_graph
+from fabricsearch.fabric.cable_list import read_cable_list
+from fabricsearch.fabric.canonical import canonical_wiring
+from fabricsearch.fabric.catalogue import Catalogue
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.floor import cable_steps, floor_of, place
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.graph import Graph, Integers, Wiring, node_tiers
+from fabricsearch.fabric.needs import Devices, Needs, cable_bands, count_ports, tally_devices
+from fabricsearch.fabric.reach import gpus_cut_off, unreachable_gpus
+
+
+class Candidate(NamedTuple):
+    """A design that can be built within its campaign's limits."""
+
+    design: Design
+    wiring: Wiring
+    bill: Bill
+
+
+def assemble(design: Design, campaign: Campaign) -> Candidate:
+    """Build, check, key and price a design.
+
+    Raises Unbuildable unless its ports fit, its cables reach, every limit holds, and any GPU can
+    reach any other with at most one scale-up hop at each end.
+    """
+    graph = graph_of(design, campaign.cluster.gpus)
+    check_limit(campaign.limits, "max_switches", graph.switches)
+    catalogue = Catalogue(campaign)
+    gpus, switches = _fitted_devices(graph, catalogue)
+    tiers = _checked_tiers(graph, campaign)
+    _check_reach(graph, campaign)
+    wiring = canonical_wiring(graph, tiers)
+    floor = floor_of(campaign.cluster)
+    steps = cable_steps(wiring.graph, place(wiring.graph, np.sort(tiers), floor), floor)
+    needs = Needs(int(tiers.max()), gpus, switches, cable_bands(wiring.graph, steps, catalogue))
+    bill = price(needs, catalogue, campaign.limits)
+    assert bill is not None, "bands end wherever this catalogue's cheapest cable changes"
+    return Candidate(design, wiring, bill)
+
+
+def graph_of(design: Design, gpus: int) -> Graph:
+    """A design's graph, not yet checked against any catalogue nor put in canonical order."""
+    if isinstance(design, Genome):
+        return build_graph(design, gpus)
+    return read_cable_list(design.csv, gpus)
+
+
+def _fitted_devices(graph: Graph, catalogue: Catalogue) -> tuple[Devices, Devices]:
+    ports = count_ports(graph, catalogue)
+    gpus = tally_devices(ports, 0, graph.gpus)
+    switches = tally_devices(ports, graph.gpus, graph.gpus + graph.switches)
+    for gpu_ports, _ in gpus:
+        catalogue.nics_for(gpu_ports)
+    for switch_ports, _ in switches:
+        catalogue.switch_for(switch_ports)
+    return gpus, switches
+
+
+def _checked_tiers(graph: Graph, campaign: Campaign) -> Integers:
+    tiers = node_tiers(graph)
+    if stranded := int((tiers < 0).sum()):
+        raise Unbuildable("connectivity", f"{stranded:,} switches have no path to any GPU")
+    check_limit(campaign.limits, "max_tiers", int(tiers.max()))
+    return tiers
+
+
+def _check_reach(graph: Graph, campaign: Campaign) -> None:
+    if pair := unreachable_gpus(graph, campaign):
+        forwarding = "" if campaign.limits.gpu_forwarding else " (limits.gpu_forwarding is false)"
+        raise Unbuildable(
+            "connectivity",
+            f"gpu{pair[0]} cannot reach gpu{pair[1]} with at most one scale-up hop at each end"
+            + forwarding,
+        )
+    if campaign.limits.survive_any_switch and (lost := int(gpus_cut_off(graph, campaign).max())):
+        raise Unbuildable(
+            "survive_any_switch",
+            f"one switch's failure cuts {lost:,} GPUs off, and limits.survive_any_switch is true",
+        )

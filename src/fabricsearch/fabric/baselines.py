@@ -1,0 +1,131 @@
+"""The textbook builds that fit a campaign, and finding one by its name or its key."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+from typing import NamedTuple
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import Candidate, assemble
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.graph import Wiring, gpu_rows
+from fabricsearch.fabric.shape import tier_sizes
+from fabricsearch.fabric.textbook import FAMILIES, Build, textbook_builds
+
+_NEEDS = {
+    "multi-plane": "two or more ports a GPU",
+    "hpn": "two ports a GPU, and a switch that also has ports of twice their speed",
+    "zcube": "two ports a GPU, and a switch with twice as many ports as the square root of gpus",
+    "bcube": "limits.gpu_forwarding: true, two ports a GPU, and a switch with as many ports as "
+    "the square root of gpus",
+}
+
+
+class Baseline(NamedTuple):
+    """A textbook build that fits its campaign."""
+
+    family: str
+    name: str
+    candidate: Candidate
+
+
+def baselines(campaign: Campaign) -> Iterator[Baseline]:
+    """Every textbook wiring that fits, once."""
+    keys = set()
+    for baseline in _fitting(textbook_builds(campaign), campaign):
+        if baseline.candidate.wiring.key not in keys:
+            keys.add(baseline.candidate.wiring.key)
+            yield baseline
+
+
+def families_that_fit(campaign: Campaign) -> list[str]:
+    """The families that have a build within the catalogue and the limits."""
+    return [
+        family
+        for family in FAMILIES
+        if any(_fitting(sorted(textbook_builds(campaign, family), key=_thrift), campaign))
+    ]
+
+
+def family_named(name: str) -> str | None:
+    """The family with which a name such as `ZCube` or `hpn:51.2T:2x200G` begins."""
+    family = name.partition(":")[0].strip().casefold()
+    return family if family in FAMILIES else None
+
+
+def named_baseline(name: str, campaign: Campaign) -> Baseline:
+    """The build that FAMILY or FAMILY:SWITCH:NIC stands for.
+
+    That is the cheapest non-blocking one at the most bandwidth a GPU that the family can have. If
+    the limits leave only oversubscribed builds, a bare name means the least oversubscribed.
+    """
+    if (family := family_named(name)) is None:
+        raise InputError(f"{name[:100]!r} is not a textbook design: {', '.join(FAMILIES)}")
+    builds = list(textbook_builds(campaign, family))
+    if not builds:
+        needs = _NEEDS.get(family, "a switch with enough ports at the speed of a NIC and a cable")
+        raise Unbuildable("switch_ports", f"{family} does not fit this campaign: it needs {needs}")
+    if ":" in name:
+        builds = _builds_named(name, builds)
+    builds.sort(key=_merit)
+    for _, equals in groupby(builds, _merit):
+        if fitting := list(_fitting(equals, campaign)):
+            return min(fitting, key=lambda baseline: baseline.candidate.bill.cost)
+    try:
+        return Baseline(family, builds[0].name, assemble(builds[0].genome, campaign))
+    except Unbuildable as error:
+        raise Unbuildable(error.limit, f"{name} does not fit this campaign: {error}") from None
+
+
+class KnownWirings:
+    """Tells which textbook family a wiring is, building only those of its size, and those once."""
+
+    def __init__(self, campaign: Campaign) -> None:
+        self._campaign = campaign
+        self._unbuilt: dict[tuple[int, int], list[Build]] = defaultdict(list)
+        self._families: dict[str, str] = {}
+        gpus = campaign.cluster.gpus
+        for build in textbook_builds(campaign):
+            tiers = build.genome.tiers
+            ports = sum(tier.copies for tier in tiers if isinstance(tier, Attached))
+            self._unbuilt[sum(tier_sizes(tiers, gpus)), ports * gpus].append(build)
+
+    def family_of(self, wiring: Wiring) -> str | None:
+        """The first family that has this wiring among its builds."""
+        builds = self._unbuilt.pop((wiring.graph.switches, gpu_rows(wiring.graph)), [])
+        for baseline in _fitting(builds, self._campaign):
+            self._families.setdefault(baseline.candidate.wiring.key, baseline.family)
+        return self._families.get(wiring.key)
+
+
+def _fitting(builds: Iterable[Build], campaign: Campaign) -> Iterator[Baseline]:
+    tried: set[Genome] = set()
+    for build in builds:
+        if build.genome not in tried:
+            tried.add(build.genome)
+            try:
+                yield Baseline(build.family, build.name, assemble(build.genome, campaign))
+            except Unbuildable:
+                continue
+
+
+def _builds_named(name: str, builds: list[Build]) -> list[Build]:
+    exact = [build for build in builds if build.name == name]
+    if named := exact or [b for b in builds if b.name.casefold() == name.strip().casefold()]:
+        return named
+    names = list(dict.fromkeys(build.name for build in builds))
+    raise InputError(
+        f"{name[:100]!r} is not a build that this catalogue has; give FAMILY:SWITCH:NIC, such as "
+        + ", ".join(map(repr, names[:8]))
+    )
+
+
+def _merit(build: Build) -> tuple[int, int]:
+    return build.oversubscription, -build.gpu_gbps
+
+
+def _thrift(build: Build) -> tuple[int, int, int]:
+    """Small builds first: they are quickest to assemble, and likeliest to be within the limits."""
+    return len(build.genome.tiers), build.gpu_gbps, -build.oversubscription

@@ -1,0 +1,60 @@
+"""What a wiring costs, and whether it keeps the campaign's limits."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from fabricsearch.campaign.model import Limits
+from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.needs import Needs
+
+
+class Bill(NamedTuple):
+    """A wiring's totals. `needs` is the packed summary from which it can be priced again."""
+
+    cost: int | float
+    watts: int | float
+    switches: int
+    links: int
+    needs: bytes
+
+
+def price(needs: Needs, catalogue: Catalogue, limits: Limits) -> Bill | None:
+    """The bill, or None if the cheapest cable changes within a band. Raises Unbuildable."""
+    parts = [(catalogue.switch_for(ports), count) for ports, count in needs.switches]
+    parts += [(card, count) for ports, count in needs.gpus for card in catalogue.nics_for(ports)]
+    cost = 0
+    for band in needs.bands:
+        if (cable := catalogue.cable_for_all(band.gbps, band.shortest, band.longest)) is None:
+            return None
+        parts.append((cable, band.cables))
+        cost += cable.cost_per_step * band.total_length
+    cost += sum(part.cost * count for part, count in parts)
+    bill = Bill(
+        cost=from_units(cost, MONEY_UNITS),
+        watts=from_units(sum(part.milliwatts * count for part, count in parts), POWER_UNITS),
+        switches=sum(count for _, count in needs.switches),
+        links=sum(band.cables for band in needs.bands),
+        needs=msgspec.msgpack.encode(needs),
+    )
+    check_limit(limits, "max_tiers", needs.tiers)
+    check_limit(limits, "max_switches", bill.switches)
+    check_limit(limits, "max_watts", bill.watts)
+    check_limit(limits, "max_cost", bill.cost)
+    return bill
+
+
+_WHAT = {
+    "max_tiers": "has {} tiers of switches",
+    "max_switches": "has {} switches",
+    "max_watts": "draws {} W",
+    "max_cost": "costs {}",
+}
+
+
+def check_limit(limits: Limits, limit: str, value: float) -> None:
+    """Raise Unbuildable if `value` is over the named limit."""
+    if (most := getattr(limits, limit)) is not None and value > most:
+        what = _WHAT[limit].format(f"{value:,.15g}")
+        raise Unbuildable(limit, f"the wiring {what}, over limits.{limit} ({most:,.15g})")

@@ -1,0 +1,140 @@
+"""The cheapest part for each job.
+
+Money is counted in billionths and power in milliwatts, so that every sum is exact. "Cheapest"
+includes the price of power; ties go to fewer watts, and then to the first name.
+"""
+
+from decimal import Decimal
+from functools import cache
+from math import lcm
+from typing import NamedTuple
+
+from fabricsearch.campaign.hardware import Cable, Nic, Switch
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.floor import STEPS_PER_M
+
+MONEY_UNITS = 10**9
+POWER_UNITS = 10**3
+
+Ports = tuple[tuple[int, int], ...]
+"""A device's ports in use, as (gbps, count) in order of speed."""
+
+
+class Part(NamedTuple):
+    """A model at its price. Parts compare by `cost`, which is the price with that of its power."""
+
+    cost: int
+    milliwatts: int
+    name: str
+    price: int
+    cost_per_step: int = 0
+    """For a cable, what each half metre adds to `cost` and `price`."""
+
+
+def to_units(amount: float, units: int) -> int:
+    """An amount as the user wrote it, in whole units."""
+    return round(Decimal(repr(amount)) * units)
+
+
+def from_units(count: int, units: int) -> int | float:
+    """The plain number that `count` stands for; an integer if it is whole."""
+    return count / units if count % units else count // units
+
+
+def ports_fit(switch: Switch, ports: Ports) -> bool:
+    """Whether a switch has these ports, with speeds mixing pro rata."""
+    if any(gbps not in switch.ports for gbps, _ in ports):
+        return False
+    whole = lcm(*(switch.ports[gbps] for gbps, _ in ports))
+    return sum(count * whole // switch.ports[gbps] for gbps, count in ports) <= whole
+
+
+def describe_ports(ports: Ports) -> str:
+    """For example, `64 x 200G + 32 x 400G`."""
+    return " + ".join(f"{count} x {gbps}G" for gbps, count in ports)
+
+
+class Catalogue:
+    """A campaign's parts. Each choice is remembered, and raises Unbuildable if nothing will do."""
+
+    def __init__(self, campaign: Campaign) -> None:
+        hardware = campaign.hardware
+        self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
+        self._max_nics = campaign.limits.max_nics_per_gpu
+        self._switches = [(self._part(switch), switch) for switch in hardware.switches]
+        self._nics = [(self._part(nic), nic) for nic in hardware.nics]
+        self._cables: dict[int, list[tuple[Part, int]]] = {}
+        for cable in hardware.cables:
+            per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
+            part = self._part(cable)._replace(cost_per_step=per_step)
+            self._cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
+        self.switch_for = cache(self._switch_for)
+        self.nics_for = cache(self._nics_for)
+        self.cable_for = cache(self._cable_for)
+        self.cable_for_all = cache(self._cable_for_all)
+        self._cards = cache(self._cheapest_cards)
+
+    def _part(self, model: Switch | Nic | Cable) -> Part:
+        price, milliwatts = to_units(model.price, MONEY_UNITS), to_units(model.watts, POWER_UNITS)
+        return Part(price + milliwatts * self.cost_per_milliwatt, milliwatts, model.name, price)
+
+    def _switch_for(self, ports: Ports) -> Part:
+        """The cheapest switch with these ports."""
+        if fitting := [part for part, switch in self._switches if ports_fit(switch, ports)]:
+            return min(fitting)
+        raise Unbuildable(
+            "switch_ports", f"no switch in hardware.switches has {describe_ports(ports)} ports"
+        )
+
+    def _nics_for(self, ports: Ports) -> tuple[Part, ...]:
+        """The cheapest cards, within the limit on their number, that give one GPU these ports."""
+        for gbps, _ in ports:
+            if all(nic.gbps != gbps for _, nic in self._nics):
+                raise Unbuildable("nic_ports", f"no NIC in hardware.nics has a {gbps}G port")
+        if (cards := self._cards(ports, self._max_nics)) is None:
+            raise Unbuildable(
+                "max_nics_per_gpu",
+                f"a GPU has {describe_ports(ports)} ports, which takes more NICs than "
+                f"limits.max_nics_per_gpu ({self._max_nics})",
+            )
+        return cards
+
+    def _cheapest_cards(self, ports: Ports, most: int) -> tuple[Part, ...] | None:
+        if not ports:
+            return ()
+        (gbps, count), others = ports[0], ports[1:]
+        choices = []
+        for part, nic in self._nics:
+            if nic.gbps == gbps and most > 0:
+                left = ((gbps, count - nic.ports), *others) if count > nic.ports else others
+                if (rest := self._cards(left, most - 1)) is not None:
+                    choices.append(tuple(sorted((part, *rest))))
+        return min(choices, key=_cards_order, default=None)
+
+    def _cable_for(self, gbps: int, steps: int) -> Part:
+        """The cheapest cable of a speed that is `steps` half metres long."""
+        if gbps not in self._cables:
+            raise Unbuildable("cable_reach", f"no cable in hardware.cables runs at {gbps}G")
+        if reaching := [part for part, reach in self._cables[gbps] if steps <= reach]:
+            return min(
+                reaching, key=lambda part: (part.cost + part.cost_per_step * steps, part[1:])
+            )
+        raise Unbuildable(
+            "cable_reach",
+            f"a {gbps}G link is {steps / STEPS_PER_M:g} m long, "
+            "and no cable in hardware.cables reaches that far",
+        )
+
+    def _cable_for_all(self, gbps: int, shortest: int, longest: int) -> Part | None:
+        """The cable that is cheapest at every length of a range, if there is one.
+
+        Prices are linear in length, so only the range's ends and the cables' reaches need a look.
+        """
+        part = self.cable_for(gbps, longest)
+        lengths = [shortest, *(at for _, at in self._cables[gbps] if shortest < at < longest)]
+        return part if all(self.cable_for(gbps, steps) == part for steps in lengths) else None
+
+
+def _cards_order(cards: tuple[Part, ...]) -> tuple[int, int, tuple[Part, ...]]:
+    return sum(card.cost for card in cards), sum(card.milliwatts for card in cards), cards

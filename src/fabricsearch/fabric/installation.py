@@ -1,0 +1,170 @@
+"""A wiring as hardware: named devices in racks, cables port to port, and the bill of materials."""
+
+from collections import Counter
+from decimal import Decimal
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, Ports
+from fabricsearch.fabric.floor import STEPS_PER_M, Floor, cable_steps, floor_of, place
+from fabricsearch.fabric.graph import Graph, Integers, node_tiers
+from fabricsearch.fabric.needs import count_ports, tally_lengths
+
+Kind = Literal["switch", "nic", "cable", "power"]
+
+_ROLES = ("gpu", "leaf", "spine", "core", "super")
+
+
+class Device(NamedTuple):
+    """A GPU (tier 0), whose `parts` are its NICs, or a switch, whose one part is its model."""
+
+    name: str
+    tier: int
+    rack: str
+    parts: tuple[str, ...]
+    ports: Ports
+
+
+class Link(NamedTuple):
+    """One cable. `a` and `b` are nodes of the graph, and each device's ports count from 1."""
+
+    a: int
+    a_port: int
+    b: int
+    b_port: int
+    gbps: int
+    cable: str
+    length_m: int | float
+
+
+class Line(NamedTuple):
+    """A line of the bill of materials. A cable priced by the metre has one for each length."""
+
+    kind: Kind
+    name: str
+    quantity: Decimal
+    unit_price: Decimal
+    total: Decimal
+    length_m: int | float | None = None
+
+
+class Installation(NamedTuple):
+    """`devices[n]` is node n of the graph, and `cables` follow the graph's rows.
+
+    The totals of `lines` add up exactly to the cost.
+    """
+
+    devices: list[Device]
+    cables: list[Link]
+    lines: list[Line]
+
+
+def install(candidate: Candidate, campaign: Campaign) -> Installation:
+    """Everything that an order and its installers need. It depends on the wiring alone."""
+    graph, floor, catalogue = (
+        candidate.wiring.graph,
+        floor_of(campaign.cluster),
+        Catalogue(campaign),
+    )
+    tiers = node_tiers(graph)
+    places = place(graph, tiers, floor)
+    steps = cable_steps(graph, places, floor)
+    counts = count_ports(graph, catalogue)
+    ports = [counts.of(node) for node in range(len(tiers))]
+    nics = [catalogue.nics_for(each) for each in ports[: graph.gpus]]
+    switches = [catalogue.switch_for(each) for each in ports[graph.gpus :]]
+    models = [tuple(card.name for card in cards) for cards in nics]
+    models += [(switch.name,) for switch in switches]
+    racks = [
+        _rack_name(*rack, floor)
+        for rack in zip(places.row.tolist(), places.column.tolist(), strict=True)
+    ]
+    devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports))
+    orders = [
+        *_device_orders("switch", Counter(switches)),
+        *_device_orders("nic", Counter(card for cards in nics for card in cards)),
+        *_cable_orders(graph, steps, catalogue),
+    ]
+    return Installation(devices, _links(graph, steps, catalogue), _lines(orders, catalogue))
+
+
+def _device_names(tiers: Integers) -> list[str]:
+    """`gpu0`, `gpu1`, ... and then `leaf001`, `spine001`, ... by tier."""
+    gpus, *sizes = np.bincount(tiers).tolist()
+    names = [f"gpu{rank}" for rank in range(gpus)]
+    for role, size in zip(_ROLES[1:], sizes, strict=False):
+        names += [f"{role}{number:0{max(3, len(str(size)))}}" for number in range(1, size + 1)]
+    return names
+
+
+def _rack_name(row: int, column: int, floor: Floor) -> str:
+    """`row01-rack01` for servers; `row01-west01` and `row01-east01` outward from the row's ends."""
+    if column < 0:
+        return f"row{row + 1:02}-west{-column:02}"
+    if column >= floor.racks_per_row:
+        return f"row{row + 1:02}-east{column - floor.racks_per_row + 1:02}"
+    return f"row{row + 1:02}-rack{column + 1:02}"
+
+
+def _links(graph: Graph, steps: Integers, catalogue: Catalogue) -> list[Link]:
+    a, b, gbps, steps = (np.repeat(c, graph.links) for c in (graph.a, graph.b, graph.gbps, steps))
+    a_port, b_port = _port_numbers(a, b, gbps)
+    cables = [
+        catalogue.cable_for(*each).name for each in zip(gbps.tolist(), steps.tolist(), strict=True)
+    ]
+    columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
+    return list(map(Link, *columns, cables, map(_metres, steps.tolist())))
+
+
+def _port_numbers(a: Integers, b: Integers, gbps: Integers) -> list[Integers]:
+    """A device's ports go by speed, so that the lanes of a split port adjoin, and then by peer."""
+    device, peer = np.concatenate((a, b)), np.concatenate((b, a))
+    order = np.lexsort((peer, np.tile(gbps, 2), device))
+    port = np.empty_like(order)
+    port[order] = np.arange(len(order)) - np.searchsorted(device[order], device[order]) + 1
+    return np.split(port, 2)
+
+
+def _metres(steps: int) -> int | float:
+    return steps / STEPS_PER_M if steps % STEPS_PER_M else steps // STEPS_PER_M
+
+
+class _Order(NamedTuple):
+    kind: Kind
+    part: Part
+    quantity: int
+    steps: int = 0
+
+
+def _device_orders(kind: Kind, parts: Counter[Part]) -> list[_Order]:
+    return [_Order(kind, part, quantity) for part, quantity in sorted(parts.items())]
+
+
+def _cable_orders(graph: Graph, steps: Integers, catalogue: Catalogue) -> list[_Order]:
+    cables: Counter[tuple[Part, int]] = Counter()
+    for gbps, length, quantity in tally_lengths(graph, steps):
+        part = catalogue.cable_for(gbps, length)
+        cables[part, length if part.cost_per_step else 0] += quantity
+    return [_Order("cable", part, quantity, length) for (part, length), quantity in cables.items()]
+
+
+def _lines(orders: list[_Order], catalogue: Catalogue) -> list[Line]:
+    lines = []
+    for kind, part, quantity, steps in orders:
+        unit = part.price + part.cost_per_step * steps
+        amounts = Decimal(quantity), _money(unit), _money(unit * quantity)
+        lines.append(Line(kind, part.name, *amounts, _metres(steps) or None))
+    milliwatts = sum(order.part.milliwatts * order.quantity for order in orders)
+    if total := milliwatts * catalogue.cost_per_milliwatt:
+        per_watt = _money(catalogue.cost_per_milliwatt * POWER_UNITS)
+        lines.append(
+            Line("power", "watts", Decimal(milliwatts) / POWER_UNITS, per_watt, _money(total))
+        )
+    return lines
+
+
+def _money(units: int) -> Decimal:
+    return Decimal(units) / MONEY_UNITS

@@ -1,0 +1,179 @@
+"""Which GPUs can reach which, with every switch up and with any one down.
+
+A GPU may take one scale-up hop at each end of a path, so two servers reach each other exactly when
+they touch the same connected component of switches. Forwarding GPUs join components.
+"""
+
+from collections import defaultdict
+from functools import reduce
+from operator import or_
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.graph import Graph, Integers, count_distinct, gpu_rows
+
+
+class _Network(NamedTuple):
+    """Switches numbered from 0, the edges (`a`, `b`) between them, and the servers on them."""
+
+    servers: int
+    switches: int
+    a: Integers
+    b: Integers
+    server: Integers
+    switch: Integers
+    """`server[i]` has a link to `switch[i]`. The pairs are distinct."""
+
+
+class _Contacts(NamedTuple):
+    """The distinct pairs of a server and a component that it touches, sorted by server."""
+
+    server: Integers
+    component: Integers
+    switches: Integers
+    """The component's switches that the server touches."""
+    component_servers: Integers
+    """For each component, the servers that touch it."""
+
+
+def unreachable_gpus(graph: Graph, campaign: Campaign) -> tuple[int, int] | None:
+    """Two GPUs that cannot reach each other, or None if all can."""
+    network = _network(graph, campaign)
+    servers = _parted_servers(network.servers, _contacts(network, _components(network)))
+    size = campaign.cluster.gpus_per_server
+    return servers and (servers[0] * size, servers[1] * size)
+
+
+def gpus_cut_off(graph: Graph, campaign: Campaign) -> Integers:
+    """For each switch, the GPUs that its failure cuts off from the largest connected set.
+
+    That is none if all GPUs still reach each other, and otherwise all but those whose servers touch
+    the component with the most servers. With every switch up, all GPUs must reach each other.
+    """
+    network = _network(graph, campaign)
+    component = _components(network)
+    contacts = _contacts(network, component)
+    if network.servers == 1 or (contacts.component_servers == network.servers).sum() > 1:
+        return np.zeros(graph.switches, np.int64)
+    cut_off, unsure = _cut_off_without_splitting(network, component, contacts)
+    for switch in {*unsure.tolist(), *_articulation_points(network)}:
+        cut_off[switch] = _servers_cut_off(_without(network, switch))
+    return cut_off * campaign.cluster.gpus_per_server
+
+
+def _network(graph: Graph, campaign: Campaign) -> _Network:
+    split, size = gpu_rows(graph), campaign.cluster.gpus_per_server
+    gpu, leaf = graph.a[:split].astype(np.intp), graph.b[:split].astype(np.intp) - graph.gpus
+    a, b = graph.a[split:].astype(np.intp) - graph.gpus, graph.b[split:] - np.intp(graph.gpus)
+    if campaign.limits.gpu_forwarding:
+        # A ring through each GPU's switches stays connected when any one of them fails.
+        following = np.arange(1, split + 1)
+        last = np.flatnonzero(np.append(gpu[1:] != gpu[:-1], True))
+        following[last] = np.append(0, last[:-1] + 1)
+        a, b = np.concatenate((a, leaf)), np.concatenate((b, leaf[following]))
+    pairs, _ = count_distinct(gpu // size * graph.switches + leaf)
+    server = pairs // graph.switches
+    return _Network(
+        graph.gpus // size, graph.switches, a, b, server, pairs - server * graph.switches
+    )
+
+
+def _without(network: _Network, switch: int) -> _Network:
+    edge, link = (network.a != switch) & (network.b != switch), network.switch != switch
+    return network._replace(
+        a=network.a[edge],
+        b=network.b[edge],
+        server=network.server[link],
+        switch=network.switch[link],
+    )
+
+
+def _components(network: _Network) -> Integers:
+    """For each switch, the lowest switch of its component: hook roots, then jump pointers."""
+    root = np.arange(network.switches)
+    a, b = network.a, network.b
+    while len(a):
+        np.minimum.at(root, np.maximum(a, b), np.minimum(a, b))
+        while not np.array_equal(higher := root[root], root):
+            root = higher
+        a, b = root[a], root[b]
+        apart = a != b
+        a, b = a[apart], b[apart]
+    return root
+
+
+def _contacts(network: _Network, component: Integers) -> _Contacts:
+    pairs, switches = count_distinct(network.server * network.switches + component[network.switch])
+    server, touched = np.divmod(pairs, network.switches)
+    return _Contacts(server, touched, switches, np.bincount(touched, minlength=network.switches))
+
+
+def _most_peers(servers: int, contacts: _Contacts) -> Integers:
+    """For each server, an upper bound on the other servers that it reaches."""
+    peers = np.zeros(servers, np.int64)
+    np.add.at(peers, contacts.server, contacts.component_servers[contacts.component] - 1)
+    return peers
+
+
+def _parted_servers(servers: int, contacts: _Contacts) -> tuple[int, int] | None:
+    if servers == 1 or contacts.component_servers.max() == servers:
+        return None
+    loneliest = int(_most_peers(servers, contacts).argmin())
+    reached = np.zeros(servers, np.bool_)
+    own = contacts.component[contacts.server == loneliest]
+    reached[loneliest] = reached[contacts.server[np.isin(contacts.component, own)]] = True
+    if not reached.all():
+        return loneliest, int(reached.argmin())
+    members: dict[int, int] = defaultdict(int)
+    touched = defaultdict(list)
+    for server, component in zip(
+        contacts.server.tolist(), contacts.component.tolist(), strict=True
+    ):
+        members[component] |= 1 << server
+        touched[server].append(component)
+    for server, components in touched.items():
+        if missed := (1 << servers) - 1 - reduce(or_, (members[c] for c in components)):
+            return server, missed.bit_length() - 1
+    return None
+
+
+def _servers_cut_off(network: _Network) -> int:
+    contacts = _contacts(network, _components(network))
+    if _parted_servers(network.servers, contacts) is None:
+        return 0
+    return network.servers - max(1, int(contacts.component_servers.max()))
+
+
+def _cut_off_without_splitting(
+    network: _Network, component: Integers, contacts: _Contacts
+) -> tuple[Integers, Integers]:
+    """Servers cut off by each switch if its component stays whole, and the switches left in doubt.
+
+    Such a switch matters only to servers that have no other switch in its component.
+    """
+    sizes = contacts.component_servers
+    own = component[network.switch]
+    contact = np.searchsorted(
+        contacts.server * network.switches + contacts.component,
+        network.server * network.switches + own,
+    )
+    sole = contacts.switches[contact] == 1
+    if sizes.max() == network.servers:
+        sole &= sizes[own] == network.servers
+    peers_left = _most_peers(network.servers, contacts)[network.server] - (sizes[own] - 1)
+    lost = np.bincount(network.switch[sole], minlength=network.switches)
+    parts = np.zeros(network.switches, np.bool_)
+    parts[network.switch[sole & (peers_left < network.servers - 1)]] = True
+    second, largest = np.sort(np.append(sizes, (1, 1)))[-2:]
+    kept = np.where(sizes[component] == largest, np.maximum(largest - lost, second), largest)
+    return np.where(parts, network.servers - kept, 0), np.flatnonzero((lost > 0) & ~parts)
+
+
+def _articulation_points(network: _Network) -> list[int]:
+    from igraph import GraphBase
+
+    edges = np.column_stack((network.a, network.b)).data
+    points: list[int] = GraphBase(network.switches, edges).articulation_points()
+    return points

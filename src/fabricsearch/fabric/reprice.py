@@ -1,0 +1,32 @@
+"""Price saved results again under a new quote, without building their graphs."""
+
+import msgspec
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.bill import Bill, price
+from fabricsearch.fabric.catalogue import Catalogue
+from fabricsearch.fabric.floor import floor_of
+from fabricsearch.fabric.needs import Needs
+
+
+class Repricer:
+    """Carries results from the campaign that scored them to one with other parts or limits.
+
+    Whether their scores still hold is the caller's question. So is `limits.survive_any_switch`,
+    which a result's `gpus_cut_off` answers.
+    """
+
+    def __init__(self, old: Campaign, new: Campaign) -> None:
+        self._same_floor = floor_of(old.cluster) == floor_of(new.cluster)
+        self._catalogue = Catalogue(new)
+        self._limits = new.limits
+        self._decoder = msgspec.msgpack.Decoder(Needs)
+
+    def price(self, needs: bytes) -> Bill | None:
+        """The totals that `assemble` would give, or None if only the graph can tell.
+
+        Raises Unbuildable where `assemble` would.
+        """
+        if not (needs and self._same_floor):
+            return None
+        return price(self._decoder.decode(needs), self._catalogue, self._limits)

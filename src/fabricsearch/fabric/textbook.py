@@ -1,0 +1,201 @@
+"""The eight textbook families as genomes, from every switch and NIC that suit them.
+
+This is arithmetic alone: a build's ports fit its switch, but it may still break a limit.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import count, product
+from typing import NamedTuple
+
+from fabricsearch.campaign.hardware import Nic, Switch
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
+from fabricsearch.fabric.shape import ceil_div
+
+_MAX_CLOS_TIERS = 4
+_MAX_PLANES = 8
+
+
+class Build(NamedTuple):
+    """One textbook design. Its `name` is FAMILY:SWITCH:NIC, then `:2:1` or `:4:1` if it blocks."""
+
+    family: str
+    name: str
+    genome: Genome
+    oversubscription: int
+    gpu_gbps: int
+    """What one GPU can send, within the host link."""
+
+
+class _Parts(NamedTuple):
+    campaign: Campaign
+    switch: Switch
+    nic: Nic
+    oversubscription: int
+
+    @property
+    def gpu_ports(self) -> int:
+        return self.nic.ports * self.campaign.limits.max_nics_per_gpu
+
+    @property
+    def radix(self) -> int:
+        return self.switch.ports[self.nic.gbps]
+
+
+def textbook_builds(campaign: Campaign, family: str | None = None) -> Iterator[Build]:
+    """Every build of one family, or of all. Different parts often give the same genome."""
+    hardware = campaign.hardware
+    speeds = {cable.gbps for cable in hardware.cables}
+    for name in [family] if family else FAMILIES:
+        ratios = (1, 2, 4) if name in _CLOS_FAMILIES else (1,)
+        for ratio, switch, nic in product(ratios, hardware.switches, hardware.nics):
+            if nic.gbps in speeds and nic.gbps in switch.ports:
+                label = f"{name}:{switch.name}:{nic.name}" + (f":{ratio}:1" if ratio > 1 else "")
+                for genome in _RECIPES[name](_Parts(campaign, switch, nic, ratio)):
+                    gbps = sum(t.gbps * t.copies for t in genome.tiers if isinstance(t, Attached))
+                    yield Build(name, label, genome, ratio, min(gbps, campaign.cluster.host_gbps))
+
+
+def _fat_tree(parts: _Parts) -> Iterator[Genome]:
+    return _clos(parts, rails=1)
+
+
+def _rail_optimized(parts: _Parts) -> Iterator[Genome]:
+    return _clos(parts, rails=parts.campaign.cluster.gpus_per_server)
+
+
+def _rail_only(parts: _Parts) -> Iterator[Genome]:
+    return _clos(parts, rails=parts.campaign.cluster.gpus_per_server, separate_rails=True)
+
+
+def _multi_plane(parts: _Parts) -> Iterator[Genome]:
+    """A separate Clos for each port of a GPU, with top-of-rack leaves or with rails."""
+    for copies in range(parts.nic.ports, min(parts.gpu_ports, _MAX_PLANES) + 1, parts.nic.ports):
+        if copies > 1:
+            for rails in sorted({1, parts.campaign.cluster.gpus_per_server}):
+                yield from _clos(parts, rails, copies)
+
+
+def _hpn(parts: _Parts) -> Iterator[Genome]:
+    """Two rail-optimized planes, whose uplinks are twice as fast as the GPUs' ports."""
+    if parts.gpu_ports >= 2 and 2 * parts.nic.gbps in parts.switch.ports:
+        yield from _clos(parts, parts.campaign.cluster.gpus_per_server, copies=2, speed_up=2)
+
+
+def _clos(
+    parts: _Parts, rails: int, copies: int = 1, speed_up: int = 1, separate_rails: bool = False
+) -> Iterator[Genome]:
+    """A Clos of as few tiers as will do. Only its leaves are oversubscribed."""
+    gpus, gbps, up_gbps = parts.campaign.cluster.gpus, parts.nic.gbps, parts.nic.gbps * speed_up
+    planes = rails if separate_rails else copies
+    plane_gpus = gpus // rails if separate_rails else gpus
+    if plane_gpus <= parts.radix:
+        if parts.oversubscription == 1:
+            yield Genome((Attached(gbps, plane_gpus, copies, stride=gpus // plane_gpus),))
+        return
+    per_uplink = parts.oversubscription * speed_up
+    down_share, up_share = per_uplink * parts.switch.ports[up_gbps], parts.radix
+    uplinks = parts.radix * parts.switch.ports[up_gbps] // (down_share + up_share)
+    if uplinks == 0:
+        return
+    group = min(uplinks * per_uplink, gpus // rails)
+    leaves = ceil_div(gpus // rails, group) * (1 if separate_rails else rails)
+    level = _Level(leaves, ceil_div(group, per_uplink), planes, 1 if separate_rails else rails)
+    if above := _tiers_above(level, up_gbps, parts.switch.ports[up_gbps]):
+        yield Genome((Attached(gbps, group, copies, rails), *above))
+
+
+class _Level(NamedTuple):
+    """A tier of a Clos that still needs joining: `switches` in each of `planes`."""
+
+    switches: int
+    uplinks: int
+    planes: int
+    keep_together: int = 1
+    """A pod holds a multiple of this many switches of a plane, if it can."""
+
+
+def _tiers_above(level: _Level, gbps: int, radix: int) -> list[Upper] | None:
+    tiers: list[Upper] = []
+    for parent in range(_MAX_CLOS_TIERS - 1):
+        switches, uplinks, planes, together = level
+        if switches <= radix:
+            # Only a divisor of the uplinks gives every switch below the same links to each top one.
+            top = next(n for n in count(1) if uplinks % n == 0 and switches * uplinks // n <= radix)
+            return [*tiers, Upper(parent, gbps, uplinks, top, planes=planes)]
+        pod = radix // 2 // together * together or radix // 2
+        if pod == 0:
+            break
+        tiers.append(Upper(parent, gbps, uplinks, uplinks, pod * planes, planes))
+        level = _Level(ceil_div(switches, pod), pod, planes * uplinks)
+    return None
+
+
+def _zcube(parts: _Parts) -> Iterator[Genome]:
+    for side, levels in _cubes(parts, lambda levels: min(levels, 3)):
+        bundles = tuple(
+            Bundle(
+                lower=level,
+                upper=level + 1,
+                gbps=parts.nic.gbps,
+                uplinks=side,
+                pod_size=side ** (level + 1) if level + 2 < levels else 0,
+                planes=side**level,
+                upper_plane_stride=side if level else 1,
+            )
+            for level in range(levels - 1)
+        )
+        yield Genome(_cube_tiers(parts, side, levels), bundles)
+
+
+def _bcube(parts: _Parts) -> Iterator[Genome]:
+    if parts.campaign.limits.gpu_forwarding:
+        for side, levels in _cubes(parts, lambda _: 1):
+            yield Genome(_cube_tiers(parts, side, levels))
+
+
+def _cubes(parts: _Parts, sides_a_switch: Callable[[int], int]) -> list[tuple[int, int]]:
+    """(n, k) with the fewest levels k that fit: the least n, and the least in whole servers."""
+    gpus, server = parts.campaign.cluster.gpus, parts.campaign.cluster.gpus_per_server
+    for levels in range(2, min(parts.gpu_ports, _MAX_CLOS_TIERS) + 1):
+        least = next(side for side in count(2) if side**levels >= gpus)
+        sides = sorted({least, ceil_div(least, server) * server})
+        if fitting := [
+            (side, levels)
+            for side in sides
+            if side * sides_a_switch(levels) <= parts.radix and side ** (levels - 1) < gpus
+        ]:
+            return fitting
+    return []
+
+
+def _cube_tiers(parts: _Parts, side: int, levels: int) -> tuple[Attached, ...]:
+    return tuple(Attached(parts.nic.gbps, side, stride=side**level) for level in range(levels))
+
+
+def _dragonfly(parts: _Parts) -> Iterator[Genome]:
+    """Balanced: p GPUs and p global links on each switch, in groups of 2p."""
+    gbps, per_switch = parts.nic.gbps, (parts.radix + 1) // 4
+    switches = ceil_div(parts.campaign.cluster.gpus, max(1, per_switch))
+    groups = ceil_div(switches, max(1, 2 * per_switch))
+    size = ceil_div(switches, groups)
+    if per_switch == 0 or switches == 1 or groups - 1 > size * per_switch:
+        return
+    dimensions = [Dimension("mesh", gbps, size, links=2 * per_switch // size)]
+    if groups > 1:
+        dimensions.append(Dimension("global", gbps, size, links=per_switch))
+    yield Genome((Attached(gbps, per_switch, dimensions=tuple(dimensions)),))
+
+
+_RECIPES: dict[str, Callable[[_Parts], Iterator[Genome]]] = {
+    "fat-tree": _fat_tree,
+    "rail-optimized": _rail_optimized,
+    "rail-only": _rail_only,
+    "multi-plane": _multi_plane,
+    "hpn": _hpn,
+    "zcube": _zcube,
+    "bcube": _bcube,
+    "dragonfly": _dragonfly,
+}
+FAMILIES = tuple(_RECIPES)
+_CLOS_FAMILIES = FAMILIES[:5]
