@@ -16,7 +16,7 @@ from fabricsearch.fabric.floor import cable_steps, floor_of, place
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.graph import Graph, Integers, Wiring, node_tiers
 from fabricsearch.fabric.needs import Devices, Needs, cable_bands, count_ports, tally_devices
-from fabricsearch.fabric.reach import gpus_cut_off, unreachable_gpus
+from fabricsearch.fabric.reach import connectivity, unreachable_gpus
 
 
 class Candidate(NamedTuple):
@@ -75,14 +75,15 @@ def _checked_tiers(graph: Graph, campaign: Campaign) -> Integers:
 
 
 def _check_reach(graph: Graph, campaign: Campaign) -> None:
-    if pair := unreachable_gpus(graph, campaign):
-        forwarding = "" if campaign.limits.gpu_forwarding else " (limits.gpu_forwarding is false)"
+    limits = campaign.limits
+    if pair := unreachable_gpus(graph, campaign.cluster.gpus_per_server, limits.gpu_forwarding):
+        forwarding = "" if limits.gpu_forwarding else " (limits.gpu_forwarding is false)"
         raise Unbuildable(
             "connectivity",
             f"gpu{pair[0]} cannot reach gpu{pair[1]} with at most one scale-up hop at each end"
             + forwarding,
         )
-    if campaign.limits.survive_any_switch and (lost := int(gpus_cut_off(graph, campaign).max())):
+    if limits.survive_any_switch and (lost := connectivity(graph, campaign).gpus_cut_off.max()):
         raise Unbuildable(
             "survive_any_switch",
             f"one switch's failure cuts {lost:,} GPUs off, and limits.survive_any_switch is true",

@@ -38,7 +38,7 @@ def canonical_wiring(graph: Graph, tiers: Integers) -> Wiring:
     label = _mix(graph.gbps.astype(np.uint64) << 32 | graph.links.astype(np.uint64)) | 1
     switch = graph.b.astype(np.intp) - graph.gpus
     edges = _Edges(graph.a[split:].astype(np.intp) - graph.gpus, switch[split:], label[split:])
-    colour = np.zeros(graph.switches, np.uint64)
+    colour: _Hashes = np.zeros(graph.switches, np.uint64)
     np.add.at(colour, switch[:split], _mix(graph.a[:split].astype(np.uint64)) * label[:split])
     colour, edges = _refine(colour, edges)
     first_gpu = _first_gpus(graph, tiers)

@@ -13,6 +13,7 @@ from fabricsearch.campaign.hardware import Cable, Nic, Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import STEPS_PER_M
+from fabricsearch.fabric.shape import MAX_GPU_PORTS
 
 MONEY_UNITS = 10**9
 POWER_UNITS = 10**3
@@ -62,13 +63,14 @@ class Catalogue:
         hardware = campaign.hardware
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
-        self._switches = [(self._part(switch), switch) for switch in hardware.switches]
-        self._nics = [(self._part(nic), nic) for nic in hardware.nics]
-        self._cables: dict[int, list[tuple[Part, int]]] = {}
+        self.switches = [(self._part(switch), switch) for switch in hardware.switches]
+        self.nics = [(self._part(nic), nic) for nic in hardware.nics]
+        self.cables: dict[int, list[tuple[Part, int]]] = {}
+        """For each speed, its cables and their reach in half metres."""
         for cable in hardware.cables:
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
             part = self._part(cable)._replace(cost_per_step=per_step)
-            self._cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
+            self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
         self.switch_for = cache(self._switch_for)
         self.nics_for = cache(self._nics_for)
         self.cable_for = cache(self._cable_for)
@@ -81,7 +83,7 @@ class Catalogue:
 
     def _switch_for(self, ports: Ports) -> Part:
         """The cheapest switch with these ports."""
-        if fitting := [part for part, switch in self._switches if ports_fit(switch, ports)]:
+        if fitting := [part for part, switch in self.switches if ports_fit(switch, ports)]:
             return min(fitting)
         raise Unbuildable(
             "switch_ports", f"no switch in hardware.switches has {describe_ports(ports)} ports"
@@ -89,8 +91,13 @@ class Catalogue:
 
     def _nics_for(self, ports: Ports) -> tuple[Part, ...]:
         """The cheapest cards, within the limit on their number, that give one GPU these ports."""
+        if sum(count for _, count in ports) > MAX_GPU_PORTS:
+            raise Unbuildable(
+                "nic_ports",
+                f"a GPU has {describe_ports(ports)} ports, and the limit is {MAX_GPU_PORTS}",
+            )
         for gbps, _ in ports:
-            if all(nic.gbps != gbps for _, nic in self._nics):
+            if all(nic.gbps != gbps for _, nic in self.nics):
                 raise Unbuildable("nic_ports", f"no NIC in hardware.nics has a {gbps}G port")
         if (cards := self._cards(ports, self._max_nics)) is None:
             raise Unbuildable(
@@ -105,7 +112,7 @@ class Catalogue:
             return ()
         (gbps, count), others = ports[0], ports[1:]
         choices = []
-        for part, nic in self._nics:
+        for part, nic in self.nics:
             if nic.gbps == gbps and most > 0:
                 left = ((gbps, count - nic.ports), *others) if count > nic.ports else others
                 if (rest := self._cards(left, most - 1)) is not None:
@@ -114,9 +121,9 @@ class Catalogue:
 
     def _cable_for(self, gbps: int, steps: int) -> Part:
         """The cheapest cable of a speed that is `steps` half metres long."""
-        if gbps not in self._cables:
+        if gbps not in self.cables:
             raise Unbuildable("cable_reach", f"no cable in hardware.cables runs at {gbps}G")
-        if reaching := [part for part, reach in self._cables[gbps] if steps <= reach]:
+        if reaching := [part for part, reach in self.cables[gbps] if steps <= reach]:
             return min(
                 reaching, key=lambda part: (part.cost + part.cost_per_step * steps, part[1:])
             )
@@ -132,7 +139,7 @@ class Catalogue:
         Prices are linear in length, so only the range's ends and the cables' reaches need a look.
         """
         part = self.cable_for(gbps, longest)
-        lengths = [shortest, *(at for _, at in self._cables[gbps] if shortest < at < longest)]
+        lengths = [shortest, *(at for _, at in self.cables[gbps] if shortest < at < longest)]
         return part if all(self.cable_for(gbps, steps) == part for steps in lengths) else None
 
 

@@ -15,6 +15,15 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.graph import Graph, Integers, count_distinct, gpu_rows
 
 
+class Connectivity(NamedTuple):
+    """How a wiring holds together."""
+
+    forwarding: bool
+    """GPUs forward only if they may, and if the wiring would be worse off without it."""
+    gpus_cut_off: Integers
+    """For each switch, the GPUs that its failure cuts off from the largest connected set."""
+
+
 class _Network(NamedTuple):
     """Switches numbered from 0, the edges (`a`, `b`) between them, and the servers on them."""
 
@@ -38,21 +47,32 @@ class _Contacts(NamedTuple):
     """For each component, the servers that touch it."""
 
 
-def unreachable_gpus(graph: Graph, campaign: Campaign) -> tuple[int, int] | None:
-    """Two GPUs that cannot reach each other, or None if all can."""
-    network = _network(graph, campaign)
-    servers = _parted_servers(network.servers, _contacts(network, _components(network)))
+def connectivity(graph: Graph, campaign: Campaign) -> Connectivity:
+    """Whether the GPUs of an assembled wiring forward, and what each switch's failure cuts off."""
     size = campaign.cluster.gpus_per_server
-    return servers and (servers[0] * size, servers[1] * size)
+    if not campaign.limits.gpu_forwarding:
+        return Connectivity(False, gpus_cut_off(graph, size, forwarding=False))
+    forwarded = Connectivity(True, gpus_cut_off(graph, size, forwarding=True))
+    if unreachable_gpus(graph, size, forwarding=False):
+        return forwarded
+    plain = Connectivity(False, gpus_cut_off(graph, size, forwarding=False))
+    return forwarded if forwarded.gpus_cut_off.max() < plain.gpus_cut_off.max() else plain
 
 
-def gpus_cut_off(graph: Graph, campaign: Campaign) -> Integers:
+def unreachable_gpus(graph: Graph, server_gpus: int, forwarding: bool) -> tuple[int, int] | None:
+    """Two GPUs that cannot reach each other, or None if all can."""
+    network = _network(graph, server_gpus, forwarding)
+    servers = _parted_servers(network.servers, _contacts(network, _components(network)))
+    return servers and (servers[0] * server_gpus, servers[1] * server_gpus)
+
+
+def gpus_cut_off(graph: Graph, server_gpus: int, forwarding: bool) -> Integers:
     """For each switch, the GPUs that its failure cuts off from the largest connected set.
 
     That is none if all GPUs still reach each other, and otherwise all but those whose servers touch
     the component with the most servers. With every switch up, all GPUs must reach each other.
     """
-    network = _network(graph, campaign)
+    network = _network(graph, server_gpus, forwarding)
     component = _components(network)
     contacts = _contacts(network, component)
     if network.servers == 1 or (contacts.component_servers == network.servers).sum() > 1:
@@ -60,23 +80,23 @@ def gpus_cut_off(graph: Graph, campaign: Campaign) -> Integers:
     cut_off, unsure = _cut_off_without_splitting(network, component, contacts)
     for switch in {*unsure.tolist(), *_articulation_points(network)}:
         cut_off[switch] = _servers_cut_off(_without(network, switch))
-    return cut_off * campaign.cluster.gpus_per_server
+    return cut_off * server_gpus
 
 
-def _network(graph: Graph, campaign: Campaign) -> _Network:
-    split, size = gpu_rows(graph), campaign.cluster.gpus_per_server
+def _network(graph: Graph, server_gpus: int, forwarding: bool) -> _Network:
+    split = gpu_rows(graph)
     gpu, leaf = graph.a[:split].astype(np.intp), graph.b[:split].astype(np.intp) - graph.gpus
     a, b = graph.a[split:].astype(np.intp) - graph.gpus, graph.b[split:] - np.intp(graph.gpus)
-    if campaign.limits.gpu_forwarding:
+    if forwarding:
         # A ring through each GPU's switches stays connected when any one of them fails.
         following = np.arange(1, split + 1)
         last = np.flatnonzero(np.append(gpu[1:] != gpu[:-1], True))
         following[last] = np.append(0, last[:-1] + 1)
         a, b = np.concatenate((a, leaf)), np.concatenate((b, leaf[following]))
-    pairs, _ = count_distinct(gpu // size * graph.switches + leaf)
+    pairs, _ = count_distinct(gpu // server_gpus * graph.switches + leaf)
     server = pairs // graph.switches
     return _Network(
-        graph.gpus // size, graph.switches, a, b, server, pairs - server * graph.switches
+        graph.gpus // server_gpus, graph.switches, a, b, server, pairs - server * graph.switches
     )
 
 

@@ -10,6 +10,7 @@ from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Uppe
 MAX_TIERS = 8
 MAX_BUNDLES = 8
 MAX_DIMENSIONS = 4
+MAX_GPU_PORTS = 8
 MAX_GENE = 1_000_000
 MAX_SWITCHES = 65_536
 MAX_LINKS = 4_194_304

@@ -10,10 +10,9 @@ from typing import NamedTuple
 from fabricsearch.campaign.hardware import Nic, Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
 
 _MAX_CLOS_TIERS = 4
-_MAX_PLANES = 8
 
 
 class Build(NamedTuple):
@@ -35,7 +34,7 @@ class _Parts(NamedTuple):
 
     @property
     def gpu_ports(self) -> int:
-        return self.nic.ports * self.campaign.limits.max_nics_per_gpu
+        return min(self.nic.ports * self.campaign.limits.max_nics_per_gpu, MAX_GPU_PORTS)
 
     @property
     def radix(self) -> int:
@@ -70,7 +69,7 @@ def _rail_only(parts: _Parts) -> Iterator[Genome]:
 
 def _multi_plane(parts: _Parts) -> Iterator[Genome]:
     """A separate Clos for each port of a GPU, with top-of-rack leaves or with rails."""
-    for copies in range(parts.nic.ports, min(parts.gpu_ports, _MAX_PLANES) + 1, parts.nic.ports):
+    for copies in range(parts.nic.ports, parts.gpu_ports + 1, parts.nic.ports):
         if copies > 1:
             for rails in sorted({1, parts.campaign.cluster.gpus_per_server}):
                 yield from _clos(parts, rails, copies)

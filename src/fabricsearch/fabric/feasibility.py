@@ -1,0 +1,137 @@
+"""Find out, before any work starts, that no wiring which joins every GPU can exist.
+
+Each test is a bound that every such wiring obeys, so a feasible campaign is never refused.
+"""
+
+from collections.abc import Callable, Iterator
+from operator import attrgetter
+
+import numpy as np
+
+from fabricsearch.campaign.errors import Problem
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
+from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of, stock_steps
+from fabricsearch.fabric.shape import ceil_div
+
+
+def feasibility_problems(campaign: Campaign) -> Iterator[Problem]:
+    """Why nothing can be built from the catalogue, or which limits no wiring can meet."""
+    hardware = campaign.hardware
+    nic_speeds = {nic.gbps for nic in hardware.nics}
+    switch_speeds = {gbps for switch in hardware.switches for gbps in switch.ports}
+    if not (speeds := nic_speeds & switch_speeds):
+        yield Problem(
+            ("hardware", "switches"),
+            f"no switch has ports at a NIC's speed ({_listed(nic_speeds)}), so nothing can be "
+            "built; add that speed to a switch's ports",
+        )
+    elif not speeds & {cable.gbps for cable in hardware.cables}:
+        yield Problem(
+            ("hardware", "cables"),
+            f"no cable runs at a speed that both a NIC and a switch have ({_listed(speeds)}), so "
+            "nothing can be built; add one",
+        )
+    else:
+        yield from _Bounds(campaign, speeds, switch_speeds).problems()
+
+
+class _Bounds:
+    """What every wiring needs, given the speeds at which a GPU can be joined to a switch."""
+
+    def __init__(self, campaign: Campaign, gpu_speeds: set[int], switch_speeds: set[int]) -> None:
+        self._campaign = campaign
+        self._catalogue = catalogue = Catalogue(campaign)
+        self._floor = floor = floor_of(campaign.cluster)
+        self._gpu_steps = _steps(floor, _farthest_from_a_slot_mm(floor))
+        self._reach = {gbps: max(at for _, at in each) for gbps, each in catalogue.cables.items()}
+        self._gpu_speeds = gpu_speeds & set(self._reach)
+        self._speeds = switch_speeds & set(self._reach)
+        self._servers = campaign.cluster.gpus // campaign.cluster.gpus_per_server
+
+    def problems(self) -> Iterator[Problem]:
+        yield from self._reach_problems()
+        yield from self._port_problems()
+        limits = self._campaign.limits
+        for limit, most, least in (
+            ("max_switches", limits.max_switches, self._fewest_switches()),
+            ("max_cost", limits.max_cost, self._least(attrgetter("cost")) // MONEY_UNITS),
+            ("max_watts", limits.max_watts, self._least(attrgetter("milliwatts")) // POWER_UNITS),
+        ):
+            if most is not None and most < least:
+                yield Problem(
+                    ("limits", limit),
+                    f"no wiring can meet {most:,.15g}: joining {self._floor.gpus:,} GPUs takes at "
+                    f"least {least:,} with this catalogue; raise the limit or remove it",
+                )
+
+    def _reach_problems(self) -> Iterator[Problem]:
+        floor = self._floor
+        spans = [(self._gpu_speeds, self._gpu_steps, "every GPU to a switch")]
+        if floor.racks > floor.racks_per_row:
+            spans.append((self._speeds, _steps(floor, floor.row_pitch_mm), "two rows of racks"))
+        if floor.racks_per_row > 1:
+            spans.append((self._speeds, _steps(floor, floor.rack_pitch_mm), "two racks of a row"))
+        for speeds, steps, what in spans:
+            if max(self._reach[gbps] for gbps in speeds) < steps:
+                yield Problem(
+                    ("hardware", "cables"),
+                    f"joining {what} takes {steps / STEPS_PER_M:g} m with slack, and no cable of "
+                    f"{_listed(speeds)} reaches that far, so nothing can be built; add a longer one",
+                )
+                return
+
+    def _port_problems(self) -> Iterator[Problem]:
+        limits, radix = self._campaign.limits, self._radix(self._speeds)
+        nic_ports = max(nic.ports for _, nic in self._catalogue.nics if nic.gbps in self._speeds)
+        server_ports = self._campaign.cluster.gpus_per_server * nic_ports * limits.max_nics_per_gpu
+        chained = radix > 2 or (radix == 2 and limits.gpu_forwarding)
+        if not chained and self._servers - 1 > server_ports * (radix - 1):
+            yield Problem(
+                ("hardware", "switches"),
+                f"switches of {radix} port(s) cannot join {self._servers:,} servers, so nothing "
+                "can be built; ports gives the number of ports for each speed, as in {400: 32}",
+            )
+        if limits.survive_any_switch and self._servers > 1 and server_ports == 1:
+            yield Problem(
+                ("limits", "survive_any_switch"),
+                "no wiring can meet it, because each server has one GPU with one port; add a NIC "
+                "with two ports, or raise max_nics_per_gpu",
+            )
+
+    def _radix(self, speeds: set[int]) -> int:
+        switches = self._campaign.hardware.switches
+        return max(switch.ports.get(gbps, 0) for switch in switches for gbps in speeds)
+
+    def _fewest_switches(self) -> int:
+        spare = self._campaign.limits.survive_any_switch and self._servers > 1
+        return max(1 + spare, ceil_div(self._floor.gpus, self._radix(self._gpu_speeds)))
+
+    def _least(self, amount: Callable[[Part], int]) -> int:
+        """Each GPU needs a NIC, a cable and a port's share of a switch; switches come whole."""
+        catalogue, gpus = self._catalogue, self._floor.gpus
+        links, with_ports = [], []
+        for gbps in self._gpu_speeds:
+            link = min(amount(part) for part, nic in catalogue.nics if nic.gbps == gbps)
+            link += min(amount(part) for part, _ in catalogue.cables[gbps])
+            links.append(gpus * link)
+            with_ports += [
+                gpus * link + gpus * amount(part) // switch.ports[gbps]
+                for part, switch in catalogue.switches
+                if gbps in switch.ports
+            ]
+        switches = self._fewest_switches() * min(amount(part) for part, _ in catalogue.switches)
+        return max(min(with_ports), min(links) + switches)
+
+
+def _farthest_from_a_slot_mm(floor: Floor) -> int:
+    """With no room in server racks, the middle of a row is this far from a network rack."""
+    return 0 if floor.server_rack_slots else ceil_div(floor.racks_per_row, 2) * floor.rack_pitch_mm
+
+
+def _steps(floor: Floor, distance_mm: int) -> int:
+    return int(stock_steps(np.array([distance_mm + floor.slack_mm]))[0])
+
+
+def _listed(speeds: set[int]) -> str:
+    return ", ".join(f"{gbps}G" for gbps in sorted(speeds))
