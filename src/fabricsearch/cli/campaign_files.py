@@ -1,14 +1,47 @@
 """Commands about campaign files."""
 
+from pathlib import Path
+from typing import Annotated
+
 import typer
 
-from fabricsearch.cli.output import print_json
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.arguments import CampaignFile
+from fabricsearch.cli.output import JsonOption, print_json, say
 
 app = typer.Typer()
 
 
 @app.command()
-def schema() -> None:
+def init(path: Annotated[Path, typer.Argument(help="A new file.")] = Path("campaign.yaml")) -> None:
+    """Write a commented campaign file to start from."""
+    from fabricsearch.campaign.template import starter_campaign
+
+    try:
+        with path.open("x", encoding="utf-8") as file:
+            file.write(starter_campaign())
+    except FileExistsError:
+        raise InputError(f"{path} exists already. Name another file.") from None
+    say(f"Wrote {path}. Put in your cluster, prices and workloads, then `check` and `run` it.")
+
+
+@app.command()
+def check(file: CampaignFile, json: JsonOption = False) -> None:
+    """Check a campaign file, and list the textbook designs that fit it."""
+    from fabricsearch.campaign.load import load_campaign
+    from fabricsearch.fabric.baselines import families_that_fit
+    from fabricsearch.fabric.feasibility import check_feasible
+
+    campaign = load_campaign(file, check_feasible)
+    families = families_that_fit(campaign)
+    if json:
+        print_json({"textbook": families})
+    else:
+        say(f"{file} is valid. Textbook designs that fit: {', '.join(families) or 'none'}.")
+
+
+@app.command()
+def schema(json: JsonOption = False) -> None:
     """Print the JSON Schema of campaign files, for editors."""
     from fabricsearch.campaign.model import Campaign
 

@@ -147,12 +147,13 @@ class Remote(Source):
             except Broken as error:
                 self._transport.fail_over(retries, error)
 
-    def wait(self, progress: Callable[[Status], object] = lambda status: None) -> Status:
-        """The final status. This outlasts any outage, as the campaign does."""
+    def wait(
+        self, progress: Callable[[Status], object] = lambda _: None, patience_s: float = math.inf
+    ) -> Status:
+        """The final status. By default this outlasts any outage, as the campaign does."""
         while True:
-            status = _decode(
-                self._transport.send(Request("GET", self._path), math.inf), type=Status
-            )
+            answer = self._transport.send(Request("GET", self._path), patience_s)
+            status = _decode(answer, type=Status)
             progress(status)
             if status.state not in ("queued", "running"):
                 return status

@@ -9,7 +9,8 @@ from typing import NoReturn
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli import campaign_files
+from fabricsearch.cli import campaign_files, designs, manage, read, run, tokens
+from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note
 
 EXIT_FAILED = 1
@@ -22,7 +23,9 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
-app.add_typer(campaign_files.app)
+for commands in (campaign_files, run, designs, read, manage):
+    app.add_typer(commands.app)
+app.add_typer(tokens.app, name="token")
 
 
 def main() -> None:
@@ -33,6 +36,8 @@ def main() -> None:
         _exit(EXIT_BAD_INPUT, str(error))
     except (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError) as error:
         _exit(EXIT_BAD_INPUT, _describe(error))
+    except Failure as error:
+        _exit(EXIT_FAILED, str(error))
     except OSError as error:
         _exit(EXIT_FAILED, _describe(error))
 

@@ -4,6 +4,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
@@ -14,6 +16,7 @@ if TYPE_CHECKING:
     from pandas import DataFrame
 
     from fabricsearch.campaign.model import Campaign
+    from fabricsearch.report.overview import Overview
 
 
 class Source(ABC):
@@ -47,9 +50,21 @@ class Source(ABC):
         """The results as a pandas data frame."""
         return to_frame(self.results(stage))
 
+    def overview(self, front: Front) -> "Overview":
+        """What a report needs to show one of this campaign's fronts."""
+        from fabricsearch.report.overview import Overview
+
+        own = [replace(r, design=self.complete(r.design)) for r in self.marked(front.stage)]
+        whole = {result.key: result for result in own}
+        members = [whole.get(member.key, member) for member in front.members]
+        return Overview(self.input(), self.status(), replace(front, members=members), own)
+
     def design(self, key: str) -> Design:
-        """The design whose key begins with these digits, with a cable list's text filled in."""
-        design = self._find(key.lower()).design
+        """The whole design whose key begins with these digits."""
+        return self.complete(self._find(key.lower()).design)
+
+    def complete(self, design: Design) -> Design:
+        """The design with its text filled in, if it is a cable list that is named by its hash."""
         if isinstance(design, CableList) and not design.csv:
             return CableList(csv=self.cable_list(design.sha256))
         return design

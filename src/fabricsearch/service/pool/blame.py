@@ -1,23 +1,10 @@
 """Tell a task that killed its evaluator from one that was merely there."""
 
-import contextlib
 import signal
-from pathlib import Path
-
-import psutil
 
 from fabricsearch.service.pool.job import Ending
 
-_MAX_MEMORY_BYTES = 8 * 2**30
 _OWN_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT}
-
-
-def default_memory_limit_bytes() -> int:
-    """What one evaluator may use: twice the need of the largest fabric, if the machine has it."""
-    limits = [_MAX_MEMORY_BYTES, psutil.virtual_memory().total]
-    with contextlib.suppress(OSError, ValueError):
-        limits.append(int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return min(limits)
 
 
 def own_fault(ending: Ending, memory_limit_bytes: int) -> str | None:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.service.pool.blame import default_memory_limit_bytes
+from fabricsearch.service.pool.machine import default_memory_limit_bytes
 from fabricsearch.service.pool.events import Event, Keyed
 from fabricsearch.service.pool.forker import Forker
 from fabricsearch.service.pool.job import Job, Step

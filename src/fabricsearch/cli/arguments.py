@@ -1,0 +1,91 @@
+"""Arguments that several commands take, and what they stand for."""
+
+import os
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from fabricsearch.campaign.errors import InputError
+
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+    from fabricsearch.cli.client import Remote
+    from fabricsearch.cli.source import Source
+    from fabricsearch.fabric.design import Design
+
+StageName = Literal["screen", "fine"]
+
+CampaignFile = Annotated[Path, typer.Argument(metavar="CAMPAIGN", help="A campaign file.")]
+CampaignArgument = Annotated[
+    str,
+    typer.Argument(
+        metavar="CAMPAIGN", help="A campaign file, a run's folder, an archive or an ID."
+    ),
+]
+DesignArgument = Annotated[
+    str,
+    typer.Argument(
+        help="A textbook name, a cable list (.csv), a JSON file with a result or its design, or the"
+        " first digits of a saved result's key, alone or as FOLDER/KEY or ID/KEY.",
+    ),
+]
+IdArgument = Annotated[str, typer.Argument(metavar="ID", help="A campaign on the service.")]
+SourceArgument = Annotated[
+    str, typer.Argument(metavar="ID", help="A campaign's ID, a run's folder or an archive.")
+]
+StageOption = Annotated[StageName, typer.Option(help="The quick screen, or the fine re-check.")]
+
+_KEY = re.compile(r"(?:(.+)/)?([0-9a-fA-F]{4,32})")
+
+
+def remote(campaign_id: str) -> "Remote":
+    """A campaign on the service that the environment names."""
+    from fabricsearch.cli.client import Client
+
+    return Client().campaign(campaign_id)
+
+
+def open_source(argument: str) -> "Source":
+    """A folder or an archive if there is one of that name, and otherwise an ID."""
+    if Path(argument).exists():
+        from fabricsearch.cli.saved import Saved
+
+        return Saved(argument)
+    if not _may_be_id(argument):
+        raise InputError(
+            f"{argument}: no such folder or archive. An ID needs FABRICSEARCH_SERVERS and"
+            " FABRICSEARCH_TOKEN to be set."
+        )
+    return remote(argument)
+
+
+def open_campaign(argument: str) -> "tuple[Campaign, Source | None]":
+    """The campaign, and its saved results unless it is only a campaign file."""
+    from fabricsearch.campaign.load import load_campaign
+
+    path = Path(argument)
+    if path.is_dir() or path.suffix == ".zip" or (not path.exists() and _may_be_id(argument)):
+        source = open_source(argument)
+        return source.input(), source
+    return load_campaign(path), None
+
+
+def open_design(argument: str, campaign: "Campaign", source: "Source | None") -> "Design":
+    """What a DESIGN argument stands for."""
+    from fabricsearch.fabric.resolve import read_design
+
+    if (key := _KEY.fullmatch(argument)) and not Path(argument).is_file():
+        holder = open_source(key[1]) if key[1] else source
+        if holder is None:
+            raise InputError(
+                f"{argument} looks like a key. Name its results too: FOLDER/{argument}."
+            )
+        return holder.design(key[2])
+    design = read_design(argument, campaign)
+    return source.complete(design) if source else design
+
+
+def _may_be_id(argument: str) -> bool:
+    return "FABRICSEARCH_SERVERS" in os.environ and not set(argument) & set("./")

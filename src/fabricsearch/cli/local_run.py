@@ -1,0 +1,131 @@
+"""A whole campaign on this machine, kept in one folder."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+
+import filelock
+from pydantic import ValidationError
+
+from fabricsearch.campaign.compare import differences
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.campaign.model import Campaign, Search
+from fabricsearch.cli.client import Client, Remote
+from fabricsearch.cli.files import atomic_file, write_atomically
+from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.output import note, pretty_json
+from fabricsearch.cli.progress import LiveProgress
+from fabricsearch.cli.saved import FRONTS, INPUT, RESULTS, STATUS, Saved, write_records
+from fabricsearch.fabric.feasibility import check_feasible
+from fabricsearch.report.records import Status
+
+REPORT = "report.html"
+FRONT_CSV = "front.csv"
+STORE = "store.sqlite"
+LOG = "service.log"
+_LOCK = ".lock"
+_PATIENCE_S = 10
+_BUDGET = "search.evaluations"
+
+
+def load_with_overrides(file: Path, **search: int | None) -> Campaign:
+    """The checked campaign, with the command's options in place of its `search` fields."""
+    campaign = load_campaign(file, check_feasible)
+    given = {name: value for name, value in search.items() if value is not None}
+    try:
+        return campaign.model_copy(update={"search": Search(**dict(campaign.search) | given)})
+    except ValidationError as error:
+        raise InputError(*(f"--{e['loc'][0]}: {e['msg']}" for e in error.errors())) from None
+
+
+def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None) -> Status:
+    """Start, resume or extend the folder's campaign, and write its files once it ends."""
+    from fabricsearch.report.front_csv import front_csv
+    from fabricsearch.report.offline import write_report
+
+    with _locked(folder):
+        _claim(folder, campaign, earlier)
+        with local_service(folder / STORE, folder / LOG, workers) as service:
+            running = _start(service.client, campaign)
+
+            def watch(status: Status) -> None:
+                service.check()
+                progress.update(status)
+                if status.state in ("queued", "running"):
+                    write_atomically(folder / STATUS, pretty_json(status))
+
+            with LiveProgress() as progress:
+                status = running.wait(watch, patience_s=_PATIENCE_S)
+            write_records(running, lambda name: atomic_file(folder / name))
+            overview = running.overview(running.front())
+        write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
+        write_report(overview, folder / REPORT, workers)
+        write_atomically(folder / STATUS, pretty_json(status))  # Last: it vouches for the rest.
+    return status
+
+
+@contextlib.contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    if folder.exists() and not folder.is_dir():
+        raise InputError(f"{folder} is a file. --out needs a folder.")
+    folder.mkdir(parents=True, exist_ok=True)
+    try:
+        lock = filelock.FileLock(folder / _LOCK).acquire(timeout=1)
+    except filelock.Timeout:
+        raise InputError(f"Another run is using {folder}.") from None
+    with lock:
+        yield
+
+
+def _claim(folder: Path, campaign: Campaign, earlier: Path | None) -> None:
+    """Make the folder this campaign's, unless it is another's."""
+    if (folder / INPUT).exists():
+        if changed := [d for d in differences(Saved(folder).input(), campaign) if d != _BUDGET]:
+            raise InputError(
+                f"{folder} holds a different campaign: {', '.join(changed[:5])} changed. Choose"
+                f" another --out, and add --from {folder} to reuse the scores that still hold."
+            )
+        if (folder / STORE).exists():
+            return
+    ours = (STORE, STATUS, RESULTS, REPORT, FRONT_CSV, *FRONTS.values())
+    if in_the_way := [name for name in ours if (folder / name).exists()]:
+        raise InputError(
+            f"{folder} has a {in_the_way[0]} but no run to resume. Choose another --out."
+        )
+    write_atomically(folder / INPUT, campaign.model_dump_json(indent=2).encode() + b"\n")
+    if earlier:
+        _copy_store(earlier, folder)
+
+
+def _copy_store(earlier: Path, folder: Path) -> None:
+    """The service reuses scores only from its own store, so a new run starts on a copy."""
+    if not (earlier / STORE).is_file():
+        raise InputError(f"{earlier} is not the folder of a run.")
+    partial = folder / f".{STORE}.partial"
+    partial.unlink(missing_ok=True)
+    with contextlib.closing(sqlite3.connect(earlier / STORE)) as database:
+        database.execute("VACUUM INTO ?", [str(partial)])
+    partial.replace(folder / STORE)
+
+
+def _start(client: Client, campaign: Campaign) -> Remote:
+    """The store's own campaign. Any other there is a copy, to be reused and then deleted."""
+    stored = [client.campaign(status.id) for status in client.campaigns()]
+    ours = next((c for c in stored if set(differences(c.input(), campaign)) <= {_BUDGET}), None)
+    copies = [other for other in stored if other is not ours]
+    for copy in copies:
+        copy.cancel()
+    if ours is None:
+        ours = client.submit(
+            campaign.model_dump(mode="json"), reuse=copies[0].id if copies else None
+        )
+    for copy in copies:
+        copy.delete()
+    budget = ours.status().budget
+    if campaign.search.evaluations > budget:
+        ours.extend(campaign.search.evaluations)
+    elif campaign.search.evaluations < budget:
+        note(f"This run keeps its earlier, larger budget of {budget:,} evaluations.")
+    return ours

@@ -1,0 +1,95 @@
+"""One server on SQLite and one worker agent, as children that end with this process."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from fabricsearch.cli.client import Client
+from fabricsearch.cli.errors import Failure, Unreachable
+from fabricsearch.service.api.tokens import new_secret
+from fabricsearch.service.embedded_config import EmbeddedConfig
+from fabricsearch.service.lifetime import die_with
+from fabricsearch.service.node.config import WorkerConfig
+
+_STOP_S = 5
+_PATIENCE_S = 10
+
+
+class LocalService:
+    """The children, and a client with an admin's token. They talk over the loopback interface."""
+
+    def __init__(self, log: Path, listener: socket.socket) -> None:
+        self.url = "http://{}:{}".format(*listener.getsockname())
+        self.admin_token, self.worker_token = new_secret(), new_secret()
+        self.client = Client(self.url, self.admin_token, patience_s=_PATIENCE_S)
+        self._log = log
+        self._children: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(self, module: str, config: msgspec.Struct, *descriptors: int) -> None:
+        """Start one of the service's modules."""
+        with self._log.open("ab") as log:
+            child = self._children[module] = subprocess.Popen(
+                [sys.executable, "-P", "-m", f"fabricsearch.service.{module}"],
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                pass_fds=descriptors,
+                preexec_fn=partial(die_with, os.getpid()),
+            )
+        assert child.stdin
+        with child.stdin:
+            child.stdin.write(msgspec.json.encode(config))
+
+    def check(self) -> None:
+        """Raise if a child has ended."""
+        for module, child in self._children.items():
+            if (code := child.poll()) is not None:
+                last_lines = self._log.read_text(errors="replace").splitlines()[-1:]
+                ended = f"The {module} process ended with status {code}. {self._log} ends with:"
+                raise Failure("\n".join([ended, *last_lines, "Run again to resume."]))
+
+    def stop(self) -> None:
+        """End the children, and wait for them."""
+        for child in self._children.values():
+            child.terminate()
+        for child in self._children.values():
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                child.wait(_STOP_S)
+            child.kill()
+            child.wait()
+
+
+@contextlib.contextmanager
+def local_service(store: Path, log: Path, workers: int) -> Iterator[LocalService]:
+    """Requests may be sent at once: they queue on the socket until the server is ready."""
+    listener = socket.create_server(("127.0.0.1", 0))
+    service = LocalService(log, listener)
+    server = EmbeddedConfig(
+        store=str(store),
+        listener=listener.fileno(),
+        url=service.url,
+        admin_token=service.admin_token,
+        worker_token=service.worker_token,
+    )
+    agent = WorkerConfig(
+        servers=(service.url,), token=service.worker_token, ca=None, evaluators=workers
+    )
+    try:
+        with listener:
+            service.start("embedded", server, listener.fileno())
+        if workers:
+            service.start("agent", agent)
+        with service.client:
+            yield service
+    except Unreachable:
+        service.check()
+        raise
+    finally:
+        service.stop()

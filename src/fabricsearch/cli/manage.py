@@ -1,0 +1,172 @@
+"""Commands that start, change and end campaigns on a service."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.arguments import (
+    CampaignFile,
+    DesignArgument,
+    IdArgument,
+    StageOption,
+    open_design,
+    remote,
+)
+from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.output import JsonOption, note, print_json, say, show
+
+if TYPE_CHECKING:
+    from fabricsearch.cli.client import Remote
+    from fabricsearch.cli.source import Source
+    from fabricsearch.report.records import Status
+
+app = typer.Typer()
+
+WaitOption = Annotated[bool, typer.Option("--wait", help="Show progress, and then the front.")]
+
+
+@app.command()
+def submit(
+    file: CampaignFile,
+    wait: WaitOption = False,
+    earlier: Annotated[
+        str | None,
+        typer.Option("--from", metavar="ID", help="Reuse that campaign's scores at these prices."),
+    ] = None,
+    json: JsonOption = False,
+) -> None:
+    """Start a campaign on the service, and print its ID."""
+    from fabricsearch.cli.client import Client
+
+    campaign = Client().submit(file, reuse=earlier)
+    if wait:
+        note(f"Submitted as {campaign.id}. It goes on if you stop waiting.")
+        show_outcome(campaign, _follow(campaign), json)
+    elif json:
+        print_json(campaign.status())
+    else:
+        say(campaign.id)
+
+
+@app.command("list")
+def list_campaigns(json: JsonOption = False) -> None:
+    """List your team's campaigns."""
+    from fabricsearch.cli.client import Client
+
+    statuses = Client().campaigns()
+    if json:
+        print_json(statuses)
+    else:
+        from fabricsearch.report.terminal import statuses_view
+
+        show(statuses_view(statuses))
+
+
+@app.command("wait")
+def wait_for(campaign_id: IdArgument, json: JsonOption = False) -> None:
+    """Show a campaign's progress until it ends, and then its front."""
+    campaign = remote(campaign_id)
+    show_outcome(campaign, _follow(campaign), json)
+
+
+@app.command()
+def score(
+    campaign_id: IdArgument,
+    design: DesignArgument,
+    stage: StageOption = "screen",
+    json: JsonOption = False,
+) -> None:
+    """Score a wiring inside a campaign, and show what beats it."""
+    campaign = remote(campaign_id)
+    result = campaign.score(open_design(design, campaign.input(), campaign), stage)
+    if json:
+        print_json(result)
+    elif result.outcome == "scored":
+        from fabricsearch.report.terminal import rivals_view
+
+        show(rivals_view(result, campaign.front(stage)))
+    if result.outcome == "failed":
+        raise Failure(f"It could not be scored: {result.reason}")
+
+
+@app.command()
+def extend(
+    campaign_id: IdArgument,
+    by: Annotated[
+        int | None, typer.Option(min=1, help="Evaluations to add. Default: as many again.")
+    ] = None,
+    to: Annotated[int | None, typer.Option(min=1, help="The new total instead.")] = None,
+    wait: WaitOption = False,
+    json: JsonOption = False,
+) -> None:
+    """Add to a campaign's budget, and search on from its saved results."""
+    if by and to:
+        raise InputError("Give --by or --to, not both.")
+    campaign = remote(campaign_id)
+    budget = campaign.status().budget
+    status = campaign.extend(to or budget + (by or budget))
+    if wait:
+        show_outcome(campaign, _follow(campaign), json)
+    else:
+        _confirm(status, f"now has a budget of {status.budget:,}", json)
+
+
+@app.command()
+def cancel(campaign_id: IdArgument, json: JsonOption = False) -> None:
+    """Stop a campaign. What it has saved stays."""
+    status = remote(campaign_id).cancel()
+    _confirm(status, f"is {status.state}", json)
+
+
+@app.command()
+def archive(
+    campaign_id: IdArgument,
+    out: Annotated[Path | None, typer.Option(help="A new file. Default: ID.zip.")] = None,
+    json: JsonOption = False,
+) -> None:
+    """Move a finished campaign's results into a file.
+
+    The file is audited before anything is dropped. The service keeps the input and the fronts.
+    """
+    out = out or Path(f"{campaign_id}.zip")
+    _confirm(remote(campaign_id).archive(out), f"is archived in {out}", json)
+
+
+@app.command()
+def delete(campaign_id: IdArgument, json: JsonOption = False) -> None:
+    """Delete a campaign and all that it has saved."""
+    remote(campaign_id).delete()
+    if json:
+        print_json({"id": campaign_id, "deleted": True})
+    else:
+        say(f"{campaign_id} is deleted.")
+
+
+def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
+    """Print a finished campaign's front, or as JSON its status. Raises unless it is done."""
+    if json:
+        print_json(status)
+    else:
+        from fabricsearch.report.terminal import front_view, status_view
+
+        show(front_view(campaign.front()))
+        say("")
+        show(status_view(status))
+    if status.state != "done":
+        raise Failure(f"The campaign ended as {status.state}. {status.message or ''}".strip())
+
+
+def _follow(campaign: "Remote") -> "Status":
+    from fabricsearch.cli.progress import LiveProgress
+
+    with LiveProgress() as progress:
+        return campaign.wait(progress.update)
+
+
+def _confirm(status: "Status", news: str, json: bool) -> None:
+    if json:
+        print_json(status)
+    else:
+        say(f"{status.id} {news}.")

@@ -1,0 +1,53 @@
+"""Commands that manage tokens."""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+import typer
+
+from fabricsearch.cli.output import JsonOption, note, print_json, say
+
+app = typer.Typer(help="Create, list and revoke tokens. Needs an admin's.", no_args_is_help=True)
+
+
+@app.command()
+def create(
+    team: Annotated[str, typer.Argument(help="Tokens of one team share its campaigns.")],
+    role: Annotated[
+        Literal["team", "admin", "worker", "monitor"], typer.Option(help="What it may do.")
+    ] = "team",
+    remark: Annotated[str, typer.Option("--note", help="Who or what it is for.")] = "",
+    json: JsonOption = False,
+) -> None:
+    """Create a token, and print its secret this once."""
+    from fabricsearch.cli.client import Client
+
+    token = Client().create_token(team, role, remark)
+    if json:
+        print_json(token)
+    else:
+        note(f"Token {token.id} for {token.team}. Its secret cannot be shown again:")
+        say(str(token.secret))
+
+
+@app.command("list")
+def list_tokens(json: JsonOption = False) -> None:
+    """List the tokens that have been created."""
+    from fabricsearch.cli.client import Client
+
+    tokens = Client().tokens()
+    if json:
+        return print_json(tokens)
+    for token in tokens:
+        created = f"{datetime.fromtimestamp(token.created_at):%Y-%m-%d}"
+        say(f"{token.id}  {created}  {token.role:7}  {token.team}  {token.note}".rstrip())
+    return None
+
+
+@app.command()
+def revoke(token_id: Annotated[str, typer.Argument(metavar="ID", help="As listed.")]) -> None:
+    """Revoke a token, on every server at once."""
+    from fabricsearch.cli.client import Client
+
+    Client().revoke_token(token_id)
+    say(f"Revoked {token_id}.")

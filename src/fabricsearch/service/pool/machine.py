@@ -1,0 +1,30 @@
+"""What this machine, or the container in it, lets evaluators use."""
+
+import contextlib
+import math
+import os
+from pathlib import Path
+
+import psutil
+
+_MAX_MEMORY_BYTES = 8 * 2**30
+_CGROUP = Path("/sys/fs/cgroup")
+
+
+def usable_cores() -> int:
+    """The cores that this process may run on, within its container's quota."""
+    cores = (
+        len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    )
+    with contextlib.suppress(OSError, ValueError):
+        quota, period = map(int, (_CGROUP / "cpu.max").read_text().split())
+        return min(cores, math.ceil(quota / period))
+    return cores
+
+
+def default_memory_limit_bytes() -> int:
+    """What one evaluator may use: twice the need of the largest fabric, if the machine has it."""
+    limits = [_MAX_MEMORY_BYTES, psutil.virtual_memory().total]
+    with contextlib.suppress(OSError, ValueError):
+        limits.append(int((_CGROUP / "memory.max").read_text()))
+    return min(limits)
