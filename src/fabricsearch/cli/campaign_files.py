@@ -30,9 +30,9 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and list the textbook designs that fit it."""
     from fabricsearch.campaign.load import load_campaign
     from fabricsearch.fabric.baselines import families_that_fit
-    from fabricsearch.fabric.feasibility import check_feasible
+    from fabricsearch.fabric.feasibility import feasibility_problems
 
-    campaign = load_campaign(file, check_feasible)
+    campaign = load_campaign(file, feasibility_problems)
     families = families_that_fit(campaign)
     if json:
         print_json({"textbook": families})

@@ -15,10 +15,11 @@ from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client import Client, Remote
 from fabricsearch.cli.files import atomic_file, write_atomically
 from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.manage import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
 from fabricsearch.cli.progress import LiveProgress
 from fabricsearch.cli.saved import FRONTS, INPUT, RESULTS, STATUS, Saved, write_records
-from fabricsearch.fabric.feasibility import check_feasible
+from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.records import Status
 
 REPORT = "report.html"
@@ -32,7 +33,7 @@ _BUDGET = "search.evaluations"
 
 def load_with_overrides(file: Path, **search: int | None) -> Campaign:
     """The checked campaign, with the command's options in place of its `search` fields."""
-    campaign = load_campaign(file, check_feasible)
+    campaign = load_campaign(file, feasibility_problems)
     given = {name: value for name, value in search.items() if value is not None}
     try:
         return campaign.model_copy(update={"search": Search(**dict(campaign.search) | given)})
@@ -122,6 +123,7 @@ def _start(client: Client, campaign: Campaign) -> Remote:
             campaign.model_dump(mode="json"), reuse=copies[0].id if copies else None
         )
     for copy in copies:
+        note_lost_scores(copy, ours)
         copy.delete()
     budget = ours.status().budget
     if campaign.search.evaluations > budget:

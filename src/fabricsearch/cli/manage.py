@@ -40,7 +40,10 @@ def submit(
     """Start a campaign on the service, and print its ID."""
     from fabricsearch.cli.client import Client
 
-    campaign = Client().submit(file, reuse=earlier)
+    client = Client()
+    campaign = client.submit(file, reuse=earlier)
+    if earlier:
+        note_lost_scores(client.campaign(earlier), campaign)
     if wait:
         note(f"Submitted as {campaign.id}. It goes on if you stop waiting.")
         show_outcome(campaign, _follow(campaign), json)
@@ -156,6 +159,14 @@ def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
         show(status_view(status))
     if status.state != "done":
         raise Failure(f"The campaign ended as {status.state}. {status.message or ''}".strip())
+
+
+def note_lost_scores(earlier: "Source", campaign: "Source") -> None:
+    """Say so if a change has left no score of the earlier campaign valid."""
+    from fabricsearch.service.requote import changes_to_scores
+
+    if changed := changes_to_scores(earlier.input(), campaign.input()):
+        note(f"No score can be reused, because {', '.join(changed[:5])} changed.")
 
 
 def _follow(campaign: "Remote") -> "Status":

@@ -1,28 +1,26 @@
 """What commands print. Data goes to standard output, and everything else to standard error."""
 
-import re
 import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+from fabricsearch.report.text import printable
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print only JSON on standard output.")]
 
-# Control characters other than the line end, and those that turn text right to left.
-_CONTROL = re.compile("[\x00-\x09\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
-
 
 def say(text: str) -> None:
     """Print a line of plain text."""
-    print(inert(text), flush=True)
+    print(_plain(text), flush=True)
 
 
 def note(text: str) -> None:
     """Print a line of plain text on standard error."""
-    print(inert(text), file=sys.stderr, flush=True)
+    print(_plain(text), file=sys.stderr, flush=True)
 
 
 def show(view: "RenderableType") -> None:
@@ -47,6 +45,5 @@ def pretty_json(value: object) -> bytes:
     return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
 
 
-def inert(text: str) -> str:
-    """The text with anything that a terminal would obey spelled out."""
-    return _CONTROL.sub(lambda match: ascii(match[0])[1:-1], text)
+def _plain(text: str) -> str:
+    return "\n".join(map(printable, text.split("\n")))

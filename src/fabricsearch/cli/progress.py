@@ -7,8 +7,9 @@ from typing import Self
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from fabricsearch.cli.output import inert, note
+from fabricsearch.cli.output import note
 from fabricsearch.report.records import Status
+from fabricsearch.report.text import printable
 
 _PLAIN_LINE_S = 5
 
@@ -49,7 +50,7 @@ class LiveProgress:
             f"{status.saved['screen']:,} of {status.budget:,} screened,"
             f" {status.saved['fine']:,} re-checked, {self._outlook(status)}"
         )
-        self._bar.update(self._task, description=inert(line))
+        self._bar.update(self._task, description=printable(line))
         finished = status.state not in ("queued", "running")
         if self._plain and (finished or time.monotonic() >= self._next_line_at_s):
             self._next_line_at_s = time.monotonic() + _PLAIN_LINE_S

@@ -8,8 +8,9 @@ from aiohttp import web
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.feasibility import check_feasible
+from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.resolve import design_from_json
 from fabricsearch.report.records import Front, Status
@@ -27,7 +28,7 @@ from fabricsearch.service.api.shapes import (
 )
 from fabricsearch.simulate.result import Result, Stage
 
-MAX_EVALUATION_BYTES = 128 * 2**20
+MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 5 // 4  # With room for JSON's escapes.
 _MAX_IDEMPOTENCY_KEY = 200
 _JSON_LINES = "application/x-ndjson"
 
@@ -39,7 +40,9 @@ async def submit(call: Call) -> web.Response:
     if key is not None and not (0 < len(key) <= _MAX_IDEMPOTENCY_KEY and key.isascii()):
         raise InputError(f"Idempotency-Key must be 1 to {_MAX_IDEMPOTENCY_KEY} ASCII characters.")
     data = await call.read(MAX_BYTES)
-    campaign = await call.backend.offload.run(parse_campaign, data, query.filename, check_feasible)
+    campaign = await call.backend.offload.run(
+        parse_campaign, data, query.filename, feasibility_problems
+    )
     reused = await reused_results(call, query.earlier, campaign) if query.earlier else None
     return reply(await call.campaigns.submit(call.grant.team, campaign, key, reused))
 

@@ -8,8 +8,8 @@ import traceback
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.graph import Wiring
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
 from fabricsearch.service.pool.job import LENGTH, Engine, Job, frame
 
@@ -20,15 +20,15 @@ _MAX_REASON_CHARACTERS = 500
 
 def serve(connection: socket.socket, engine: Engine) -> None:
     """Do jobs until the pool hangs up."""
-    wirings: dict[int, Wiring] = {}
+    built: dict[int, Candidate] = {}
     decoder = msgspec.msgpack.Decoder(Job)
     with connection.makefile("rb") as incoming:
         while header := incoming.read(LENGTH.size):
             job = decoder.decode(incoming.read(LENGTH.unpack(header)[0]))
-            connection.sendall(frame(_attempt(job, engine, wirings)))
+            connection.sendall(frame(_attempt(job, engine, built)))
 
 
-def _attempt(job: Job, engine: Engine, wirings: dict[int, Wiring]) -> Event:
+def _attempt(job: Job, engine: Engine, built: dict[int, Candidate]) -> Event:
     started_s = time.process_time()
 
     def cpu_s() -> float:
@@ -37,13 +37,13 @@ def _attempt(job: Job, engine: Engine, wirings: dict[int, Wiring]) -> Event:
     try:
         # This timer runs only while the process does, and its signal kills even compiled code.
         signal.setitimer(signal.ITIMER_PROF, engine.cpu_limit_s(job))
-        wiring = wirings.pop(job.task, None)
+        candidate = built.pop(job.task, None)
         if job.step == "key":
-            wiring = wirings[job.task] = engine.build(job)
-            if len(wirings) > KEPT_WIRINGS:
-                del wirings[next(iter(wirings))]
-            return Keyed(job.task, cpu_s(), wiring.key)
-        result = engine.score(job, wiring or engine.build(job), job.step)
+            candidate = built[job.task] = engine.build(job)
+            if len(built) > KEPT_WIRINGS:
+                del built[next(iter(built))]
+            return Keyed(job.task, cpu_s(), candidate.wiring.key)
+        result = engine.score(job, candidate or engine.build(job), job.step)
         return Scored(job.task, cpu_s(), result)
     except InputError as error:
         limit = error.limit if isinstance(error, Unbuildable) else "input"

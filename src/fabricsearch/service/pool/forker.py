@@ -10,9 +10,9 @@ from typing import Any
 
 import msgspec
 
-from fabricsearch.service.pool import template
-from fabricsearch.service.pool.job import LENGTH, Ending
+from fabricsearch.service.pool.job import FORK, LENGTH, Ending
 
+_TEMPLATE = "fabricsearch.service.pool.template"
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 
 
@@ -47,9 +47,7 @@ class Forker:
                 ours, theirs = socket.socketpair()
                 try:
                     with theirs:
-                        socket.send_fds(
-                            self._control, [LENGTH.pack(template.FORK)], [theirs.fileno()]
-                        )
+                        socket.send_fds(self._control, [LENGTH.pack(FORK)], [theirs.fileno()])
                     return Child(await self._receive(int), template_pid, ours)
                 except ConnectionError:
                     ours.close()
@@ -83,7 +81,7 @@ class Forker:
         with theirs:
             arguments = [self._engine, theirs.fileno(), os.getpid(), self.memory_limit_bytes]
             self._template = subprocess.Popen(
-                [sys.executable, "-P", "-m", template.__name__, *map(str, arguments)],
+                [sys.executable, "-P", "-m", _TEMPLATE, *map(str, arguments)],
                 pass_fds=[theirs.fileno()],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,

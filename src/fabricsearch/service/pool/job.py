@@ -1,19 +1,23 @@
 """What passes between the pool and its own processes, over local sockets."""
 
 import struct
-from typing import Literal, Protocol
+from typing import TYPE_CHECKING, Literal, Protocol
 
 import msgspec
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.graph import Wiring
 from fabricsearch.simulate.result import Result, Stage
+
+if TYPE_CHECKING:
+    from fabricsearch.fabric.assemble import Candidate
 
 Step = Literal["key"] | Stage
 
 LENGTH = struct.Struct("<I")
 """Goes before each message, which is MessagePack."""
+FORK = 0
+"""A request to the template is this, sent with the socket to serve, or a process to end."""
 
 
 class Job(Struct, frozen=True, array_like=True, gc=False):
@@ -43,10 +47,10 @@ class Engine(Protocol):
     def cpu_limit_s(self, job: Job) -> float:
         """The processor time after which the job counts as hung."""
 
-    def build(self, job: Job) -> Wiring:
+    def build(self, job: Job) -> "Candidate":
         """The job's wiring. Raises InputError if there is none."""
 
-    def score(self, job: Job, wiring: Wiring, stage: Stage) -> Result:
+    def score(self, job: Job, candidate: "Candidate", stage: Stage) -> Result:
         """The wiring's result. Raises InputError if it breaks a limit."""
 
 

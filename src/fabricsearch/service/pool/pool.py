@@ -6,10 +6,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.service.pool.machine import default_memory_limit_bytes
 from fabricsearch.service.pool.events import Event, Keyed
 from fabricsearch.service.pool.forker import Forker
 from fabricsearch.service.pool.job import Job, Step
+from fabricsearch.service.pool.machine import default_memory_limit_bytes
 from fabricsearch.service.pool.process import EvaluatorProcess
 from fabricsearch.simulate.result import Stage
 

@@ -17,10 +17,7 @@ from typing import NoReturn, cast
 
 from fabricsearch.service.lifetime import die_with
 from fabricsearch.service.pool.evaluator import serve
-from fabricsearch.service.pool.job import LENGTH, Ending, Engine, frame
-
-FORK = 0
-"""A request is this, sent with the socket to serve, or the process to end and reap."""
+from fabricsearch.service.pool.job import FORK, LENGTH, Ending, Engine, frame
 
 _NICENESS = 5
 _MAXRSS_BYTES = 1 if sys.platform == "darwin" else 1024

@@ -1,0 +1,73 @@
+"""Read an earlier campaign's results and price them again, away from the event loop."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import AsyncGenerator
+
+import msgspec
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service.api.call import Call
+from fabricsearch.service.requote import Requote, changes_to_scores, reprice, textbook_keys
+from fabricsearch.simulate.result import STAGES, Result
+
+_PIECE_BYTES = 512 * 1024
+_PIECES_AT_ONCE = 3
+
+
+async def reused_results(
+    call: Call, earlier: str, new: Campaign
+) -> AsyncGenerator[list[Result], None] | None:
+    """The earlier campaign's results at the new prices, or None if no score still holds."""
+    old = await call.campaigns.campaign(call.team, earlier)
+    if changes_to_scores(old, new):
+        return None
+    pages = call.campaigns.results(call.team, earlier, None)
+    first = await anext(pages, b"")  # An archived campaign is refused before a new one exists.
+    textbook = await call.backend.offload.run(textbook_keys, new)
+    requote = Requote(old, new, textbook, await _cable_lists(call, earlier))
+    return _repriced(call, requote, _pieces(first, pages))
+
+
+async def _cable_lists(call: Call, earlier: str) -> dict[str, str]:
+    hashes = set()
+    for stage in STAGES:
+        marked = await call.campaigns.marked(call.team, earlier, stage)
+        designs = (result.design for result in msgspec.json.decode(marked, type=list[Result]))
+        hashes |= {d.sha256 for d in designs if isinstance(d, CableList) and not d.csv}
+    return {h: await call.campaigns.cable_list(call.team, earlier, h) for h in hashes}
+
+
+async def _pieces(first: bytes, pages: AsyncGenerator[bytes, None]) -> AsyncGenerator[bytes, None]:
+    """Whole lines, few enough that other callers of the helper processes soon get a turn."""
+    async with contextlib.aclosing(pages):
+        page: bytes | None = first
+        while page is not None:
+            start = 0
+            while start < len(page):
+                end = page.find(b"\n", start + _PIECE_BYTES) + 1 or len(page)
+                yield page[start:end]
+                start = end
+            page = await anext(pages, None)
+
+
+async def _repriced(
+    call: Call, requote: Requote, pieces: AsyncGenerator[bytes, None]
+) -> AsyncGenerator[list[Result], None]:
+    decoder = msgspec.json.Decoder(Result)
+    pending: deque[asyncio.Task[bytes]] = deque()
+    try:
+        async for piece in pieces:
+            named = {h: csv for h, csv in requote.cable_lists.items() if h.encode() in piece}
+            work = call.backend.offload.run(reprice, requote._replace(cable_lists=named), piece)
+            pending.append(asyncio.create_task(work))
+            if len(pending) >= _PIECES_AT_ONCE:
+                yield decoder.decode_lines(await pending.popleft())
+        while pending:
+            yield decoder.decode_lines(await pending.popleft())
+    finally:
+        for task in pending:
+            task.cancel()
+        await pieces.aclose()

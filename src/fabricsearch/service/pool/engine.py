@@ -1,0 +1,49 @@
+"""The real work of an evaluator process."""
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.service.pool.job import Job, Step
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.kernels import prove as prove
+from fabricsearch.simulate.result import Result, Stage
+
+_CPU_LIMITS_S: dict[Step, float] = {"key": 120, "screen": 120, "fine": 900}
+_USUAL_SIZE = 2 * 16_384
+"""The limits above hold up to this many GPUs, summed over workloads, and grow beyond it."""
+_CACHED_SIZE = 50 * _USUAL_SIZE
+_CACHED_CAMPAIGNS = 64
+
+_evaluators: dict[bytes, Evaluator] = {}
+"""By their campaigns' JSON, the least recently used first."""
+
+
+def cpu_limit_s(job: Job) -> float:
+    """Hundreds of times what a step usually takes, so that only a true hang reaches it."""
+    return _CPU_LIMITS_S[job.step] * max(1, _size(_evaluator(job)) / _USUAL_SIZE)
+
+
+def build(job: Job) -> Candidate:
+    """The job's wiring, with its key and its bill."""
+    return _evaluator(job).prepare(job.design)
+
+
+def score(job: Job, candidate: Candidate, stage: Stage) -> Result:
+    """The wiring's result."""
+    return _evaluator(job).score(candidate, stage)
+
+
+def _evaluator(job: Job) -> Evaluator:
+    evaluator = _evaluators.pop(job.campaign_json, None)
+    if evaluator is None:
+        evaluator = Evaluator(Campaign.model_validate_json(job.campaign_json))
+        room = _CACHED_SIZE - _size(evaluator)
+        while _evaluators and (
+            len(_evaluators) >= _CACHED_CAMPAIGNS or sum(map(_size, _evaluators.values())) > room
+        ):
+            del _evaluators[next(iter(_evaluators))]
+    _evaluators[job.campaign_json] = evaluator
+    return evaluator
+
+
+def _size(evaluator: Evaluator) -> int:
+    return evaluator.campaign.cluster.gpus * len(evaluator.campaign.workloads)
