@@ -2,17 +2,21 @@
 
 from functools import cache
 from importlib.resources import files
+from pathlib import Path
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec import Struct
 
 from fabricsearch.report import progress, text
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
-from fabricsearch.report.point import COLUMNS, Point, points
+from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
 from fabricsearch.report.shortlist import shortlist, tie_note
 
-SCRIPTS = ("dom.js", "plot.js", "table.js", "designs.js", "explorer.js")
-STYLES = ("base.css", "explorer.css", "design.css")
+STATIC = Path(__file__).with_name("static")
+_ASSETS = (
+    *("base.css", "explorer.css", "design.css"),
+    *("dom.js", "plot.js", "table.js", "designs.js", "explorer.js"),
+)
 
 
 class Mark(Struct, frozen=True):
@@ -25,18 +29,20 @@ class Mark(Struct, frozen=True):
     watts: float
     failure: float
     """Sorts by the worst failure: the slowdown, or a higher figure if GPUs are cut off."""
+    error: float
+    """The standard error of its step time, as a share."""
     cells: list[str]
     on_front: bool
     own: bool
     known_as: str | None
     roles: list[str]
-    ties: list[str]
 
 
 class FrontPage(Struct, frozen=True):
     """The data of a campaign's page, and its parts as HTML, by the id of their places."""
 
     stage: str
+    resolution: float
     running: bool
     columns: list[str]
     marks: list[Mark]
@@ -58,11 +64,10 @@ def templates() -> Environment:
     return environment
 
 
-def asset(name: str) -> str:
-    """A script or a style sheet. The plotting library comes from its own package."""
-    if name == "plotly.js":
-        return (files("plotly") / "package_data" / "plotly.min.js").read_text(encoding="utf-8")
-    return (files("fabricsearch.report") / "static" / name).read_text(encoding="utf-8")
+def asset_paths() -> dict[str, Path]:
+    """The style sheets and scripts, in order. The plotting library comes from its own package."""
+    plotly = Path(str(files("plotly"))) / "package_data" / "plotly.min.js"
+    return {plotly.name: plotly} | {name: STATIC / name for name in _ASSETS}
 
 
 def front_page(overview: Overview) -> FrontPage:
@@ -71,27 +76,26 @@ def front_page(overview: Overview) -> FrontPage:
     finalists = {finalist.result.key: finalist for finalist in shortlist(overview.front.members)}
     marks = []
     for key, point in (front | {point.key: point for point in points(overview.marked)}).items():
-        finalist = finalists.get(key)
-        roles, ties = (finalist.roles, finalist.ties) if finalist else ([], [])
-        marks.append(_mark(point, key in front, roles, ties))
+        marks.append(_mark(point, key in front, finalists[key].roles if key in finalists else []))
     cards = [
         (front[key], f.roles, tie_note(front[key], [front[tie] for tie in f.ties]))
         for key, f in finalists.items()
     ]
     parts = {
-        "heading": _render("heading.html", overview=overview),
-        "shortlist": _render("shortlist.html", cards=cards),
-        "benchmarks": _render("sections.html", sections=benchmark_sections(overview)),
-        "evidence": _render(
+        "heading": render("heading.html", overview=overview),
+        "shortlist": render("shortlist.html", cards=cards),
+        "benchmarks": render("sections.html", sections=benchmark_sections(overview)),
+        "evidence": render(
             "sections.html",
             sections=[progress.trust_section(overview.status), question_section(overview.campaign)],
         ),
     }
+    stage = overview.front.stage
     running = overview.status.state in ("queued", "running")
-    return FrontPage(overview.front.stage, running, COLUMNS, marks, parts)
+    return FrontPage(stage, RESOLUTION[stage], running, COLUMNS, marks, parts)
 
 
-def _mark(point: Point, on_front: bool, roles: list[str], ties: list[str]) -> Mark:
+def _mark(point: Point, on_front: bool, roles: list[str]) -> Mark:
     result = point.result
     return Mark(
         key=point.key,
@@ -100,14 +104,15 @@ def _mark(point: Point, on_front: bool, roles: list[str], ties: list[str]) -> Ma
         resilience=point.resilience,
         watts=point.watts,
         failure=result.failure_slowdown or 1e9 + (result.gpus_cut_off or 0),
+        error=point.error,
         cells=point.cells(),
         on_front=on_front,
         own=result.source == "user",
         known_as=result.known_as,
         roles=roles,
-        ties=ties,
     )
 
 
-def _render(name: str, **context: object) -> str:
+def render(name: str, **context: object) -> str:
+    """Fill in a template."""
     return templates().get_template(name).render(context)

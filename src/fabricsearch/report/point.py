@@ -36,6 +36,11 @@ class Point(Struct, frozen=True):
         return self.key[:KEY_DIGITS] + (f" ({origin})" if origin else "")
 
     @property
+    def error(self) -> float:
+        """The standard error of its step time over hash seeds, as a share."""
+        return (self.result.step_time_error_s or 0) / self.step_time_s
+
+    @property
     def survives(self) -> bool:
         """Whether every GPU stays connected, whichever switch fails."""
         return not self.result.gpus_cut_off
@@ -60,8 +65,7 @@ class Point(Struct, frozen=True):
 
     def noise(self, other: "Point") -> float:
         """The share by which two step times can differ through the simulator's error alone."""
-        errors = ((p.result.step_time_error_s or 0) / p.step_time_s for p in (self, other))
-        return max(2 * math.hypot(*errors), RESOLUTION[self.result.stage])
+        return max(2 * math.hypot(self.error, other.error), RESOLUTION[self.result.stage])
 
     def as_fast_as(self, other: "Point") -> bool:
         """Whether the simulator cannot tell their step times apart."""

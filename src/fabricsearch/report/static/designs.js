@@ -6,7 +6,7 @@ class DesignPanel {
     this.load = load;
   }
 
-  async show(marks, columns) {
+  async show(marks, page) {
     const [first, second] = marks;
     const studies = byId("studies");
     byId("designs").hidden = false;
@@ -14,7 +14,7 @@ class DesignPanel {
       ? `${first.cells[0]} beside ${second.cells[0]}`
       : `Wiring ${first.cells[0]}`;
     byId("uncompare").hidden = !second;
-    byId("comparison").replaceChildren(scoreTable(marks, columns));
+    byId("comparison").replaceChildren(scoreTable(marks, page));
     studies.classList.toggle("two", Boolean(second));
     const places = marks.map(() => element("article", { className: "design muted" }, "Working…"));
     studies.replaceChildren(...places);
@@ -32,7 +32,7 @@ class DesignPanel {
   }
 }
 
-function scoreTable(marks, columns) {
+function scoreTable(marks, { columns, resolution }) {
   const row = (tag, cells) =>
     element("tr", {}, ...cells.map((cell, i) => element(tag, { className: cellClass(i) }, cell)));
   const table = element(
@@ -41,18 +41,20 @@ function scoreTable(marks, columns) {
     element("thead", {}, row("th", columns)),
     element("tbody", {}, ...marks.map((mark) => row("td", mark.cells))),
   );
-  if (marks.length === 2) table.append(element("tfoot", {}, row("td", differences(...marks))));
+  if (marks.length === 2) {
+    table.append(element("tfoot", {}, row("td", differences(...marks, resolution))));
+  }
   return table;
 }
 
-function differences(first, second) {
+function differences(first, second, resolution) {
   const signed = (value, options) =>
     value.toLocaleString("en", { signDisplay: "exceptZero", ...options });
   const share = (field) =>
     first[field]
       ? signed(second[field] / first[field] - 1, { style: "percent", minimumFractionDigits: 2 })
       : "";
-  const noise = Math.max(2 * Math.hypot(first.error, second.error), first.resolution);
+  const noise = Math.max(2 * Math.hypot(first.error, second.error), resolution);
   const tie = Math.abs(second.step_time_s / first.step_time_s - 1) <= noise;
   return [
     "Difference",

@@ -38,7 +38,7 @@ class Explorer {
   open(keys) {
     const marks = keys.flatMap((key) => this.page.marks.find((mark) => mark.key === key) ?? []);
     this.picked = marks.map((mark) => mark.key);
-    if (marks.length) this.designs.show(marks, this.page.columns);
+    if (marks.length) this.designs.show(marks, this.page);
   }
 
   async draw() {

@@ -1,0 +1,118 @@
+"""Describe a wiring in plain words."""
+
+import numpy as np
+
+from fabricsearch.fabric.graph import Integers
+from fabricsearch.report import text
+from fabricsearch.report.anatomy import Anatomy, Arcs, Tier
+
+
+def describe(anatomy: Anatomy) -> list[str]:
+    """The GPUs' ports, the planes and pods, and then each tier of switches."""
+    tiers = [_tier(anatomy, tier) for tier in anatomy.tiers[1:]]
+    return [*filter(None, [_gpus(anatomy), _planes(anatomy), _pods(anatomy)]), *tiers]
+
+
+def _gpus(anatomy: Anatomy) -> str:
+    gpus = anatomy.tiers[0].nodes
+    arcs = anatomy.arcs.where(anatomy.arcs.source < anatomy.gpus)
+    switches = text.count(len(anatomy.tier) - anatomy.gpus, "switch")
+    return f"Each GPU has {_ports(arcs, gpus)} into a fabric of {switches}."
+
+
+def _planes(anatomy: Anatomy) -> str:
+    planes = int(anatomy.plane.max()) + 1
+    if planes == 1:
+        return ""
+    if planes == len(anatomy.tier) - anatomy.gpus:
+        return "No switch is linked to another."
+    arcs = anatomy.arcs.where(anatomy.arcs.source < anatomy.gpus)
+    pairs = np.unique(arcs.source * planes + anatomy.plane[arcs.target])
+    reached = np.bincount(pairs // planes, minlength=anatomy.gpus)
+    reach = "every plane" if reached.min() == planes else f"{_span(reached)} of them"
+    contents = _contents(anatomy, anatomy.plane)
+    return f"They form {planes:,} separate planes of {contents}. Each GPU is on {reach}."
+
+
+def _pods(anatomy: Anatomy) -> str:
+    pods, top = int(anatomy.pod.max()) + 1, anatomy.tiers[-1]
+    if top.level < 3 or pods <= anatomy.plane.max() + 1:
+        return ""
+    return f"Below the {top.plural} are {pods:,} pods of {_contents(anatomy, anatomy.pod)}."
+
+
+def _contents(anatomy: Anatomy, group: Integers) -> str:
+    """What one plane or one pod holds."""
+    return text.listed(
+        [
+            _amount(np.bincount(group[tier.nodes], minlength=group.max() + 1), tier)
+            for tier in anatomy.tiers
+            if group[tier.nodes[0]] >= 0
+        ]
+    )
+
+
+def _tier(anatomy: Anatomy, tier: Tier) -> str:
+    arcs = anatomy.arcs.where(np.isin(anatomy.arcs.source, tier.nodes))
+    phrases, down_gbps, up_gbps = [], 0, 0
+    for index in np.unique(anatomy.tier[arcs.target]).tolist():
+        other = anatomy.tiers[index]
+        toward = arcs.where(anatomy.tier[arcs.target] == index)
+        neighbours = _amount(_each(toward.source, tier.nodes), other)
+        if other is tier:
+            neighbours = neighbours.replace(f" {tier.noun[:3]}", f" other {tier.noun[:3]}", 1)
+        pattern = f" ({_pattern(anatomy, toward)})" if index == 0 else ""
+        phrases.append(f"{_ports(toward, tier.nodes)} to {neighbours}{pattern}")
+        gbps = int((toward.gbps * toward.links).sum())
+        if other.level < tier.level:
+            down_gbps += gbps
+        else:
+            up_gbps += gbps
+    subject = text.count(len(tier.nodes), tier.noun, tier.plural)
+    each = ", each with" if len(tier.nodes) > 1 else ", with"
+    return f"{subject}{each} {text.listed(phrases)}.{_taper(down_gbps, up_gbps)}"
+
+
+def _taper(down_gbps: int, up_gbps: int) -> str:
+    if not up_gbps or not down_gbps:
+        return ""
+    if down_gbps <= up_gbps:
+        return " That is not oversubscribed."
+    return f" That is oversubscribed {down_gbps / up_gbps:,.3g}:1."
+
+
+def _pattern(anatomy: Anatomy, to_gpus: Arcs) -> str:
+    """How the fullest leaf's GPUs lie among the servers."""
+    gpus = np.unique(to_gpus.leaving(int(np.bincount(to_gpus.source).argmax())).target)
+    servers, taken = np.unique(gpus // anatomy.gpus_per_server, return_counts=True)
+    spread = "" if servers[-1] - servers[0] < len(servers) else ", not side by side"
+    if taken.min() == anatomy.gpus_per_server:
+        return text.count(len(servers), "whole server") + spread
+    if len(servers) == 1:
+        return "all in one server"
+    if len(np.unique(gpus % anatomy.gpus_per_server)) == 1:
+        return f"a rail: the same GPU of {len(servers):,} servers{spread}"
+    return f"{_span(taken)} in each of {len(servers):,} servers{spread}"
+
+
+def _ports(arcs: Arcs, nodes: Integers) -> str:
+    """As in `2 x 400G`, for each of the nodes."""
+    by_speed = ((gbps, arcs.where(arcs.gbps == gbps)) for gbps in np.unique(arcs.gbps).tolist())
+    return " + ".join(
+        f"{_span(_each(np.repeat(own.source, own.links), nodes))} x {gbps}G"
+        for gbps, own in by_speed
+    )
+
+
+def _each(mentions: Integers, nodes: Integers) -> Integers:
+    """How often each of the nodes is mentioned."""
+    return np.bincount(mentions, minlength=nodes.max() + 1)[nodes]
+
+
+def _amount(numbers: Integers, tier: Tier) -> str:
+    return f"{_span(numbers)} {tier.noun if numbers.max() == 1 else tier.plural}"
+
+
+def _span(numbers: Integers) -> str:
+    least, most = int(numbers.min()), int(numbers.max())
+    return f"{most:,}" if least == most else f"{least:,}-{most:,}" if least else f"up to {most:,}"

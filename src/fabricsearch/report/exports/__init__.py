@@ -1,0 +1,1 @@
+"""A wiring in the formats of buyers, installers and other tools."""

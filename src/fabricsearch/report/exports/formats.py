@@ -1,0 +1,59 @@
+"""Export a design in a named format."""
+
+import io
+import zipfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.installation import install
+from fabricsearch.report.exports import graphs, netbox, order, simai
+from fabricsearch.report.exports.options import ExportFormat, ExportOptions
+from fabricsearch.report.exports.plan import Plan
+
+_WRITERS: dict[ExportFormat, Callable[[Plan], dict[str, str]]] = {
+    "bom": order.bom,
+    "cables": order.cables,
+    "graphml": graphs.graphml,
+    "dot": graphs.dot,
+    "netbox": netbox.netbox,
+    "simai": simai.simai,
+}
+_DEFAULTS = ExportOptions()
+
+
+class Export(NamedTuple):
+    """Files by name, and what their user must know."""
+
+    format: ExportFormat
+    files: dict[str, bytes]
+    notes: list[str]
+
+    def packed(self) -> tuple[str, bytes]:
+        """A name and the contents of one file: the only one, or a zip of them all."""
+        if len(self.files) == 1:
+            return next(iter(self.files.items()))
+        buffer = io.BytesIO()
+        with zipfile.ZipFile(buffer, "w") as archive:
+            for name, data in self.files.items():
+                archive.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_DEFLATED, 1)
+        return f"{self.format}.zip", buffer.getvalue()
+
+    def at(self, out: Path) -> dict[Path, bytes]:
+        """What to write for `--out`. Several files make it a folder, unless it ends in .zip."""
+        if len(self.files) == 1 or out.suffix.lower() == ".zip":
+            return {out: self.packed()[1]}
+        return {out / name: data for name, data in self.files.items()}
+
+
+def export(
+    campaign: Campaign, design: Design, format: ExportFormat, options: ExportOptions = _DEFAULTS
+) -> Export:
+    """Raises Unbuildable if the campaign cannot build the design."""
+    candidate = assemble(design, campaign)
+    plan = Plan(campaign, candidate, install(candidate, campaign), options)
+    files = {name: text.encode() for name, text in _WRITERS[format](plan).items()}
+    return Export(format, files, list(dict.fromkeys(plan.notes)))

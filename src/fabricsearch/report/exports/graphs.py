@@ -1,0 +1,64 @@
+"""The wiring as a graph: GraphML for analysis, and DOT for cable validation."""
+
+from functools import cache
+from xml.sax.saxutils import escape
+
+from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.text import printable
+
+_GRAPHML_KEYS = {
+    "graph": {"campaign": "string", "wiring": "string"},
+    "node": {
+        "kind": "string",
+        "tier": "int",
+        "host": "string",
+        "rack": "string",
+        "parts": "string",
+    },
+    "edge": {
+        "source_port": "int",
+        "target_port": "int",
+        "gbps": "int",
+        "cable": "string",
+        "length_m": "double",
+    },
+}
+
+
+def graphml(plan: Plan) -> dict[str, str]:
+    """An undirected multigraph of GPUs and switches, with one edge a cable."""
+    devices = plan.installation.devices
+
+    @cache
+    def datum(key: str, value: object) -> str:
+        return f'<data key="{key}">{escape(printable(str(value)))}</data>'
+
+    def data(scope: str, *values: object) -> str:
+        return "".join(map(datum, _GRAPHML_KEYS[scope], values))
+
+    lines = [
+        '<?xml version="1.0" encoding="UTF-8"?>',
+        '<graphml xmlns="http://graphml.graphdrawing.org/xmlns">',
+        *(
+            f'<key id="{name}" for="{scope}" attr.name="{name}" attr.type="{kind}"/>'
+            for scope, keys in _GRAPHML_KEYS.items()
+            for name, kind in keys.items()
+        ),
+        '<graph edgedefault="undirected">',
+        data("graph", plan.campaign.name, plan.candidate.wiring.key),
+    ]
+    for device, host in zip(devices, plan.hosts, strict=True):
+        kind, parts = "switch" if device.tier else "gpu", " + ".join(device.parts)
+        facts = data("node", kind, device.tier, host, device.rack, parts)
+        lines.append(f'<node id="{device.name}">{facts}</node>')
+    for link in plan.installation.cables:
+        facts = data("edge", link.a_port, link.b_port, link.gbps, link.cable, link.length_m)
+        ends = f'source="{devices[link.a].name}" target="{devices[link.b].name}"'
+        lines.append(f"<edge {ends}>{facts}</edge>")
+    return {"fabric.graphml": "\n".join([*lines, "</graph>", "</graphml>", ""])}
+
+
+def dot(plan: Plan) -> dict[str, str]:
+    """`topology.dot`, as cable validators read it. Host and port names never need escaping."""
+    edges = (f'  "{a.host}":"{a.port}" -- "{b.host}":"{b.port}";' for _, a, b in plan.cables)
+    return {"topology.dot": "\n".join(['graph "fabric" {', *edges, "}", ""])}

@@ -1,0 +1,42 @@
+"""The two files of an order: the bill of materials and the cable list."""
+
+from functools import cache
+
+from fabricsearch.fabric.installation import Line
+from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.text import csv_text, inert
+
+BOM_COLUMNS = ("kind", "name", "quantity", "unit_price", "total", "length_m")
+CABLE_COLUMNS = (
+    *("a", "a_port", "b", "b_port", "gbps", "cable", "length_m"),
+    *("a_rack", "b_rack", "a_label", "b_label"),
+)
+
+
+def bom(plan: Plan) -> dict[str, str]:
+    """The bill of materials."""
+    return {"bom.csv": bom_csv(plan.installation.lines)}
+
+
+def bom_csv(lines: list[Line]) -> str:
+    """Exact decimals, whose totals add up to the cost."""
+    return csv_text(BOM_COLUMNS, map(_bom_row, lines))
+
+
+def _bom_row(line: Line) -> list[object]:
+    amounts = (f"{amount:f}" for amount in (line.quantity, line.unit_price, line.total))
+    return [line.kind, inert(line.name), *amounts, line.length_m]
+
+
+def cables(plan: Plan) -> dict[str, str]:
+    """One row a cable. The labels are the names that the DOT and NetBox exports use."""
+    devices, part = plan.installation.devices, cache(inert)
+    rows = (
+        (
+            *(devices[link.a].name, link.a_port, devices[link.b].name, link.b_port),
+            *(link.gbps, part(link.cable), link.length_m),
+            *(devices[link.a].rack, devices[link.b].rack, ":".join(a), ":".join(b)),
+        )
+        for link, a, b in plan.cables
+    )
+    return {"cables.csv": csv_text(CABLE_COLUMNS, rows)}

@@ -1,0 +1,91 @@
+"""report.html: one file that needs no server and no network."""
+
+import base64
+import hashlib
+import multiprocessing
+import os
+import threading
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
+from fabricsearch.report import pages
+from fabricsearch.report.overview import Overview
+from fabricsearch.report.point import points
+from fabricsearch.report.rivals import family_bests
+from fabricsearch.report.shortlist import shortlist
+from fabricsearch.report.study import sketch, study
+
+MOST_DESIGNS = 400
+SKETCHED_GPUS_A_WORKER = 200_000
+"""Sketching takes time in proportion to the GPUs, so this bounds the wait to a few seconds."""
+
+
+class _Job(NamedTuple):
+    campaign: Campaign
+    design: Design
+    simulated: bool
+
+
+def write_report(overview: Overview, path: Path, workers: int) -> None:
+    """Write the report, studying its designs on up to `workers` processes."""
+    jobs = _jobs(overview, workers)
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(max(1, min(workers, len(jobs))), context, _end_with_parent) as pool:
+        designs = dict(zip(jobs, pool.map(_design_html, jobs.values()), strict=True))
+    path.write_text(report_html(overview, designs), encoding="utf-8")
+
+
+def report_html(overview: Overview, designs: dict[str, str]) -> str:
+    """The report, given the HTML of the designs that it holds, by key."""
+    paths = [*pages.asset_paths().values(), pages.STATIC / "report.js"]
+    styles, scripts = (
+        [path.read_text(encoding="utf-8") for path in paths if path.suffix == suffix]
+        for suffix in (".css", ".js")
+    )
+    digests = (hashlib.sha256(script.encode()).digest() for script in scripts)
+    return pages.render(
+        "report.html",
+        name=overview.status.name,
+        page=msgspec.to_builtins(pages.front_page(overview)),
+        designs=designs,
+        styles=styles,
+        scripts=scripts,
+        script_hashes=[base64.b64encode(digest).decode() for digest in digests],
+    )
+
+
+def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
+    """The finalists and the users' own wirings in full, and sketches of as many others as fit."""
+    campaign, members = overview.campaign, overview.front.members
+    studied = [finalist.result for finalist in shortlist(members)]
+    studied += [point.result for point in points(overview.own_wirings())]
+    jobs = {result.key: _Job(campaign, result.design, simulated=True) for result in studied}
+    marked = points(overview.marked)
+    fastest_first = sorted(points(members), key=lambda point: point.step_time_s)
+    most = min(MOST_DESIGNS, len(jobs) + workers * SKETCHED_GPUS_A_WORKER // campaign.cluster.gpus)
+    for point in [*family_bests(marked), *fastest_first, *marked]:
+        if len(jobs) < most:
+            jobs.setdefault(point.key, _Job(campaign, point.result.design, simulated=False))
+    return jobs
+
+
+def _design_html(job: _Job) -> str:
+    campaign, design, simulated = job
+    dossier = study(campaign, design, stress=True) if simulated else sketch(campaign, design)
+    return pages.render("design.html", dossier=dossier, offline=True)
+
+
+def _end_with_parent() -> None:
+    """A pool's processes would wait for ever if their parent were killed."""
+
+    def watch() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=watch, daemon=True).start()

@@ -1,0 +1,79 @@
+"use strict";
+
+const POLL_MS = 2000;
+
+/** The token lives in this tab's storage, and travels only in a header: there is no cookie. */
+const session = {
+  get token() {
+    return sessionStorage.getItem("token");
+  },
+  set token(value) {
+    if (value) sessionStorage.setItem("token", value);
+    else sessionStorage.removeItem("token");
+  },
+};
+
+/** Call the service. `json` is a body to encode. A refusal throws, with the service's message. */
+async function call(path, { json, headers, token = session.token, ...options } = {}) {
+  const response = await fetch(path, {
+    ...(json && { method: "POST", body: JSON.stringify(json) }),
+    ...options,
+    headers: { Authorization: `Bearer ${token}`, ...headers },
+  });
+  if (response.ok) return response;
+  if (response.status === 401 && token === session.token) dispatchEvent(new Event("signout"));
+  throw new Error((await response.json()).error);
+}
+
+const callJson = async (path, options) => (await call(path, options)).json();
+
+async function download(path) {
+  const response = await call(path);
+  const [, name] = response.headers.get("Content-Disposition").match(/filename="(.*)"/);
+  const href = URL.createObjectURL(await response.blob());
+  element("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
+function showProblem(place, error) {
+  place.hidden = !error;
+  place.textContent = error?.message ?? "";
+}
+
+/** Run what a button does, and keep it from being pressed twice. A failure shows in `place`. */
+async function attempt(button, action, place = byId("problem")) {
+  button.disabled = true;
+  showProblem(place, null);
+  try {
+    await action();
+  } catch (error) {
+    showProblem(place, error);
+  } finally {
+    button.disabled = false;
+  }
+}
+
+function onSubmit(form, action) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    attempt(form.querySelector(".primary"), () => action(form.elements), form.querySelector(".notice"));
+  });
+}
+
+/** Call `refresh` now and then until `signal` aborts, carrying on through a node's outage. */
+async function keepFresh(signal, refresh) {
+  for (let failed = false; !signal.aborted; ) {
+    try {
+      await refresh();
+      if (failed) showProblem(byId("problem"), null);
+      failed = false;
+    } catch (error) {
+      failed = true;
+      if (!signal.aborted) showProblem(byId("problem"), { message: `Not up to date: ${error.message}` });
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  }
+}
+
+const localTime = (unixTime) => new Date(unixTime * 1000).toLocaleString();
+const tableRow = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));

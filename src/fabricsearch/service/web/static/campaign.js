@@ -1,0 +1,51 @@
+"use strict";
+
+/** One campaign, kept up to date, and what a team can do with it. */
+function campaignView(root, signal, id) {
+  const [api, ui] = [`v1/campaigns/${id}`, `ui/campaigns/${id}`];
+  const stage = byId("stage");
+  const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.page.stage}`;
+  const explorer = new Explorer(root, async (key) => (await call(design(key), { signal })).text());
+
+  // Until the user picks a stage, the service shows fine scores as soon as there are any.
+  let chosenStage = "";
+  let shown;
+  async function refresh() {
+    const asked = chosenStage;
+    const answer = await (await call(asked ? `${ui}?stage=${asked}` : ui, { signal })).text();
+    if (asked !== chosenStage || answer === shown) return;
+    const page = JSON.parse((shown = answer));
+    stage.value = page.stage;
+    byId("cancel").hidden = !page.running;
+    byId("extend").hidden = page.running;
+    await explorer.update(page);
+  }
+  keepFresh(signal, refresh);
+
+  stage.addEventListener("change", () => {
+    chosenStage = stage.value;
+    attempt(stage, refresh);
+  });
+  byId("front-csv").addEventListener("click", ({ target }) =>
+    attempt(target, () => download(`${ui}/front.csv?stage=${stage.value}`)),
+  );
+  onClick(root, "export", (format, button) => {
+    const key = button.closest(".design").dataset.key;
+    attempt(button, () => download(`${design(key, "/export")}&format=${format}`));
+  });
+  byId("cancel").addEventListener("click", ({ target }) => {
+    if (!confirm("Cancel this campaign? Its saved results stay.")) return;
+    attempt(target, () => call(`${api}/cancel`, { method: "POST" }).then(refresh));
+  });
+  onSubmit(byId("extend"), async ({ budget }) => {
+    await call(`${api}/extend`, { json: { budget: budget.valueAsNumber } });
+    await refresh();
+  });
+  onSubmit(byId("score"), async ({ file }) => {
+    const design = { kind: "cables", csv: await file.files[0].text() };
+    chosenStage = stage.value;
+    const result = await callJson(`${api}/evaluations`, { json: { design, stage: chosenStage } });
+    await refresh();
+    await explorer.pick([result.key]);
+  });
+}

@@ -1,0 +1,46 @@
+"use strict";
+
+/** The team's campaigns, and the form that submits another. */
+function campaignsView(root, signal) {
+  const form = byId("submit");
+  let shown;
+  keepFresh(signal, async () => {
+    const listing = await (await call("ui/campaigns", { signal })).text();
+    if (listing !== shown) listCampaigns(JSON.parse((shown = listing)), form.elements.from);
+  });
+
+  // Pressing Submit again after a lost answer must not start a second campaign.
+  let idempotencyKey;
+  form.addEventListener("input", () => (idempotencyKey = crypto.randomUUID()));
+  onSubmit(form, async ({ file, text, from }) => {
+    const [chosen] = file.files;
+    if (chosen && text.value.trim()) throw new Error("Choose a file or paste its text, not both.");
+    const query = new URLSearchParams({ filename: chosen?.name ?? "campaign" });
+    if (from.value) query.set("from", from.value);
+    const status = await callJson(`v1/campaigns?${query}`, {
+      method: "POST",
+      body: chosen ?? text.value,
+      headers: idempotencyKey && { "Idempotency-Key": idempotencyKey },
+    });
+    location.hash = `#/campaigns/${status.id}`;
+  });
+}
+
+function listCampaigns(campaigns, reusable) {
+  byId("none").hidden = campaigns.length > 0;
+  byId("campaigns").replaceChildren(
+    ...campaigns.map(({ id, name, team, submitted_at, share_done, progress }) =>
+      tableRow(
+        element("a", { href: `#/campaigns/${id}` }, name),
+        team,
+        localTime(submitted_at),
+        element("progress", { value: share_done, ariaLabel: "Progress" }),
+        progress,
+      ),
+    ),
+  );
+  const offered = new Set([...reusable.options].map((option) => option.value));
+  for (const { id, name } of campaigns) {
+    if (!offered.has(id)) reusable.add(new Option(`${name} (${id})`, id));
+  }
+}
