@@ -66,7 +66,7 @@ def _tier(anatomy: Anatomy, tier: Tier) -> str:
         gbps = int((toward.gbps * toward.links).sum())
         if other.level < tier.level:
             down_gbps += gbps
-        else:
+        elif other.level > tier.level:
             up_gbps += gbps
     subject = text.count(len(tier.nodes), tier.noun, tier.plural)
     each = ", each with" if len(tier.nodes) > 1 else ", with"
@@ -77,8 +77,8 @@ def _taper(down_gbps: int, up_gbps: int) -> str:
     if not up_gbps or not down_gbps:
         return ""
     if down_gbps <= up_gbps:
-        return " That is not oversubscribed."
-    return f" That is oversubscribed {down_gbps / up_gbps:,.3g}:1."
+        return " They are not oversubscribed."
+    return f" They are oversubscribed {down_gbps / up_gbps:,.3g}:1."
 
 
 def _pattern(anatomy: Anatomy, to_gpus: Arcs) -> str:

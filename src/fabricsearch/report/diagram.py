@@ -153,4 +153,4 @@ def _links(anatomy: Anatomy, x: dict[int, float], rows: list[Row]) -> list[Link]
 
 
 def _colour(anatomy: Anatomy, node: int) -> int:
-    return int(anatomy.plane[node]) % PLANE_COLOURS
+    return -1 if node < anatomy.gpus else int(anatomy.plane[node]) % PLANE_COLOURS

@@ -113,6 +113,6 @@ def _mark(point: Point, on_front: bool, roles: list[str]) -> Mark:
     )
 
 
-def render(name: str, **context: object) -> str:
+def render(name: str, /, **context: object) -> str:
     """Fill in a template."""
     return templates().get_template(name).render(context)

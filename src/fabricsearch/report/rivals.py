@@ -46,13 +46,8 @@ def rivals_section(point: Point, front: list[Point]) -> Section:
 
 def textbook_section(marked: list[Point], front: list[Point]) -> Section:
     """For each family, its build that is hardest to beat, and the cheapest wiring that does."""
-    families: dict[str, list[Point]] = {}
-    for point in marked:
-        if point.result.known_as:
-            families.setdefault(point.result.known_as, []).append(point)
     rows = []
-    for _, builds in sorted(families.items()):
-        best = family_best(builds)
+    for best in family_bests(marked):
         better = beating(best, front)
         rival = better[0].name if better else "nothing"
         saving = text.change(better[0].cost, best.cost) if better else ""
@@ -67,10 +62,14 @@ def textbook_section(marked: list[Point], front: list[Point]) -> Section:
     )
 
 
-def family_best(builds: list[Point]) -> Point:
-    """The cheapest of a family's builds that is as fast as its fastest."""
-    fastest = min(builds, key=lambda build: build.step_time_s)
-    return min((b for b in builds if b.as_fast_as(fastest)), key=lambda build: build.cost)
+def family_bests(marked: list[Point]) -> list[Point]:
+    """For each textbook family, the cheapest build that is as fast as its fastest."""
+    bests = []
+    for family in sorted({point.result.known_as or "" for point in marked} - {""}):
+        builds = [point for point in marked if point.result.known_as == family]
+        fastest = min(builds, key=lambda build: build.step_time_s)
+        bests.append(min((b for b in builds if b.as_fast_as(fastest)), key=lambda b: b.cost))
+    return bests
 
 
 def verdict(point: Point, better: list[Point]) -> str:

@@ -8,6 +8,7 @@ from rich.console import Group, RenderableType
 from rich.text import Text
 
 from fabricsearch.report.document import Section, Table
+from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.point import COLUMNS, points
 from fabricsearch.report.progress import progress_line, stage_note, trust_section
@@ -47,6 +48,16 @@ def statuses_view(statuses: Iterable[Status]) -> RenderableType:
     """A line for each campaign."""
     rows = [[s.id, s.name, s.team, progress_line(s)] for s in statuses]
     return _table(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
+
+
+def dossier_view(dossier: Dossier) -> RenderableType:
+    """One design."""
+    return sections_view([dossier.description, *dossier.findings, dossier.bill])
+
+
+def comparison_view(first: Dossier, second: Dossier) -> RenderableType:
+    """Two designs."""
+    return Group(dossier_view(first), dossier_view(second))
 
 
 def sections_view(sections: Iterable[Section]) -> RenderableType:

@@ -2,7 +2,8 @@
 
 /** report.html holds its designs as templates. */
 function storedDesign(key) {
-  return byId(`design-${key}`)?.innerHTML ?? byId("unstudied").innerHTML.replaceAll("KEY", key);
+  const stored = byId(`design-${key}`);
+  return stored?.innerHTML ?? byId("unstudied").innerHTML.replaceAll("KEY", key.slice(0, 8));
 }
 
 new Explorer(document.body, storedDesign).update(JSON.parse(byId("page").textContent));

@@ -11,12 +11,13 @@ from jinja2 import ChoiceLoader, PackageLoader
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.report import pages, progress
+from fabricsearch.report import pages
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportFormat
 from fabricsearch.report.front_csv import front_csv
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import KEY_DIGITS
+from fabricsearch.report.progress import progress_line, share_done
 from fabricsearch.service.api.call import Call, reply
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.shapes import StageQuery
@@ -88,14 +89,7 @@ async def _listing(request: web.Request) -> web.Response:
     statuses = sorted(await call.campaigns.statuses(call.team), key=lambda s: -s.submitted_at)
     return reply(
         [
-            _Listed(
-                s.id,
-                s.name,
-                s.team,
-                s.submitted_at,
-                progress.share_done(s),
-                progress.progress_line(s),
-            )
+            _Listed(s.id, s.name, s.team, s.submitted_at, share_done(s), progress_line(s))
             for s in statuses
         ]
     )
@@ -163,9 +157,9 @@ async def _design(call: Call, stage: Stage) -> Design:
 
 
 def _study(campaign: Campaign, design: Design) -> str:
-    from fabricsearch.report.dossier import study  # Only the child process loads the simulator.
+    from fabricsearch.report.study import study  # Only the child process loads the simulator.
 
-    return pages.render("design.html", dossier=study(campaign, design, stress=True), files=None)
+    return pages.render("design.html", dossier=study(campaign, design, stress=True), offline=False)
 
 
 def _export(campaign: Campaign, design: Design, format: ExportFormat) -> tuple[str, bytes]:
