@@ -1,0 +1,1 @@
+"""The genomes that a campaign allows, worked out by port arithmetic alone."""

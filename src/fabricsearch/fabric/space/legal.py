@@ -1,0 +1,123 @@
+"""For each gene, the values that the catalogue and the genes before it leave legal."""
+
+from bisect import bisect_left
+from functools import cache
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.catalogue import Catalogue
+from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.space.values import Values, between, divisors, ladder
+
+Load = tuple[tuple[int, int], ...]
+"""Ports in use on one switch or GPU, as (gbps, ports) by rising speed."""
+
+
+@cache
+def with_ports(load: Load, gbps: int, ports: int) -> Load:
+    """The load with more ports of one speed."""
+    counts = dict(load)
+    counts[gbps] = counts.get(gbps, 0) + ports
+    return tuple(sorted(counts.items()))
+
+
+class Legal:
+    """Legal values under one campaign. Every answer is remembered, as few questions differ."""
+
+    def __init__(self, campaign: Campaign) -> None:
+        hardware, cluster = campaign.hardware, campaign.cluster
+        self._catalogue = Catalogue(campaign)
+        self._models = hardware.switches
+        self._gpus = gpus = cluster.gpus
+        cabled = {cable.gbps for cable in hardware.cables}
+        self.speeds = tuple(sorted(cabled & {s for model in self._models for s in model.ports}))
+        self._most_ports = max(ports for model in self._models for ports in model.ports.values())
+        self._most_nic_ports = campaign.limits.max_nics_per_gpu * max(n.ports for n in hardware.nics)
+        doublings = [1 << power for power in range(gpus.bit_length())]
+        self._folds = between(1, gpus, divisors(gpus), doublings)
+        jobs = [job.gpus // job.copies for job in campaign.workloads]
+        self._spans = between(
+            1,
+            gpus,
+            [cluster.gpus_per_server * times for times in doublings],
+            *map(divisors, [gpus, *jobs]),
+        )
+        for name in vars(Legal):
+            if not name.startswith("_"):
+                setattr(self, name, cache(getattr(self, name)))
+
+    def free_ports(self, load: Load, gbps: int) -> int:
+        """How many more ports of this speed the roomiest switch has."""
+        return bisect_left(
+            range(1, self._most_ports + 1),
+            True,
+            key=lambda ports: self._catalogue.switch_for(with_ports(load, gbps, ports)) is None,
+        )
+
+    def link_speeds(self, *loads: Load) -> Values:
+        """Speeds at which each of these switches has a port left."""
+        return tuple(s for s in self.speeds if all(self.free_ports(load, s) for load in loads))
+
+    def copies(self, gpu_load: Load, gbps: int) -> Values:
+        """Numbers of further ports that a GPU's NICs can have at this speed."""
+        counts = range(1, self._most_nic_ports + 1)
+        return tuple(n for n in counts if self._catalogue.nics_for(with_ports(gpu_load, gbps, n)))
+
+    def nic_speeds(self, gpu_load: Load) -> Values:
+        """Speeds at which a GPU can have another port."""
+        return tuple(gbps for gbps in self.speeds if self.copies(gpu_load, gbps))
+
+    def strides(self, earlier_span: int) -> Values:
+        """Strides that fit the servers or the jobs, or that cross an earlier tier's groups."""
+        return between(1, self._gpus // 2, self._spans, [earlier_span])
+
+    def folds(self, gbps: int, stride: int) -> Values:
+        """Folds that leave at least two runs of two in a period. Any other repeats a stride."""
+        most = min(self.free_ports((), gbps) // 2, (self._gpus - 1) // (2 * stride))
+        return between(1, max(1, most), self._folds)
+
+    def runs(self, gbps: int, stride: int, fold: int) -> Values:
+        """GPUs that a switch takes from each fold."""
+        whole = ceil_div(self._gpus, stride * fold)
+        most = min(self.free_ports((), gbps) // fold, whole - (fold > 1))
+        aligned = (span // stride for span in self._spans if span % stride == 0)
+        return between(2, most, ladder(most), aligned)
+
+    def pod_sizes(self, size: int, unit: int) -> Values:
+        """Pods of whole units, or of equal parts of one. The last value is the whole tier."""
+        units = ceil_div(size, unit)
+        counts = between(1, units, ladder(units // 2), divisors(units))
+        return between(2, units * unit, divisors(unit), (unit * count for count in counts))
+
+    def planes(self, pod_size: int, width: int) -> Values:
+        """Plane counts that leave two switches in a block, and repeat within `width` switches."""
+        return between(1, max(1, min(width, pod_size // 2)), divisors(pod_size))
+
+    def plane_strides(self, pod_size: int, planes: int, width: int) -> Values:
+        """Strides that interleave the planes. Planes that don't interleave are pods."""
+        if planes == 1:
+            return (1,)
+        most = min(width, pod_size // 2) // planes
+        return between(1, most, divisors(pod_size // planes))
+
+    def link_counts(self, load: Load, gbps: int, ports_each: int = 1) -> Values:
+        """Numbers of links that fit, if each takes `ports_each` ports."""
+        return ladder(self.free_ports(load, gbps) // ports_each)
+
+    def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
+        """Switches above a block, from the fewest that have the ports to four for each uplink.
+
+        A multiple of the uplinks is left out, as it splits the block into planes.
+        """
+        links = block * uplinks
+        full = [ceil_div(links, m.ports[gbps]) for m in self._models if gbps in m.ports]
+        most = min(4 * uplinks, links // 2)
+        counts = between(min(full), most, ladder(most), divisors(uplinks), full)
+        return tuple(count for count in counts if count == uplinks or count % uplinks)
+
+    def dimension_strides(self, tier_size: int, unit: int) -> Values:
+        """Distances between the members of a dimension."""
+        return between(1, tier_size // 2, divisors(tier_size), divisors(unit))
+
+    def dimension_sizes(self, members: int, least: int, most: int) -> Values:
+        """Group sizes for a dimension over `members` switches."""
+        return between(least, min(members, most), divisors(members), ladder(members))

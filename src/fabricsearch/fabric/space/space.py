@@ -1,0 +1,167 @@
+"""Draw, snap and enumerate legal genomes."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import combinations, pairwise, product
+from random import Random
+from typing import Literal
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
+from fabricsearch.fabric.space.bounds import Bounds
+from fabricsearch.fabric.space.layout import Layout
+from fabricsearch.fabric.space.legal import Legal
+from fabricsearch.fabric.space.values import Choose, DeadEnd, Odometer, at_random, nearest
+
+MAX_ATTACHED = 4
+MAX_TIERS = 5
+MAX_DIMENSIONS = 2
+"""In a whole genome."""
+MAX_BUNDLES = 3
+DIMENSION_KINDS: tuple[Literal["mesh", "ring", "global"], ...] = ("mesh", "ring", "global")
+MOST = 1 << 20
+"""A wish for the largest legal value."""
+
+
+class Space:
+    """The genomes that the search may propose for one campaign."""
+
+    def __init__(self, campaign: Campaign) -> None:
+        self._campaign = campaign
+        self._bounds = Bounds(campaign)
+        self._legal = Legal(campaign)
+        self.speeds = self._legal.speeds
+        self.gpus = campaign.cluster.gpus
+        self.server = campaign.cluster.gpus_per_server
+        self.dead_ends: Counter[str] = Counter()
+        """How often each limit has stopped a genome."""
+        self._max_depth = campaign.limits.max_tiers
+        self._max_attached = max(
+            (min(n[-1], MAX_ATTACHED) for s in self.speeds if (n := self._legal.copies((), s))),
+            default=1,
+        )
+
+    def snap(self, wish: Genome) -> Genome | None:
+        """The nearest legal genome with the same structure, if there is one."""
+        return self._settle(wish, nearest) if self._allows(wish) else None
+
+    def draw(self, random: Random) -> Genome | None:
+        """A random legal genome, or None after a dead end. Simple structures come most often."""
+        attached = 1
+        while attached < self._max_attached and random.random() < 0.35:
+            attached += 1
+        tiers = [self._blank_attached()] * attached
+        while len(tiers) < MAX_TIERS and random.random() < 0.8 / (len(tiers) - attached + 1):
+            parent = len(tiers) - 1 if random.random() < 0.7 else random.randrange(len(tiers))
+            tiers.append(blank_upper(parent))
+        for _ in range(MAX_DIMENSIONS):
+            if random.random() < (0.5 if len(tiers) == 1 else 0.08):
+                index = random.randrange(len(tiers))
+                tiers[index] = with_dimension(tiers[index], random.choice(DIMENSION_KINDS))
+        bundles = [
+            blank_bundle(lower, upper)
+            for lower, upper in combinations(range(len(tiers)), 2)
+            if random.random() < (0.6 / (attached - 1) if upper < attached else 0.06)
+        ]
+        wish = Genome(tuple(tiers), tuple(bundles))
+        return self._settle(wish, at_random(random)) if self._allows(wish) else None
+
+    def everything(self) -> Iterator[Genome | None]:
+        """Every legal genome, simplest structures first, and None for each dead end."""
+        for wish in self._structures():
+            odometer = Odometer()
+            yield self._settle(wish, odometer.choose)
+            while odometer.advance():
+                yield self._settle(wish, odometer.choose)
+
+    def _settle(self, wish: Genome, choose: Choose) -> Genome | None:
+        try:
+            return _in_order(Layout(self._campaign, self._legal, self._bounds, choose).settle(wish))
+        except DeadEnd as dead_end:
+            self.dead_ends[dead_end.limit] += 1
+            return None
+
+    def _allows(self, wish: Genome) -> bool:
+        """Whether the structure is within the space, and within `max_tiers`."""
+        depths: list[int] = []
+        dimensions = 0
+        for tier in wish.tiers:
+            depths.append(1 if isinstance(tier, Attached) else depths[tier.parent] + 1)
+            dimensions += len(tier.dimensions)
+        return (
+            len(depths) <= MAX_TIERS
+            and max(depths) <= self._max_depth
+            and depths.count(1) <= self._max_attached
+            and dimensions <= MAX_DIMENSIONS
+            and len(wish.bundles) <= MAX_BUNDLES
+        )
+
+    def _blank_attached(self) -> Attached | Upper:
+        return Attached(MOST, MOST, stride=self.server)
+
+    def _structures(self) -> Iterator[Genome]:
+        for size in range(1, MAX_TIERS + 1):
+            for attached in range(1, size + 1):
+                for parents in product(*map(range, range(attached, size))):
+                    tiers = (*[self._blank_attached()] * attached, *map(blank_upper, parents))
+                    if self._allows(Genome(tiers)):
+                        yield from _with_side_links(tiers)
+
+
+def blank_upper(parent: int) -> Upper:
+    """A wish for one block with all the uplinks that fit, and as few switches as will do."""
+    return Upper(parent, MOST, MOST, 1)
+
+
+def blank_bundle(lower: int, upper: int) -> Bundle:
+    """A wish for one block with all the links that fit."""
+    return Bundle(lower, upper, MOST, MOST)
+
+
+def with_dimension(
+    tier: Attached | Upper, kind: Literal["mesh", "ring", "global"]
+) -> Attached | Upper:
+    """The tier with a wish for one more dimension, as large as fits."""
+    return replace(tier, dimensions=(*tier.dimensions, Dimension(kind, MOST, MOST)))
+
+
+def _with_side_links(tiers: tuple[Attached | Upper, ...]) -> Iterator[Genome]:
+    pairs = [blank_bundle(*pair) for pair in combinations(range(len(tiers)), 2)]
+    places = list(product(range(len(tiers)), DIMENSION_KINDS))
+    for bundles, dimensions in product(range(MAX_BUNDLES + 1), range(MAX_DIMENSIONS + 1)):
+        for chosen, added in product(combinations(pairs, bundles), product(places, repeat=dimensions)):
+            if all(first[0] <= second[0] for first, second in pairwise(added)):
+                linked = list(tiers)
+                for index, kind in added:
+                    linked[index] = with_dimension(linked[index], kind)
+                yield Genome(tuple(linked), chosen)
+
+
+def _in_order(genome: Genome) -> Genome:
+    """The genome with its attached tiers sorted, so that fewer genomes repeat a wiring."""
+    if len(genome.tiers) == 1 or not isinstance(genome.tiers[1], Attached):
+        return genome
+    keys = [(t.stride, t.fold, t.group, t.gbps) for t in genome.tiers if isinstance(t, Attached)]
+    order = sorted(range(len(keys)), key=keys.__getitem__)
+    if order == list(range(len(keys))):
+        return genome
+    return rearranged(genome, [*order, *range(len(keys), len(genome.tiers))])
+
+
+def rearranged(genome: Genome, order: list[int]) -> Genome:
+    """The listed tiers in that order, without what hangs from any that are left out."""
+    places: dict[int, int] = {}
+    tiers: list[Attached | Upper] = []
+    for old in order:
+        tier = genome.tiers[old]
+        if isinstance(tier, Attached) or tier.parent in places:
+            places[old] = len(tiers)
+            tiers.append(tier if isinstance(tier, Attached) else replace(tier, parent=places[tier.parent]))
+    bundles = [
+        replace(bundle, lower=places[bundle.lower], upper=places[bundle.upper])
+        for bundle in genome.bundles
+        if bundle.lower in places and bundle.upper in places
+    ]
+    return Genome(tuple(tiers), tuple(bundles))

@@ -1,0 +1,162 @@
+"""A campaign's search, behind ask and tell. It has no clock, sockets or global randomness."""
+
+from collections import Counter, deque
+from typing import Literal
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.search.proposer import Proposer
+from fabricsearch.search.recheck import Rechecks
+from fabricsearch.search.task import Task
+from fabricsearch.search.trust import Trust, TrustTracker
+from fabricsearch.simulate.result import Result
+
+LEAST_IN_FLIGHT = 64
+MAX_FRUITLESS = 20_000
+"""The search is exhausted after this many tasks in a row that built no new wiring."""
+
+
+class Explorer:
+    """Hands out tasks until the budget is saved and the re-check is complete.
+
+    Tell it every saved result once, in log order. A new one that is told a campaign's whole log
+    carries on from there. Each task ends in `tell`, `duplicate`, `unbuildable` or `lost`; late and
+    repeated reports are harmless.
+    """
+
+    def __init__(self, campaign: Campaign, budget: int, max_in_flight: int | None = None) -> None:
+        self.budget = budget
+        self.spent = 0
+        """Saved screen results that the search or the textbook supplied."""
+        self.duplicates = 0
+        self._max_in_flight = max_in_flight
+        self._proposer = Proposer(campaign)
+        self._rechecks = Rechecks()
+        self._trust = TrustTracker()
+        self._screening: dict[Design, Task] = {}
+        self._waiting = deque(_textbook_tasks(campaign))
+        self._refusals: Counter[str] = Counter()
+        self._fruitless = 0
+        for task in self._waiting:
+            self._proposer.exclude(task.design)
+        self._screened: set[Design] = set()
+
+    def ask(self, fine: bool = True) -> Task | None:
+        """The next task, or None if there is none for now. With `fine` false, only screens."""
+        task = self._rechecks.take() if fine else None
+        if task is None and self.spent + len(self._screening) < self._screen_limit():
+            task = self._next_screen()
+        self._rechecks.review(self._screens_to_come())
+        return task or (self._rechecks.take() if fine else None)
+
+    def tell(self, result: Result) -> None:
+        """Take in a saved result of either stage, whoever asked for it."""
+        self._rechecks.tell(result)
+        self._trust.add(result)
+        if result.stage == "fine":
+            return
+        self.spent += result.source in ("search", "textbook")
+        self._fruitless = 0
+        self._screened.add(result.design)
+        self._proposer.tell(result)
+        if (task := self._screening.pop(result.design, None)) and task.source != result.source:
+            self._note_known(task, result.key)
+
+    def duplicate(self, task: Task, key: str) -> None:
+        """The task's wiring turned out to be that of a result that is already saved."""
+        if task.stage == "screen" and self._screening.pop(task.design, None):
+            self.duplicates += 1
+            self._fruitless += 1
+            self._note_known(task, key)
+
+    def unbuildable(self, task: Task, limit: str) -> None:
+        """The task's wiring cannot be built within the named limit."""
+        if task.stage == "fine":
+            self._rechecks.abandon(task)
+        elif self._screening.pop(task.design, None):
+            self._refusals[limit] += 1
+            self._fruitless += 1
+
+    def lost(self, task: Task) -> None:
+        """Nobody is working on the task any more, so hand it out again."""
+        if task.stage == "fine":
+            self._rechecks.give_back(task)
+        elif self._screening.pop(task.design, None):
+            self._waiting.appendleft(task)
+
+    def extend(self, budget: int) -> None:
+        """Set a new total budget."""
+        self.budget = budget
+
+    def trust(self) -> Trust:
+        """How the front has moved of late, and which families were tried."""
+        return self._trust.trust()
+
+    @property
+    def in_flight(self) -> int:
+        """Screens that were handed out and have not ended."""
+        return len(self._screening)
+
+    @property
+    def rechecks_pending(self) -> int:
+        """Re-checks that are queued or running."""
+        return self._rechecks.pending
+
+    @property
+    def stopped_because(self) -> Literal["budget", "exhausted"] | None:
+        """Why there is nothing left to do, once `ask` has found that to be so."""
+        if self._screens_to_come() or not self._rechecks.complete:
+            return None
+        return "budget" if self.spent >= self.budget else "exhausted"
+
+    @property
+    def message(self) -> str | None:
+        """Why the front is empty, if the search has ended with no wiring."""
+        if self._screened or not self.stopped_because:
+            return None
+        refusals = self._refusals or self._proposer.dead_ends
+        limits = [limit for limit, _ in refusals.most_common() if limit != "ports"] or ["ports"]
+        return f"no wiring that the search tried can be built; they broke: {', '.join(limits)}"
+
+    def _screen_limit(self) -> int:
+        cap = self._max_in_flight or max(LEAST_IN_FLIGHT, self.budget // 100)
+        return min(self.budget, self.spent + cap)
+
+    def _screens_to_come(self) -> int:
+        if self.spent >= self.budget or (self._is_dry() and not self._waiting):
+            return len(self._screening)
+        return self.budget - self.spent
+
+    def _is_dry(self) -> bool:
+        return self._proposer.exhausted or self._fruitless >= MAX_FRUITLESS
+
+    def _next_screen(self) -> Task | None:
+        while self._waiting:
+            task = self._waiting.popleft()
+            if task.design not in self._screened:
+                return self._screening.setdefault(task.design, task)
+        if self._is_dry() or (genome := self._proposer.propose()) is None:
+            return None
+        return self._screening.setdefault(genome, Task("screen", genome))
+
+    def _note_known(self, task: Task, key: str) -> None:
+        """A textbook design is re-checked even if its wiring was first saved by another name."""
+        if task.known_as:
+            self._rechecks.request(replace(task, stage="fine", key=key))
+
+
+def _textbook_tasks(campaign: Campaign) -> list[Task]:
+    """One task for each distinct build, with every family's first build before any second one."""
+    if not campaign.search.start_from_known:
+        return []
+    builds: Counter[str] = Counter()
+    turns: dict[Design, tuple[int, Task]] = {}
+    for build in textbook_builds(campaign):
+        if build.genome not in turns:
+            builds[build.family] += 1
+            task = Task("screen", build.genome, "textbook", build.family)
+            turns[build.genome] = builds[build.family], task
+    return [task for _, task in sorted(turns.values(), key=lambda turn: turn[0])]
