@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
@@ -27,13 +28,13 @@ class Explorer:
     repeated reports are harmless.
     """
 
-    def __init__(self, campaign: Campaign, budget: int, max_in_flight: int | None = None) -> None:
+    def __init__(self, campaign: Campaign, budget: int, max_in_flight: int | None = None, proposer: Proposer | None = None) -> None:
         self.budget = budget
         self.spent = 0
         """Saved screen results that the search or the textbook supplied."""
         self.duplicates = 0
         self._max_in_flight = max_in_flight
-        self._proposer = Proposer(campaign)
+        self._proposer = proposer or Proposer(Space(campaign), campaign.search.seed)
         self._rechecks = Rechecks()
         self._trust = TrustTracker()
         self._screening: dict[Design, Task] = {}
@@ -62,7 +63,8 @@ class Explorer:
         self._fruitless = 0
         self._screened.add(result.design)
         self._proposer.tell(result)
-        if (task := self._screening.pop(result.design, None)) and task.source != result.source:
+        task = self._screening.pop(result.design, None)
+        if task and not result.known_as:
             self._note_known(task, result.key)
 
     def duplicate(self, task: Task, key: str) -> None:

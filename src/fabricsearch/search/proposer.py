@@ -3,13 +3,12 @@
 from collections import Counter
 from random import Random
 
-from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Archive, Parent
 from fabricsearch.search.front import point_of
-from fabricsearch.search.tuning import Tuning
+from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.search.variation import Variation
 from fabricsearch.simulate.result import Result
 
@@ -20,11 +19,11 @@ _MAX_BARREN_STEPS = 300_000
 class Proposer:
     """Proposes legal genomes, none of them twice."""
 
-    def __init__(self, campaign: Campaign, tuning: Tuning = Tuning(), space=None) -> None:
+    def __init__(self, space: Space, seed: int, tuning: Tuning = TUNED) -> None:
         self.exhausted = False
         self._tuning = tuning
-        self._random = Random(campaign.search.seed)
-        self._space = space or Space(campaign)
+        self._random = Random(seed)
+        self._space = space
         self._variation = Variation(self._space, self._random)
         self._archive = Archive(tuning)
         self._seen: set[Design] = set()
@@ -65,7 +64,9 @@ class Proposer:
 
     def _breed(self) -> Genome | None:
         tuning, random = self._tuning, self._random
-        if self._scored < 1 or random.random() < max(tuning.draw_share, 1 - self._scored / tuning.first_draws):
+        if self._scored < 1 or random.random() < max(
+            tuning.draw_share, 1 - self._scored / tuning.first_draws
+        ):
             return self._space.draw(random)
         wish = self._parent().genome
         if random.random() < tuning.crossover_share:

@@ -15,3 +15,6 @@ class Tuning(NamedTuple):
     brood: int = 4
     wear: float = 0.2
     alpha: float = 0.1
+
+
+TUNED = Tuning()

@@ -20,7 +20,7 @@ from fabricsearch.fabric.space.space import (
 from fabricsearch.fabric.space.values import ladder_step
 
 T = TypeVar("T")
-Part = TypeVar("Part", Attached, Upper, Bundle, Dimension)
+Links = TypeVar("Links", Upper, Bundle)
 
 _FACTORS = (2, 2, 2, 1 / 2, 1 / 2, 1 / 2, 3 / 2, 2 / 3, 4 / 3, 3 / 4, 4, 1 / 4)
 _DOUBLINGS = (2, 2, 2, 1 / 2, 1 / 2, 1 / 2, 4, 1 / 4, 8, 1 / 8, 16, 1 / 16)
@@ -80,7 +80,11 @@ class Variation:
     def _change_tier(self, genome: Genome) -> Genome:
         index = self._below(len(genome.tiers))
         tier = genome.tiers[index]
-        changed = self._change_attached(tier) if isinstance(tier, Attached) else self._change_upper(tier, genome)
+        changed = (
+            self._change_attached(tier)
+            if isinstance(tier, Attached)
+            else self._change_upper(tier, genome)
+        )
         return self._with_tier(genome, index, changed)
 
     def _with_tier(self, genome: Genome, index: int, tier: Attached | Upper) -> Genome:
@@ -104,14 +108,16 @@ class Variation:
     def _change_upper(self, tier: Upper, genome: Genome) -> Upper:
         luck = self._random()
         if luck < 0.2:
-            return replace(tier, switches=self._pick((1, tier.uplinks, *[self._nudge(tier.switches)] * 4)))
+            return replace(
+                tier, switches=self._pick((1, tier.uplinks, *[self._nudge(tier.switches)] * 4))
+            )
         parent_size = tier_sizes(genome.tiers[: tier.parent + 1], self._space.gpus)[-1]
         changed = self._change_links(tier, parent_size)
         if self._random() < 0.3:
             return changed
         return _refilled(changed, tier, parent_size, parent_size)
 
-    def _change_links(self, part, lower_size: int):
+    def _change_links(self, part: Links, lower_size: int) -> Links:
         luck = self._random()
         if luck < 0.5:
             return replace(part, uplinks=self._nudge(part.uplinks))
@@ -133,7 +139,10 @@ class Variation:
         keep_bandwidth = self._random() < 0.6
         for place in range(index + 1, len(tiers)):
             if isinstance(old := tiers[place], Upper):
-                old_size, size = old_sizes[old.parent], tier_sizes(tiers[: old.parent + 1], gpus)[-1]
+                old_size, size = (
+                    old_sizes[old.parent],
+                    tier_sizes(tiers[: old.parent + 1], gpus)[-1],
+                )
                 tier = replace(old, pod_size=old.pod_size * size // old_size)
                 if keep_bandwidth:
                     tier = replace(tier, uplinks=max(1, round(old.uplinks * old_size / size)))
@@ -141,13 +150,17 @@ class Variation:
         return Genome(tuple(tiers), wish.bundles)
 
     def _change_side_link(self, genome: Genome) -> Genome:
-        places = [(i, j) for i, tier in enumerate(genome.tiers) for j in range(len(tier.dimensions))]
+        places = [
+            (i, j) for i, tier in enumerate(genome.tiers) for j in range(len(tier.dimensions))
+        ]
         choice = self._below(len(places) + len(genome.bundles))
         if choice < len(places):
             index, place = places[choice]
             dimensions = list(genome.tiers[index].dimensions)
             dimensions[place] = self._change_dimension(dimensions[place])
-            return _swapped(genome, index, replace(genome.tiers[index], dimensions=tuple(dimensions)))
+            return _swapped(
+                genome, index, replace(genome.tiers[index], dimensions=tuple(dimensions))
+            )
         if not genome.bundles:
             return genome
         bundles = list(genome.bundles)
@@ -155,7 +168,9 @@ class Variation:
         if bundle.planes > 1 and self._random() < 0.15:
             bundle = replace(bundle, upper_plane_stride=self._redouble(bundle.upper_plane_stride))
         else:
-            bundle = self._change_links(bundle, tier_sizes(genome.tiers, self._space.gpus)[bundle.lower])
+            bundle = self._change_links(
+                bundle, tier_sizes(genome.tiers, self._space.gpus)[bundle.lower]
+            )
         bundles[choice - len(places)] = bundle
         return Genome(genome.tiers, tuple(bundles))
 
@@ -181,7 +196,12 @@ class Variation:
             pod_size = max(1, (below.pod_size or size) // self._pick((2, 4, 8)))
             genome = _swapped(genome, parent, replace(below, pod_size=pod_size))
         uplinks = 1 << self._below(7)
-        tier = replace(blank_upper(parent), gbps=self._pick(self._space.speeds), uplinks=uplinks, switches=self._pick((1, 2, uplinks)))
+        tier = replace(
+            blank_upper(parent),
+            gbps=self._pick(self._space.speeds),
+            uplinks=uplinks,
+            switches=self._pick((1, 2, uplinks)),
+        )
         return Genome((*genome.tiers, tier), genome.bundles)
 
     def _add_attached(self, genome: Genome) -> Genome:
@@ -199,8 +219,16 @@ class Variation:
         lower, upper = sorted((self._below(len(genome.tiers)), self._below(len(genome.tiers))))
         if lower == upper:
             tier = with_dimension(genome.tiers[lower], self._pick(DIMENSION_KINDS))
-            dimension = replace(tier.dimensions[-1], gbps=self._pick(self._space.speeds), size=self._pick((MOST, 2 << self._below(5))), stride=1 << self._below(5), links=1 << self._below(3))
-            return _swapped(genome, lower, replace(tier, dimensions=(*tier.dimensions[:-1], dimension)))
+            dimension = replace(
+                tier.dimensions[-1],
+                gbps=self._pick(self._space.speeds),
+                size=self._pick((MOST, 2 << self._below(5))),
+                stride=1 << self._below(5),
+                links=1 << self._below(3),
+            )
+            return _swapped(
+                genome, lower, replace(tier, dimensions=(*tier.dimensions[:-1], dimension))
+            )
         bundle = Bundle(lower, upper, self._pick(self._space.speeds), 1 << self._below(7))
         return Genome(genome.tiers, (*genome.bundles, bundle))
 

@@ -39,7 +39,9 @@ class Bounds:
         }
         self._switch = self._least([(m.price, m.watts, 1) for m in hardware.switches])
         self._nic = self._least([(n.price, n.watts, 1) for n in hardware.nics])
-        self._limited = any((self._limits.max_cost, self._limits.max_watts, self._limits.max_switches))
+        self._limited = any(
+            (self._limits.max_cost, self._limits.max_watts, self._limits.max_switches)
+        )
 
     def _least(self, parts: list[tuple[float, float, int]]) -> _Rate:
         """The least cost and power a port, among parts given as (price, watts, ports)."""

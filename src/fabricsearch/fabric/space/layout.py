@@ -3,10 +3,17 @@
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.catalogue import Ports
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import attached_size, ceil_div, dimension_ports, pod_count, upper_size
+from fabricsearch.fabric.shape import (
+    attached_size,
+    ceil_div,
+    dimension_ports,
+    pod_count,
+    upper_size,
+)
 from fabricsearch.fabric.space.bounds import Bounds
-from fabricsearch.fabric.space.legal import Legal, Load, with_ports
+from fabricsearch.fabric.space.legal import Legal, with_ports
 from fabricsearch.fabric.space.values import Choose, DeadEnd, ladder
 
 _ANY = 1 << 30
@@ -21,13 +28,13 @@ class Layout:
         self._legal = legal
         self._bounds = bounds
         self._choose = choose
-        self._gpu_load: Load = ()
+        self._gpu_load: Ports = ()
         self._span = 1
         self._tiers: list[Attached | Upper] = []
         self._sizes: list[int] = []
         self._units: list[int] = []
         """For each tier, the number of switches after which its pattern moves to other GPUs."""
-        self._loads: list[Load] = []
+        self._loads: list[Ports] = []
         """For each tier, the ports in use on its fullest switch."""
 
     def settle(self, wish: Genome) -> Genome:
@@ -85,7 +92,9 @@ class Layout:
         self._units.append(unit)
         self._loads.append(((gbps, downlinks),))
 
-    def _blocks(self, wish: Upper | Bundle, lower: int, spanning: bool) -> tuple[int, int, int, int]:
+    def _blocks(
+        self, wish: Upper | Bundle, lower: int, spanning: bool
+    ) -> tuple[int, int, int, int]:
         """How tier `lower` is cut: pod size, planes, plane stride, and the switches in a block."""
         legal, choose, below = self._legal, self._choose, self._tiers[lower]
         pods = legal.pod_sizes(self._sizes[lower], self._units[lower])

@@ -4,16 +4,14 @@ from bisect import bisect_left
 from functools import cache
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.catalogue import Catalogue
+from fabricsearch.fabric.catalogue import Catalogue, Ports, ports_fit
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.values import Values, between, divisors, ladder
 
-Load = tuple[tuple[int, int], ...]
-"""Ports in use on one switch or GPU, as (gbps, ports) by rising speed."""
-
 
 @cache
-def with_ports(load: Load, gbps: int, ports: int) -> Load:
+def with_ports(load: Ports, gbps: int, ports: int) -> Ports:
     """The load with more ports of one speed."""
     counts = dict(load)
     counts[gbps] = counts.get(gbps, 0) + ports
@@ -31,7 +29,9 @@ class Legal:
         cabled = {cable.gbps for cable in hardware.cables}
         self.speeds = tuple(sorted(cabled & {s for model in self._models for s in model.ports}))
         self._most_ports = max(ports for model in self._models for ports in model.ports.values())
-        self._most_nic_ports = campaign.limits.max_nics_per_gpu * max(n.ports for n in hardware.nics)
+        self._most_nic_ports = campaign.limits.max_nics_per_gpu * max(
+            n.ports for n in hardware.nics
+        )
         doublings = [1 << power for power in range(gpus.bit_length())]
         self._folds = between(1, gpus, divisors(gpus), doublings)
         jobs = [job.gpus // job.copies for job in campaign.workloads]
@@ -45,24 +45,32 @@ class Legal:
             if not name.startswith("_"):
                 setattr(self, name, cache(getattr(self, name)))
 
-    def free_ports(self, load: Load, gbps: int) -> int:
+    def free_ports(self, load: Ports, gbps: int) -> int:
         """How many more ports of this speed the roomiest switch has."""
         return bisect_left(
             range(1, self._most_ports + 1),
             True,
-            key=lambda ports: self._catalogue.switch_for(with_ports(load, gbps, ports)) is None,
+            key=lambda ports: (
+                not any(ports_fit(m, with_ports(load, gbps, ports)) for m in self._models)
+            ),
         )
 
-    def link_speeds(self, *loads: Load) -> Values:
+    def link_speeds(self, *loads: Ports) -> Values:
         """Speeds at which each of these switches has a port left."""
         return tuple(s for s in self.speeds if all(self.free_ports(load, s) for load in loads))
 
-    def copies(self, gpu_load: Load, gbps: int) -> Values:
+    def copies(self, gpu_load: Ports, gbps: int) -> Values:
         """Numbers of further ports that a GPU's NICs can have at this speed."""
         counts = range(1, self._most_nic_ports + 1)
-        return tuple(n for n in counts if self._catalogue.nics_for(with_ports(gpu_load, gbps, n)))
+        return tuple(n for n in counts if self._nics_fit(with_ports(gpu_load, gbps, n)))
 
-    def nic_speeds(self, gpu_load: Load) -> Values:
+    def _nics_fit(self, gpu_load: Ports) -> bool:
+        try:
+            return bool(self._catalogue.nics_for(gpu_load))
+        except Unbuildable:
+            return False
+
+    def nic_speeds(self, gpu_load: Ports) -> Values:
         """Speeds at which a GPU can have another port."""
         return tuple(gbps for gbps in self.speeds if self.copies(gpu_load, gbps))
 
@@ -99,7 +107,7 @@ class Legal:
         most = min(width, pod_size // 2) // planes
         return between(1, most, divisors(pod_size // planes))
 
-    def link_counts(self, load: Load, gbps: int, ports_each: int = 1) -> Values:
+    def link_counts(self, load: Ports, gbps: int, ports_each: int = 1) -> Values:
         """Numbers of links that fit, if each takes `ports_each` ports."""
         return ladder(self.free_ports(load, gbps) // ports_each)
 

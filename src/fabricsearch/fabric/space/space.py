@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import combinations, pairwise, product
 from random import Random
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,20 +15,28 @@ from fabricsearch.fabric.space.layout import Layout
 from fabricsearch.fabric.space.legal import Legal
 from fabricsearch.fabric.space.values import Choose, DeadEnd, Odometer, at_random, nearest
 
-MAX_ATTACHED = 4
-MAX_TIERS = 5
-MAX_DIMENSIONS = 2
-"""In a whole genome."""
-MAX_BUNDLES = 3
 DIMENSION_KINDS: tuple[Literal["mesh", "ring", "global"], ...] = ("mesh", "ring", "global")
 MOST = 1 << 20
 """A wish for the largest legal value."""
 
 
+class Scope(NamedTuple):
+    """The most parts of each kind that a genome may have."""
+
+    attached: int = 4
+    tiers: int = 5
+    dimensions: int = 2
+    bundles: int = 3
+
+
+FULL_SCOPE = Scope()
+
+
 class Space:
     """The genomes that the search may propose for one campaign."""
 
-    def __init__(self, campaign: Campaign) -> None:
+    def __init__(self, campaign: Campaign, scope: Scope = FULL_SCOPE) -> None:
+        self._scope = scope
         self._campaign = campaign
         self._bounds = Bounds(campaign)
         self._legal = Legal(campaign)
@@ -39,13 +47,13 @@ class Space:
         """How often each limit has stopped a genome."""
         self._max_depth = campaign.limits.max_tiers
         self._max_attached = max(
-            (min(n[-1], MAX_ATTACHED) for s in self.speeds if (n := self._legal.copies((), s))),
+            (min(n[-1], scope.attached) for s in self.speeds if (n := self._legal.copies((), s))),
             default=1,
         )
 
     def snap(self, wish: Genome) -> Genome | None:
         """The nearest legal genome with the same structure, if there is one."""
-        return self._settle(wish, nearest) if self._allows(wish) else None
+        return self._settle(wish, nearest) if self.allows(wish) else None
 
     def draw(self, random: Random) -> Genome | None:
         """A random legal genome, or None after a dead end. Simple structures come most often."""
@@ -53,10 +61,12 @@ class Space:
         while attached < self._max_attached and random.random() < 0.35:
             attached += 1
         tiers = [self._blank_attached()] * attached
-        while len(tiers) < MAX_TIERS and random.random() < 0.8 / (len(tiers) - attached + 1):
+        while len(tiers) < self._scope.tiers and random.random() < 0.8 / (
+            len(tiers) - attached + 1
+        ):
             parent = len(tiers) - 1 if random.random() < 0.7 else random.randrange(len(tiers))
             tiers.append(blank_upper(parent))
-        for _ in range(MAX_DIMENSIONS):
+        for _ in range(self._scope.dimensions):
             if random.random() < (0.5 if len(tiers) == 1 else 0.08):
                 index = random.randrange(len(tiers))
                 tiers[index] = with_dimension(tiers[index], random.choice(DIMENSION_KINDS))
@@ -65,8 +75,8 @@ class Space:
             for lower, upper in combinations(range(len(tiers)), 2)
             if random.random() < (0.6 / (attached - 1) if upper < attached else 0.06)
         ]
-        wish = Genome(tuple(tiers), tuple(bundles))
-        return self._settle(wish, at_random(random)) if self._allows(wish) else None
+        wish = Genome(tuple(tiers), tuple(bundles[: self._scope.bundles]))
+        return self._settle(wish, at_random(random)) if self.allows(wish) else None
 
     def everything(self) -> Iterator[Genome | None]:
         """Every legal genome, simplest structures first, and None for each dead end."""
@@ -83,7 +93,7 @@ class Space:
             self.dead_ends[dead_end.limit] += 1
             return None
 
-    def _allows(self, wish: Genome) -> bool:
+    def allows(self, wish: Genome) -> bool:
         """Whether the structure is within the space, and within `max_tiers`."""
         depths: list[int] = []
         dimensions = 0
@@ -91,23 +101,23 @@ class Space:
             depths.append(1 if isinstance(tier, Attached) else depths[tier.parent] + 1)
             dimensions += len(tier.dimensions)
         return (
-            len(depths) <= MAX_TIERS
+            len(depths) <= self._scope.tiers
             and max(depths) <= self._max_depth
             and depths.count(1) <= self._max_attached
-            and dimensions <= MAX_DIMENSIONS
-            and len(wish.bundles) <= MAX_BUNDLES
+            and dimensions <= self._scope.dimensions
+            and len(wish.bundles) <= self._scope.bundles
         )
 
     def _blank_attached(self) -> Attached | Upper:
         return Attached(MOST, MOST, stride=self.server)
 
     def _structures(self) -> Iterator[Genome]:
-        for size in range(1, MAX_TIERS + 1):
+        for size in range(1, self._scope.tiers + 1):
             for attached in range(1, size + 1):
                 for parents in product(*map(range, range(attached, size))):
                     tiers = (*[self._blank_attached()] * attached, *map(blank_upper, parents))
-                    if self._allows(Genome(tiers)):
-                        yield from _with_side_links(tiers)
+                    if self.allows(Genome(tiers)):
+                        yield from _with_side_links(tiers, self._scope)
 
 
 def blank_upper(parent: int) -> Upper:
@@ -127,11 +137,13 @@ def with_dimension(
     return replace(tier, dimensions=(*tier.dimensions, Dimension(kind, MOST, MOST)))
 
 
-def _with_side_links(tiers: tuple[Attached | Upper, ...]) -> Iterator[Genome]:
+def _with_side_links(tiers: tuple[Attached | Upper, ...], scope: Scope) -> Iterator[Genome]:
     pairs = [blank_bundle(*pair) for pair in combinations(range(len(tiers)), 2)]
     places = list(product(range(len(tiers)), DIMENSION_KINDS))
-    for bundles, dimensions in product(range(MAX_BUNDLES + 1), range(MAX_DIMENSIONS + 1)):
-        for chosen, added in product(combinations(pairs, bundles), product(places, repeat=dimensions)):
+    for bundles, dimensions in product(range(scope.bundles + 1), range(scope.dimensions + 1)):
+        for chosen, added in product(
+            combinations(pairs, bundles), product(places, repeat=dimensions)
+        ):
             if all(first[0] <= second[0] for first, second in pairwise(added)):
                 linked = list(tiers)
                 for index, kind in added:
@@ -158,7 +170,9 @@ def rearranged(genome: Genome, order: list[int]) -> Genome:
         tier = genome.tiers[old]
         if isinstance(tier, Attached) or tier.parent in places:
             places[old] = len(tiers)
-            tiers.append(tier if isinstance(tier, Attached) else replace(tier, parent=places[tier.parent]))
+            tiers.append(
+                tier if isinstance(tier, Attached) else replace(tier, parent=places[tier.parent])
+            )
     bundles = [
         replace(bundle, lower=places[bundle.lower], upper=places[bundle.upper])
         for bundle in genome.bundles

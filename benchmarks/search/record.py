@@ -1,0 +1,85 @@
+"""What is kept of a run: each result that was ever on its front, and when it was found."""
+
+import gzip
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.front import LiveFront, Point, Points, as_points, non_dominated, point_of
+from fabricsearch.simulate.result import Result
+
+_MERGE_EVERY = 25
+
+
+class Entrant(Struct, array_like=True):
+    """A result that reached the front. A raw wiring has no genome."""
+
+    evaluation: int
+    point: Point
+    cpu_s: float
+    genome: Genome | None
+
+
+class Run(Struct):
+    """One method on one campaign."""
+
+    campaign: str
+    method: str
+    seed: int
+    model: str
+    """Runs can be pooled only if this digest is the same."""
+    evaluations: int = 0
+    cpu_s: float = 0
+    entrants: list[Entrant] = []
+
+    def front(self, evaluations: float = np.inf) -> Points:
+        """The distinct points of the front as it stood after that many evaluations."""
+        points = as_points(e.point for e in self.entrants if e.evaluation <= evaluations)
+        return np.unique(points[non_dominated(points)], axis=0)
+
+    def follow(self, results: Iterable[tuple[Result, float]]) -> None:
+        """Record a method's results. Of a textbook's, keep all."""
+        front = LiveFront()
+        recent: dict[str, Entrant] = {}
+        for result, cpu_s in results:
+            self.evaluations += 1
+            self.cpu_s += cpu_s
+            genome = result.design if isinstance(result.design, Genome) else None
+            recent[result.key] = Entrant(self.evaluations, point_of(result), cpu_s, genome)
+            front.add(result)
+            if len(recent) == _MERGE_EVERY:
+                self._keep(recent, front)
+        self._keep(recent, front)
+
+    def _keep(self, recent: dict[str, Entrant], front: LiveFront) -> None:
+        kept = recent if self.method == "textbook" else [m.key for m in front.members()]
+        self.entrants += [recent[key] for key in kept if key in recent]
+        recent.clear()
+
+    def save(self, folder: Path) -> None:
+        """Write the run to a file of its own."""
+        folder.mkdir(parents=True, exist_ok=True)
+        path = folder / f"{self.campaign}.{self.method}.{self.seed}.run"
+        path.write_bytes(gzip.compress(msgspec.msgpack.encode(self)))
+
+
+def load_runs(folder: Path) -> dict[str, list[Run]]:
+    """Each campaign's runs, from a folder and those within it."""
+    runs: dict[str, list[Run]] = {}
+    for path in sorted(folder.rglob("*.run")):
+        run = msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=Run)
+        runs.setdefault(run.campaign, []).append(run)
+    for campaign, pooled in runs.items():
+        if len({run.model for run in pooled}) > 1:
+            raise SystemExit(f"the runs of {campaign} were scored by different models; redo them")
+    return runs
+
+
+def reference_front(runs: list[Run]) -> Points:
+    """The distinct points of the front of all the runs together."""
+    points = np.concatenate([run.front() for run in runs])
+    return np.unique(points[non_dominated(points)], axis=0)

@@ -1,0 +1,61 @@
+"""Run methods on campaigns, and save each run to a file.
+
+python -m benchmarks.search.run 256 1k --methods production random --seeds 1 2 --out DIR --jobs 8
+"""
+
+import argparse
+import json
+import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from functools import partial
+from itertools import islice, product
+from pathlib import Path
+
+from benchmarks.search.methods import METHODS, Setting
+from benchmarks.search.record import Run
+from benchmarks.search.scorer import Scorer, model_digest
+from benchmarks.search.suite import SUITE
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.tuning import Tuning
+
+
+def run_one(options: argparse.Namespace, job: tuple[str, str, int]) -> None:
+    """One method, on one campaign, with one seed."""
+    name, method, seed = job
+    started = time.monotonic()
+    campaign = SUITE[name].load()
+    space = Space(campaign, SUITE[name].scope)
+    run = Run(name, method + options.label, seed, model_digest(campaign))
+    with closing(Scorer(campaign, options.cores)) as scorer:
+        setting = Setting(campaign, space, scorer, options.budget, seed, Tuning(**options.tuning))
+        most = None if method in ("enumeration", "textbook") else options.budget
+        run.follow(islice(METHODS[method](setting), most))
+    run.save(options.out)
+    print(
+        f"{name} {run.method} seed {seed}: {run.evaluations:,} evaluations, "
+        f"{run.cpu_s:.0f} core-seconds of scoring, {time.monotonic() - started:.0f} s",
+        flush=True,
+    )
+
+
+def main() -> None:
+    """Run every combination asked for."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campaigns", nargs="+", choices=SUITE)
+    parser.add_argument("--methods", nargs="+", choices=METHODS, default=["production"])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1])
+    parser.add_argument("--budget", type=int, default=100_000)
+    parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--jobs", type=int, default=1, help="runs at once")
+    parser.add_argument("--cores", type=int, default=1, help="scoring processes for each run")
+    parser.add_argument("--tuning", type=json.loads, default={}, help="settings to vary, as JSON")
+    parser.add_argument("--label", default="", help="added to the method's name")
+    options = parser.parse_args()
+    jobs = product(options.campaigns, options.methods, options.seeds)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        list(pool.map(partial(run_one, options), jobs))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,130 @@
+"""Score designs with the production evaluator, on several cores, and never twice."""
+
+import hashlib
+import sqlite3
+import time
+from concurrent.futures import Future, ProcessPoolExecutor
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+import fabricsearch
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.jit import cache_root
+from fabricsearch.search.task import Task
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.result import SIMULATOR, Result
+
+_WRITE_BATCH = 500
+
+
+class Score(Struct, frozen=True, array_like=True, gc=False):
+    """A design's objectives and the CPU time that they took, or the limit that it breaks."""
+
+    cpu_s: float
+    limit: str = ""
+    key: str = ""
+    cost: float = 0
+    step_time_s: float = 0
+    resilience: float = 0
+
+    def result(self, task: Task) -> Result:
+        """The result that a worker would save."""
+        return Result(
+            key=self.key,
+            stage=task.stage,
+            simulator=SIMULATOR[task.stage],
+            step_time_s=self.step_time_s,
+            resilience=self.resilience,
+            cost=self.cost,
+            known_as=task.known_as,
+            source=task.source,
+            design=task.design,
+        )
+
+
+def model_digest(campaign: Campaign) -> str:
+    """Changes with anything that could change a score: the campaign, or the model's source."""
+    root = Path(fabricsearch.__file__).parent
+    files = [*(root / "fabric").glob("*.py"), *(root / "simulate").rglob("*.py")]
+    digest = hashlib.sha256(campaign.model_dump_json(exclude={"search"}).encode())
+    for path in sorted(files):
+        digest.update(path.read_bytes())
+    return digest.hexdigest()[:12]
+
+
+class Scorer:
+    """Scores tasks, through a cache on disk that all runs of a campaign share."""
+
+    def __init__(self, campaign: Campaign, cores: int = 1) -> None:
+        folder = cache_root() / "benchmark-scores"
+        folder.mkdir(parents=True, exist_ok=True)
+        self._cache = sqlite3.connect(folder / f"{model_digest(campaign)}.sqlite", timeout=600)
+        self._cache.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF;"
+            "CREATE TABLE IF NOT EXISTS scores (task BLOB PRIMARY KEY, score BLOB) WITHOUT ROWID"
+        )
+        self._unwritten: list[tuple[bytes, bytes]] = []
+        self.cores = cores
+        _start(campaign)
+        self._pool = ProcessPoolExecutor(cores) if cores > 1 else None
+
+    def submit(self, task: Task) -> Future[Score]:
+        """The task's score, now or when a core has worked it out."""
+        name = hashlib.sha256(msgspec.msgpack.encode([task.stage, task.design])).digest()[:16]
+        future: Future[Score] = Future()
+        if row := self._cache.execute("SELECT score FROM scores WHERE task = ?", [name]).fetchone():
+            future.set_result(msgspec.msgpack.decode(row[0], type=Score))
+            return future
+        if self._pool:
+            future = self._pool.submit(_score, task)
+        else:
+            future.set_result(_score(task))
+        future.add_done_callback(
+            lambda done: self._unwritten.append((name, msgspec.msgpack.encode(done.result())))
+        )
+        if len(self._unwritten) >= _WRITE_BATCH:
+            self._write()
+        return future
+
+    def score_all(self, tasks: list[Task]) -> list[Score]:
+        """Every task's score."""
+        return [future.result() for future in [self.submit(task) for task in tasks]]
+
+    def screen_all(self, designs: list[Design]) -> list[Score]:
+        """Every design's screen score."""
+        return self.score_all([Task("screen", design) for design in designs])
+
+    def close(self) -> None:
+        """End the processes and save the newest scores."""
+        if self._pool:
+            self._pool.shutdown()
+        self._write()
+        self._cache.close()
+
+    def _write(self) -> None:
+        rows = [self._unwritten.pop() for _ in range(len(self._unwritten))]
+        with self._cache:
+            self._cache.executemany("INSERT OR IGNORE INTO scores VALUES (?, ?)", rows)
+
+
+_evaluator: Evaluator
+
+
+def _start(campaign: Campaign) -> None:
+    """The pool's processes are forked, so they inherit the evaluator."""
+    global _evaluator
+    _evaluator = Evaluator(campaign)
+
+
+def _score(task: Task) -> Score:
+    started = time.process_time()
+    try:
+        result = _evaluator.score(_evaluator.prepare(task.design), task.stage)
+    except Unbuildable as error:
+        return Score(time.process_time() - started, error.limit)
+    cpu_s = time.process_time() - started
+    return Score(cpu_s, "", result.key, result.cost, result.step_time_s, result.resilience)

@@ -1,0 +1,37 @@
+"""The benchmark's campaigns."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.space.space import FULL_SCOPE, Scope
+
+_ROOT = Path(__file__).parents[2]
+_OWN = "benchmarks/search/campaigns"
+
+
+class Case(NamedTuple):
+    """A campaign, and the part of the genome space that is searched."""
+
+    file: str
+    scope: Scope = FULL_SCOPE
+    held_out: bool = False
+    """Never used to tune the search."""
+
+    def load(self, **changes: object) -> Campaign:
+        """The campaign, without the textbook designs to start from."""
+        campaign = load_campaign(_ROOT / self.file)
+        search = campaign.search.model_copy(update={"start_from_known": False})
+        return campaign.model_copy(update={"search": search, **changes})
+
+
+SUITE = {
+    "enumerated": Case("examples/256.yaml", Scope(attached=1, tiers=2, dimensions=0, bundles=0)),
+    "256": Case("examples/256.yaml"),
+    "1k": Case("examples/1k.yaml"),
+    "16k": Case("examples/16k.yaml"),
+    "288-forwarding": Case(f"{_OWN}/288-forwarding.yaml"),
+    "256-hashed": Case(f"{_OWN}/256-hashed.yaml", held_out=True),
+    "1016-tenants": Case(f"{_OWN}/1016-tenants.yaml", held_out=True),
+}
