@@ -42,7 +42,9 @@ class FlatEncoding:
         for _ in range(_UPPERS):
             on, back, switches, speed, uplinks, *cut = next(parts)
             parent = max(0, len(tiers) - 1 - back)
-            upper = Upper(parent, speeds[speed], _count(uplinks), _count(switches), *map(_power, cut))
+            upper = Upper(
+                parent, speeds[speed], _count(uplinks), _count(switches), *map(_power, cut)
+            )
             if on and self._space.allows(Genome((*tiers, upper))):
                 tiers.append(upper)
         for _ in range(_DIMENSIONS):

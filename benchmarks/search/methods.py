@@ -140,7 +140,9 @@ def _pymoo(
         decoded = [decode(vector) for vector in children.get("X").astype(int).tolist()]
         designs = list(dict.fromkeys(item for item in decoded if not isinstance(item, float)))
         scores = dict(zip(designs, setting.scorer.screen_all(designs), strict=True))
-        rows = np.array([_row(item if isinstance(item, float) else scores[item]) for item in decoded])
+        rows = np.array(
+            [_row(item if isinstance(item, float) else scores[item]) for item in decoded]
+        )
         algorithm.tell(infills=children.set("F", rows[:, :3], "G", rows[:, 3:]))
         yield from _distinct(designs, list(scores.values()), keys)
 

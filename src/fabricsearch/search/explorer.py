@@ -28,7 +28,13 @@ class Explorer:
     repeated reports are harmless.
     """
 
-    def __init__(self, campaign: Campaign, budget: int, max_in_flight: int | None = None, proposer: Proposer | None = None) -> None:
+    def __init__(
+        self,
+        campaign: Campaign,
+        budget: int,
+        max_in_flight: int | None = None,
+        proposer: Proposer | None = None,
+    ) -> None:
         self.budget = budget
         self.spent = 0
         """Saved screen results that the search or the textbook supplied."""
