@@ -49,7 +49,7 @@ class _Pair(msgspec.Struct):
 
 
 class _Page(msgspec.Struct):
-    kvs: list[_Pair] = []
+    kvs: tuple[_Pair, ...] = ()
     more: bool = False
 
 
@@ -59,7 +59,7 @@ class _Outcome(msgspec.Struct):
 
 class _TransactionReply(Reply):
     succeeded: bool = False
-    responses: list[_Outcome] = []
+    responses: tuple[_Outcome, ...] = ()
 
 
 class _Event(msgspec.Struct):
@@ -67,7 +67,7 @@ class _Event(msgspec.Struct):
 
 
 class _Events(Reply):
-    events: list[_Event] = []
+    events: tuple[_Event, ...] = ()
 
 
 class _WatchLine(msgspec.Struct):
