@@ -1,4 +1,4 @@
-"""A worker agent's process: `python -m fabricsearch.service.agent`, configured on standard input."""
+"""A worker agent: `python -m fabricsearch.service.agent`, configured on standard input."""
 
 import asyncio
 import contextlib

@@ -10,6 +10,7 @@ import os
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 from fabricsearch.campaign.errors import InputError
@@ -33,7 +34,7 @@ class Offload:
             self._processes, multiprocessing.get_context("spawn"), die_with, (os.getpid(),)
         )
         try:
-            return await asyncio.wrap_future(executor.submit(_call, function, *arguments))
+            return await asyncio.wrap_future(executor.submit(_call, partial(function, *arguments)))
         except BrokenProcessPool:
             if self._executor is executor:
                 self.close()
@@ -46,8 +47,8 @@ class Offload:
             self._executor = None
 
 
-def _call(function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+def _call(function: Callable[[], T]) -> T:
     try:
-        return function(*arguments)
+        return function()
     except InputError as error:  # Its subclasses take other arguments, and would not unpickle.
         raise InputError(*error.problems) from None

@@ -1,0 +1,79 @@
+"""An engine that really does what the text of the job's design says."""
+
+import ctypes
+import os
+import signal
+import threading
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.simulate.result import Result
+
+
+def prove():
+    if os.environ.get("FAULTY_PROOF") == "wrong":
+        raise ValueError("the digest differs")
+    if os.environ.get("FAULTY_PROOF") == "crash":
+        os._exit(9)
+
+
+def cpu_limit_s(job):
+    return 0.3 if job.design.csv == "spin" else 60
+
+
+def build(job):
+    if job.design.csv == "unbuildable":
+        raise Unbuildable("max_cost", "too dear")
+    return SimpleNamespace(wiring=SimpleNamespace(key=f"key-{job.task}"), built_by=os.getpid())
+
+
+def score(job, candidate, stage):
+    action, _, argument = job.design.csv.partition(" ")
+    ACTIONS[action](argument)
+    reason = f"{candidate.built_by} {os.getpid()}"
+    return Result(
+        key=candidate.wiring.key, stage=stage, simulator="test", design=job.design, reason=reason
+    )
+
+
+def spin(_):
+    while True:
+        pass
+
+
+def work(seconds):
+    until = time.process_time() + float(seconds)
+    while time.process_time() < until:
+        pass
+
+
+def hold(folder):
+    """Say which process this is, and keep computing until told to go on."""
+    Path(folder, "pid.partial").write_text(str(os.getpid()))
+    Path(folder, "pid.partial").rename(Path(folder, "pid"))
+    while not Path(folder, "go").exists():
+        work(0.02)
+
+
+def grow_until_killed(size):
+    """As the kernel's out-of-memory killer does."""
+    kept = b"x" * int(size)
+    os.kill(os.getpid(), signal.SIGKILL)
+    return kept
+
+
+ACTIONS = {
+    "fine": lambda _: None,
+    "raise": lambda _: 1 / 0,
+    "segfault": lambda _: ctypes.string_at(0),
+    "abort": lambda _: os.abort(),
+    "exit": lambda _: os._exit(3),
+    "spin": spin,
+    "work": work,
+    "hold": hold,
+    "deadlock": lambda _: threading.Event().wait(),
+    "allocate": lambda size: b"x" * int(size),
+    "grow": grow_until_killed,
+}

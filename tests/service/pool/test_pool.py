@@ -1,0 +1,209 @@
+"""The pool, with evaluator processes that really crash, hang and run out of memory."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored
+from fabricsearch.service.pool.forker import ProofFailed
+from fabricsearch.service.pool.pool import EvaluatorPool
+
+ENGINE = "tests.service.pool.faulty_engine"
+MEMORY_LIMIT_BYTES = 400 * 2**20
+
+
+class Driver:
+    def __init__(self, processes):
+        self.events = asyncio.Queue()
+        self.pool = EvaluatorPool(
+            processes,
+            self.events.put_nowait,
+            engine=ENGINE,
+            memory_limit_bytes=MEMORY_LIMIT_BYTES,
+            check_interval_s=0.02,
+        )
+
+    async def begin(self, action, task=1):
+        self.pool.key(task, b"{}", CableList(csv=action))
+        keyed = await self.events.get()
+        assert (type(keyed), keyed.task, keyed.key) == (Keyed, task, f"key-{task}")
+        self.pool.score(task, "screen")
+
+    async def outcome(self, action, task=1):
+        await self.begin(action, task)
+        return await self.events.get()
+
+    async def hold(self, folder, task=1):
+        await self.begin(f"hold {folder}", task)
+        await until((folder / "pid").exists)
+        return psutil.Process(int((folder / "pid").read_text()))
+
+
+async def until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+@pytest.fixture
+async def start():
+    drivers = []
+
+    async def started(processes=1):
+        drivers.append(Driver(processes))
+        await drivers[-1].pool.start()
+        return drivers[-1]
+
+    yield started
+    for driver in drivers:
+        await driver.pool.close()
+
+
+async def test_a_task_that_breaks_its_evaluator_is_blamed_and_the_pool_goes_on(start):
+    driver = await start()
+    for action, reason in [
+        ("raise", "ZeroDivisionError"),
+        ("segfault", "SIGSEGV"),
+        ("abort", "SIGABRT"),
+        ("exit", "status 3"),
+        ("spin", "used up its processor time"),
+        ("deadlock", "waited for something"),
+        (f"allocate {MEMORY_LIMIT_BYTES}", "out of memory"),
+        (f"grow {MEMORY_LIMIT_BYTES // 2}", "out of memory"),
+    ]:
+        event = await driver.outcome(action)
+        assert isinstance(event, Crashed), action
+        assert reason in event.reason
+        assert isinstance(await driver.outcome("fine"), Scored)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
+async def test_a_task_whose_evaluator_was_pre_empted_is_not_blamed(start, tmp_path, number):
+    driver = await start()
+    (await driver.hold(tmp_path)).send_signal(number)
+    assert isinstance(await driver.events.get(), Interrupted)
+    assert isinstance(await driver.outcome("fine"), Scored)
+
+
+async def test_a_slow_task_is_left_alone_and_its_processor_time_is_counted(start):
+    event = await (await start()).outcome("work 1")  # Fifty checks of the watchdog.
+    assert isinstance(event, Scored)
+    assert event.cpu_s >= 1
+
+
+async def test_a_design_that_cannot_be_built_is_refused(start):
+    driver = await start()
+    driver.pool.key(7, b"{}", CableList(csv="unbuildable"))
+    event = await driver.events.get()
+    assert (type(event), event.limit, event.problem) == (Refused, "max_cost", "too dear")
+
+
+async def test_every_task_ends_once_and_a_dropped_one_is_never_heard_of(start):
+    driver = await start(3)
+    for task in range(300):
+        driver.pool.key(task, b"{}", CableList(csv="fine"))
+    for task in range(0, 300, 3):
+        driver.pool.drop(task)
+    scored = []
+    while len(scored) < 200:
+        event = await driver.events.get()
+        if isinstance(event, Keyed):
+            driver.pool.score(event.task, "fine")
+        else:
+            assert event.result.key == f"key-{event.task}"
+            scored.append(event.task)
+    assert sorted(scored) == [task for task in range(300) if task % 3]
+
+
+async def test_a_wiring_is_scored_where_it_was_built(start):
+    driver = await start(3)
+    for task in range(6):
+        built_by, scored_by = (await driver.outcome("fine", task)).result.reason.split()
+        assert built_by == scored_by
+
+
+async def test_a_task_does_not_wait_behind_a_long_one_while_an_evaluator_is_free(start, tmp_path):
+    driver = await start(2)
+    for task in (10, 11):  # One of these is built by the evaluator that is then held.
+        driver.pool.key(task, b"{}", CableList(csv="fine"))
+    await driver.events.get(), await driver.events.get()
+    await driver.hold(tmp_path)
+    for task in (10, 11):
+        driver.pool.score(task, "screen")
+    assert {(await driver.events.get()).task for _ in range(2)} == {10, 11}
+
+
+async def test_the_pool_outlives_its_template(start, tmp_path):
+    driver = await start(2)
+    (await driver.hold(tmp_path)).parent().kill()
+    assert isinstance(await driver.events.get(), Interrupted)
+    events = []
+    while not events or isinstance(events[-1], Interrupted):  # The idle evaluator died too.
+        driver.pool.key(2, b"{}", CableList(csv="fine"))
+        events.append(await driver.events.get())
+    assert isinstance(events[-1], Keyed)
+    assert len(events) <= 2
+
+
+@pytest.mark.parametrize(("proof", "why"), [("wrong", "digest differs"), ("crash", "died")])
+async def test_a_machine_that_fails_the_proof_takes_no_work(start, monkeypatch, proof, why):
+    monkeypatch.setenv("FAULTY_PROOF", proof)
+    with pytest.raises(ProofFailed, match=why):
+        await start()
+
+
+AGENT = """
+import asyncio, pathlib, sys
+from tests.service.pool.test_pool import Driver
+
+async def main():
+    driver = Driver(2)
+    await driver.pool.start()
+    await driver.hold(pathlib.Path(sys.argv[1]))
+    print("held", flush=True)
+    print(type(await driver.events.get()).__name__, flush=True)
+    await driver.pool.close()
+
+asyncio.run(main())
+"""
+
+
+@pytest.fixture
+def agent(tmp_path):
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, "-c", AGENT, tmp_path]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, env=environment, text=True, process_group=0
+    ) as process:
+        assert process.stdout.readline() == "held\n"
+        yield process
+        process.kill()
+
+
+async def test_no_process_outlives_an_agent_that_is_killed(agent):
+    children = psutil.Process(agent.pid).children(recursive=True)
+    assert len(children) == 3
+    assert {os.getpgid(child.pid) for child in children} == {agent.pid}
+    agent.kill()
+    await until(lambda: all(map(ended, children)))
+
+
+async def test_pausing_a_whole_agent_costs_its_task_nothing(agent, tmp_path):
+    os.killpg(agent.pid, signal.SIGSTOP)
+    await asyncio.sleep(1.5)  # The pause itself: over twice what the watchdog allows.
+    os.killpg(agent.pid, signal.SIGCONT)
+    (tmp_path / "go").touch()
+    assert agent.stdout.readline() == "Scored\n"
