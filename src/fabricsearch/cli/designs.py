@@ -1,7 +1,7 @@
 """Commands about one design, which need no service."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -12,16 +12,16 @@ from fabricsearch.cli.arguments import (
     open_campaign,
     open_design,
 )
-from fabricsearch.cli.output import JsonOption, print_json, say, show
+from fabricsearch.cli.files import write_atomically
+from fabricsearch.cli.output import JsonOption, note, print_json, show
+from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier
 
 app = typer.Typer()
 
-FormatOption = Annotated[
-    Literal["bom", "cables", "graphml", "dot", "netbox", "simai"], typer.Option("--format")
-]
+_USUAL = ExportOptions()
 StressOption = Annotated[
     bool,
     typer.Option("--stress", help="Also try other placements, the other routing and lost links."),
@@ -86,24 +86,39 @@ def compare(
 def export(
     campaign: CampaignArgument,
     design: DesignArgument,
-    export_format: FormatOption,
+    export_format: Annotated[ExportFormat, typer.Option("--format", help="What to write.")],
     out: Annotated[Path, typer.Option(help="The file to write. For netbox, a folder or a .zip.")],
+    server_name: Annotated[str, typer.Option(help="Host names.")] = _USUAL.server_name,
+    server_port: Annotated[
+        str, typer.Option(help="Servers' port names, from {gpu}, {port} and {index}.")
+    ] = _USUAL.server_port,
+    site: Annotated[str, typer.Option(help="For netbox.")] = _USUAL.site,
+    manufacturer: Annotated[str, typer.Option(help="For netbox.")] = _USUAL.manufacturer,
+    gpu_type: Annotated[GpuType, typer.Option(help="For simai.")] = _USUAL.gpu_type,
     json: JsonOption = False,
 ) -> None:
     """Write a wiring's bill of materials, cable list or graph."""
-    from fabricsearch.report.exports.formats import write_export
+    from fabricsearch.report.exports import formats
 
     question, source = open_campaign(campaign)
-    written = write_export(question, open_design(design, question, source), export_format, out)
+    options = ExportOptions(server_name, server_port, site, manufacturer, gpu_type)
+    exported = formats.export(
+        question, open_design(design, question, source), export_format, options
+    )
+    files = exported.at(out)
+    for path, data in files.items():
+        write_atomically(path, data)
+    for line in exported.notes:
+        note(line)
     if json:
-        print_json({"files": [str(path) for path in written]})
+        print_json({"files": [str(path) for path in files]})
     else:
-        say("\n".join(f"Wrote {path}." for path in written))
+        note("\n".join(f"Wrote {path}." for path in files))
 
 
 def _study(campaign: str, designs: list[str], stress: bool) -> "list[Dossier]":
     question, source = open_campaign(campaign)
     wanted = [open_design(design, question, source) for design in designs]
-    from fabricsearch.report.dossier import study
+    from fabricsearch.report.study import study
 
     return [study(question, design, stress) for design in wanted]

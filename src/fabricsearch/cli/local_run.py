@@ -13,7 +13,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client import Client, Remote
-from fabricsearch.cli.files import atomic_file, write_atomically
+from fabricsearch.cli.files import atomic_file, atomic_path, write_atomically
 from fabricsearch.cli.local_service import local_service
 from fabricsearch.cli.manage import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
@@ -62,7 +62,8 @@ def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None)
             write_records(running, lambda name: atomic_file(folder / name))
             overview = running.overview(running.front())
         write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
-        write_report(overview, folder / REPORT, workers)
+        with atomic_path(folder / REPORT) as partial:
+            write_report(overview, partial, workers)
         write_atomically(folder / STATUS, pretty_json(status))  # Last: it vouches for the rest.
     return status
 
@@ -104,11 +105,10 @@ def _copy_store(earlier: Path, folder: Path) -> None:
     """The service reuses scores only from its own store, so a new run starts on a copy."""
     if not (earlier / STORE).is_file():
         raise InputError(f"{earlier} is not the folder of a run.")
-    partial = folder / f".{STORE}.partial"
-    partial.unlink(missing_ok=True)
-    with contextlib.closing(sqlite3.connect(earlier / STORE)) as database:
-        database.execute("VACUUM INTO ?", [str(partial)])
-    partial.replace(folder / STORE)
+    with atomic_path(folder / STORE) as partial:
+        partial.unlink(missing_ok=True)
+        with contextlib.closing(sqlite3.connect(earlier / STORE)) as database:
+            database.execute("VACUUM INTO ?", [str(partial)])
 
 
 def _start(client: Client, campaign: Campaign) -> Remote:

@@ -9,6 +9,7 @@ import typer
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import SourceArgument, StageName, StageOption, open_source
 from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.files import atomic_path
 from fabricsearch.cli.output import JsonOption, print_json, say, show
 
 if TYPE_CHECKING:
@@ -112,7 +113,8 @@ def report(
     from fabricsearch.service.pool.machine import usable_cores
 
     campaign = open_source(source)
-    write_report(campaign.overview(campaign.front(stage)), out, usable_cores())
+    with atomic_path(out) as partial:
+        write_report(campaign.overview(campaign.front(stage)), partial, usable_cores())
     say(f"Wrote {out}.")
 
 

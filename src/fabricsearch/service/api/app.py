@@ -18,6 +18,7 @@ from fabricsearch.service.api.openapi import openapi_schema, package_version
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
+from fabricsearch.service.web.routes import add_pages
 from fabricsearch.store.base import Span, Store, Unavailable
 
 ADMIN_TEAM = "admin"
@@ -50,6 +51,7 @@ async def serve_api(
     for operation in OPERATIONS:
         app.router.add_route(operation.method, operation.path, operation.handle)
     app.router.add_get("/internal/worker", server.hub.serve)
+    add_pages(app)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
     await runner.setup()
     try:

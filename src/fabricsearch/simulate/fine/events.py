@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.fine.plan import START, Plan
+from fabricsearch.fabric.jit import inline_kernel, kernel
+from fabricsearch.simulate.fine.plan import COMPUTE, START, Plan
 from fabricsearch.simulate.fine.sharing import Loads, Sharing, check_rates, current_rates
 
 TOGETHER = 1e-10
