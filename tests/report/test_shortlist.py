@@ -1,0 +1,97 @@
+import csv
+import io
+
+import pytest
+
+from fabricsearch.report.filters import Filters
+from fabricsearch.report.front_csv import front_csv
+from fabricsearch.report.point import points
+from fabricsearch.report.rivals import family_bests, rivals, rivals_section
+from fabricsearch.report.shortlist import shortlist, shortlist_section
+from fabricsearch.search.front import front_of
+from tests.report.samples import front, random_members, result
+
+
+def by_role(members):
+    return {role: f.result for f in shortlist(members) for role in f.roles}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_shortlist_has_five_to_ten_finalists_with_the_extremes(seed):
+    members = random_members(seed)
+    finalists, roles = shortlist(members), by_role(members)
+    assert 5 <= len({f.result.key for f in finalists}) == len(finalists) <= 10
+    assert roles["cheapest"].cost == min(m.cost for m in members)
+    assert roles["fastest"].step_time_s == min(m.step_time_s for m in members)
+    assert roles["most resilient"].resilience == max(m.resilience for m in members)
+    survivor = roles["cheapest that survives any switch"]
+    assert survivor.cost == min(m.cost for m in members if not m.gpus_cut_off)
+    assert shortlist(members[::-1]) == finalists
+
+
+def test_tiny_and_constant_fronts():
+    assert shortlist([]) == []
+    equal = [result(number, 10, 1.0, -0.5) for number in range(3)]
+    assert [len(finalist.ties) for finalist in shortlist(equal)] == [2, 2, 2]
+    assert "cheapest that survives any switch" not in by_role(equal)
+
+
+def test_a_hopelessly_slow_wiring_does_not_move_the_knee():
+    members = [result(1, 50, 1.6, 0.5), result(2, 60, 1.05, 0.5), result(3, 100, 1.0, 0.5)]
+    assert by_role(members)["knee"] == members[1]
+    assert by_role([result(0, 45, 500.0, 0.5), *members])["knee"] == members[1]
+
+
+@pytest.mark.parametrize(("error_s", "tied"), [(0.0, False), (0.002, True)])
+def test_ties_follow_the_saved_errors(error_s, tied):
+    cheap = result(1, 80, 1.004, 0.9, step_time_error_s=error_s)
+    fast = result(2, 100, 1.0, 0.9, step_time_error_s=error_s)
+    assert [f.ties for f in shortlist([cheap, fast])] == (
+        [[fast.key], [cheap.key]] if tied else [[], []]
+    )
+    assert (by_role([cheap, fast]).get("as fast, for less") == cheap) == tied
+    assert ("00000001 costs 20 less" in str(shortlist_section([cheap, fast]).sentences)) == tied
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_rivals_are_exactly_those_that_dominate(seed):
+    members, proposal = random_members(seed), result(999, 700, 1.4, 0.3)
+    expected = [member for member in members if front_of([member, proposal]) == [member]]
+    assert expected
+    assert rivals(proposal, members) == expected
+    assert rivals(members[0], members) == []
+
+
+def test_the_verdict_on_a_proposal_names_the_saving_and_the_gain():
+    proposal = result(9, 100, 2.0, 0.5, source="user")
+    members = points([result(1, 75, 2.0, 0.5), result(2, 100, 1.5, 0.6)])
+    section = rivals_section(*points([proposal]), members)
+    assert section.title == "What beats 00000009 (yours)"
+    assert "00000001 is at least as fast and as resilient for 25 less (25.0%)" in str(section)
+    assert "00000002 cuts step time by 25.0%" in str(section)
+
+
+def test_a_family_is_judged_by_its_cheapest_build_among_the_fastest():
+    scores = [(50, 2.0), (80, 1.0005), (120, 1.0)]
+    builds = [result(n, *score, 0.5, known_as="hpn") for n, score in enumerate(scores)]
+    assert [best.result for best in family_bests(points(builds))] == [builds[1]]
+
+
+def test_filters_keep_their_bounds():
+    members = [result(1, 100, 3.0, -0.1), result(2, 200, 2.0, 0.0), result(3, 300, 1.0, 0.9)]
+    for filters, kept in [
+        (Filters(), members),
+        (Filters(max_cost=200), members[:2]),
+        (Filters(max_step_time_s=2), members[1:]),
+        (Filters(min_resilience=0), members[1:]),
+        (Filters(max_watts=20, min_resilience=0), members[1:2]),
+    ]:
+        assert filters.apply(front(members)).members == kept
+
+
+def test_front_csv_keeps_every_bit():
+    members = random_members(1)
+    read = csv.DictReader(io.StringIO(front_csv(front(members))))
+    assert [(r["key"], float(r["step_time_s"]), float(r["resilience"])) for r in read] == [
+        (m.key, m.step_time_s, m.resilience) for m in members
+    ]
