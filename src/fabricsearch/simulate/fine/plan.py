@@ -5,6 +5,7 @@ one stage's part of one kind of traffic, over all replicas and copies.
 """
 
 from array import array
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -42,7 +43,7 @@ def transfers(job: Job) -> list[Traffic]:
     cut = []
     for traffic in (*kinds, *(one.traffic for one in job.all_reduce)):
         rows = np.searchsorted(traffic.stage, np.arange(job.workload.parallel.pp + 1))
-        cut += [Traffic(*(part[a:b] for part in traffic)) for a, b in zip(rows, rows[1:])]
+        cut += [Traffic._make(part[a:b] for part in traffic) for a, b in pairwise(rows)]
     return cut
 
 
