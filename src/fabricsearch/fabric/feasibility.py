@@ -77,7 +77,7 @@ class _Bounds:
                 yield Problem(
                     ("hardware", "cables"),
                     f"joining {what} takes {steps / STEPS_PER_M:g} m with slack, and no cable of "
-                    f"{_listed(speeds)} reaches that far, so nothing can be built; add a longer one",
+                    f"{_listed(speeds)} reaches that far, so nothing can be built; add one",
                 )
                 return
 

@@ -76,3 +76,16 @@ def node_tiers(graph: Graph) -> NDArray[np.int32]:
             break
         tiers[reached] = tier = tier + 1
     return tiers
+
+
+def components(nodes: int, a: Integers, b: Integers) -> Integers:
+    """For each node, the lowest node of its connected component: hook roots, then jump pointers."""
+    root = np.arange(nodes)
+    while len(a):
+        np.minimum.at(root, np.maximum(a, b), np.minimum(a, b))
+        while not np.array_equal(higher := root[root], root):
+            root = higher
+        a, b = root[a], root[b]
+        apart = a != b
+        a, b = a[apart], b[apart]
+    return root

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.graph import Graph, Integers, count_distinct, gpu_rows
+from fabricsearch.fabric.graph import Graph, Integers, components, count_distinct, gpu_rows
 
 
 class Connectivity(NamedTuple):
@@ -111,17 +111,7 @@ def _without(network: _Network, switch: int) -> _Network:
 
 
 def _components(network: _Network) -> Integers:
-    """For each switch, the lowest switch of its component: hook roots, then jump pointers."""
-    root = np.arange(network.switches)
-    a, b = network.a, network.b
-    while len(a):
-        np.minimum.at(root, np.maximum(a, b), np.minimum(a, b))
-        while not np.array_equal(higher := root[root], root):
-            root = higher
-        a, b = root[a], root[b]
-        apart = a != b
-        a, b = a[apart], b[apart]
-    return root
+    return components(network.switches, network.a, network.b)
 
 
 def _contacts(network: _Network, component: Integers) -> _Contacts:
@@ -153,8 +143,8 @@ def _parted_servers(servers: int, contacts: _Contacts) -> tuple[int, int] | None
     ):
         members[component] |= 1 << server
         touched[server].append(component)
-    for server, components in touched.items():
-        if missed := (1 << servers) - 1 - reduce(or_, (members[c] for c in components)):
+    for server, own_components in touched.items():
+        if missed := (1 << servers) - 1 - reduce(or_, (members[c] for c in own_components)):
             return server, missed.bit_length() - 1
     return None
 
