@@ -52,6 +52,10 @@ def graph_of(design: Design, gpus: int) -> Graph:
     """A design's graph, not yet checked against any catalogue nor put in canonical order."""
     if isinstance(design, Genome):
         return build_graph(design, gpus)
+    if design.sha256 and not design.csv:
+        raise Unbuildable(
+            "cable_list", "the design names a cable list only by its hash; give the list itself"
+        )
     return read_cable_list(design.csv, gpus)
 
 

@@ -3,13 +3,14 @@
 import csv
 import io
 import re
+import unicodedata
 from collections.abc import Iterator
 from functools import cache
 
 import numpy as np
-from pydantic import TypeAdapter, ValidationError
+from pydantic import TypeAdapter
 
-from fabricsearch.campaign.fields import Gbps
+from fabricsearch.campaign.fields import Gbps, speed_in_gbps
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph, graph_of_links
 from fabricsearch.fabric.shape import MAX_SWITCHES
@@ -21,6 +22,7 @@ _COLUMNS = ("a", "b", "gbps")
 _DELIMITERS = ",;\t|"
 _LINES_BEFORE_HEADER = 20
 _GPU = re.compile(r"gpu([0-9]{1,18})")
+_NEARLY_GPU = re.compile(r"gpu[\W_]+([0-9]{1,18})")
 _SPEED = TypeAdapter[int](Gbps)
 
 
@@ -113,7 +115,7 @@ class _Links:
             self._ports.add((node, port))
 
     def _node_named(self, cell: str) -> int:
-        name = cell.strip().casefold()
+        name = unicodedata.normalize("NFC", cell.strip().casefold())
         if not name:
             raise ValueError("a and b must both name a device")
         if gpu := _GPU.fullmatch(name):
@@ -122,6 +124,8 @@ class _Links:
                     f"there is no {_shown(cell)}; the campaign has gpu0 to gpu{self._gpus - 1}"
                 )
             return int(gpu[1])
+        if gpu := _NEARLY_GPU.fullmatch(name):
+            raise ValueError(f"{_shown(cell)} looks like a GPU; write gpu{int(gpu[1])}")
         switch = self._switches.setdefault(name, len(self._switches))
         if switch == MAX_SWITCHES:
             raise ValueError(f"there are more than {MAX_SWITCHES:,} switches")
@@ -130,8 +134,9 @@ class _Links:
 
 def _speed(cell: str) -> int:
     try:
-        return _SPEED.validate_python(cell.strip())
-    except ValidationError:
+        speed = speed_in_gbps(cell)
+        return _SPEED.validate_python(float(speed) if isinstance(speed, str) else speed)
+    except ValueError:
         raise ValueError(f"gbps is {_shown(cell)}; give a speed such as 400 or 400G") from None
 
 

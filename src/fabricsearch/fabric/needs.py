@@ -81,11 +81,15 @@ def tally_lengths(graph: Graph, steps: Integers) -> list[tuple[int, int, int]]:
 
 
 def cable_bands(graph: Graph, steps: Integers, catalogue: Catalogue) -> tuple[Band, ...]:
-    """Bands end where the cheapest cable changes, and where a new quote's reach may well end."""
+    """Bands end where the cheapest cable changes, and at each reach of this or a likely quote."""
+    reaches = {
+        gbps: sorted(_USUAL_REACH_STEPS + [reach for _, reach in cables])
+        for gbps, cables in catalogue.cables.items()
+    }
 
     def band_of(length: tuple[int, int, int]) -> object:
         gbps, steps, _ = length
-        return gbps, catalogue.cable_for(gbps, steps), bisect_left(_USUAL_REACH_STEPS, steps)
+        return gbps, catalogue.cable_for(gbps, steps), bisect_left(reaches[gbps], steps)
 
     bands = []
     for _, group in groupby(tally_lengths(graph, steps), band_of):

@@ -22,7 +22,7 @@ def design_argument(argument: str) -> object:
     if family_named(argument):
         return argument
     text = _read_text(Path(argument))
-    if not text.lstrip().startswith(("{", '"')) or argument.casefold().endswith(".csv"):
+    if not text.lstrip().startswith("{") and not argument.casefold().endswith(".json"):
         return msgspec.to_builtins(CableList(csv=text))
     try:
         return msgspec.json.decode(text)
@@ -37,6 +37,8 @@ def design_from_json(value: object, campaign: Campaign) -> Design:
     """
     if isinstance(value, dict) and "design" in value:
         value = value["design"]
+    if isinstance(value, dict) and "members" in value:
+        raise InputError("design: this is a whole front; give one of its members")
     if isinstance(value, str):
         if "\n" in value.strip():
             return CableList(csv=value)

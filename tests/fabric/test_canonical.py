@@ -1,0 +1,100 @@
+from collections import defaultdict
+from itertools import combinations
+
+import networkx as nx
+import numpy as np
+import pytest
+
+from fabricsearch.fabric.baselines import baselines
+from fabricsearch.fabric.build import build_graph
+from fabricsearch.fabric.canonical import canonical_wiring
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.graph import graph_of_links, node_tiers
+from tests.fabric.campaigns import campaign, random_graph, renamed
+
+
+def wiring_of(graph):
+    return canonical_wiring(graph, node_tiers(graph))
+
+
+def assert_survives_renaming(graph, rng, times):
+    wiring = wiring_of(graph)
+    for _ in range(times):
+        again = wiring_of(renamed(graph, rng))
+        assert again.key == wiring.key
+        assert all(map(np.array_equal, again.graph, wiring.graph))
+
+
+def isomorphic(*graphs):
+    """NetworkX's VF2, with each GPU pinned to itself and each row's speeds and links compared."""
+    both = []
+    for graph in graphs:
+        both.append(plain := nx.Graph())
+        plain.add_nodes_from((gpu, {"gpu": gpu}) for gpu in range(graph.gpus))
+        for a, b, gbps, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
+            plain.add_edge(a, b)
+            plain.edges[a, b][gbps] = links
+    return nx.is_isomorphic(*both, node_match=dict.__eq__, edge_match=dict.__eq__)
+
+
+def hung_from_one_gpu(edges, switches, speeds=None):
+    """GPU 0 joins every switch, so that nothing but their own links tells the switches apart."""
+    a, b = np.array([(-2, switch) for switch in range(switches)] + list(edges)).T + 2
+    return graph_of_links(2, a, b, np.array([400] * switches + (speeds or [400] * len(edges))))
+
+
+def test_renamed_switches_give_the_same_key_and_graph():
+    rng = np.random.default_rng(1)
+    for _ in range(600):
+        assert_survives_renaming(random_graph(rng, int(rng.integers(2, 100))), rng, 2)
+
+
+def test_renamed_textbook_designs_give_the_same_key_and_graph():
+    for baseline in baselines(campaign(1016, radix=16, gpu_forwarding=True)):
+        assert_survives_renaming(baseline.candidate.wiring.graph, np.random.default_rng(2), 1)
+
+
+def test_regular_graphs_that_refinement_cannot_split_survive_renaming():
+    rng = np.random.default_rng(3)
+    for seed in range(150):
+        parts = [nx.random_regular_graph(3, 8, seed + int(rng.integers(2))) for _ in range(3)]
+        edges = list(nx.disjoint_union_all(parts).edges) * (1 + seed % 2)
+        speeds = rng.choice([200, 400], len(edges), p=[0.5, 0.5] if seed % 3 else [0, 1]).tolist()
+        assert_survives_renaming(hung_from_one_gpu(edges, 24, speeds), rng, 2)
+
+
+def test_a_chain_longer_than_refinement_follows_survives_renaming():
+    chain = hung_from_one_gpu(list(nx.path_graph(200).edges), 200)
+    assert_survives_renaming(chain, np.random.default_rng(4), 5)
+
+
+def test_two_keys_are_equal_exactly_when_networkx_finds_an_isomorphism():
+    rng, alike = np.random.default_rng(5), defaultdict(list)
+    graphs = [random_graph(rng, 4) for _ in range(700)]
+    for seed in range(60):
+        edges = list(nx.random_regular_graph(2 + seed % 2, 8, seed).edges)
+        graphs.append(hung_from_one_gpu(edges, 8))
+        graphs.append(hung_from_one_gpu(edges, 8, [200] * 2 + [400] * (len(edges) - 2)))
+    for graph in graphs:
+        if graph.switches <= 8:
+            wiring = wiring_of(graph)
+            assert isomorphic(graph, wiring.graph)
+            alike[graph.switches, *np.sort(graph.gbps), graph.links.sum()].append(wiring)
+    pairs = [pair for wirings in alike.values() for pair in combinations(wirings[:15], 2)]
+    verdicts = [isomorphic(one.graph, other.graph) for one, other in pairs]
+    assert verdicts == [one.key == other.key for one, other in pairs]
+    assert 100 < sum(verdicts) < len(verdicts) - 100
+
+
+@pytest.mark.parametrize(
+    ("tiers", "same"),
+    [
+        ((Attached(200, 4, stride=4), Attached(200, 4)), True),
+        ((Attached(400, 4), Attached(200, 4, stride=4)), False),
+        ((Attached(200, 4, stride=2), Attached(200, 4, stride=4)), False),
+    ],
+)
+def test_tier_order_does_not_matter_but_speeds_and_gpu_ranks_do(tiers, same):
+    reference = Genome((Attached(200, 4), Attached(200, 4, stride=4)))
+    keys = {wiring_of(build_graph(genome, 16)).key for genome in (reference, Genome(tiers))}
+    assert (len(keys) == 1) == same
