@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from fabricsearch.search.trust import Trust
 from fabricsearch.simulate.result import Result, Stage
 
 State = Literal["queued", "running", "done", "cancelled", "failed"]
@@ -37,8 +38,19 @@ class Status(Struct, frozen=True, kw_only=True):
     saved: dict[Stage, int]
     failed: int = 0
     duplicates: int = 0
+    """Proposals that led to a known key."""
     repeated: int = 0
+    """Computations done again after a fault."""
+    disagreements: int = 0
+    """Repeats whose scores differed from the saved ones. Any at all means a faulty worker."""
+    rechecks_pending: int = 0
+    screens_per_s: float | None = None
+    """Over the last ten seconds or so, while it is running."""
+    archived: bool = False
     final_position: int | None = None
     submitted_at: float = 0
     """Unix time."""
+    started_at: float | None = None
     finished_at: float | None = None
+    search: Trust | None = None
+    """How the front has moved of late, and which families were tried."""

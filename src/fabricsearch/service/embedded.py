@@ -9,10 +9,10 @@ from pathlib import Path
 import uvloop
 
 from fabricsearch.service.api.app import serve_api
+from fabricsearch.service.assembly import running
 from fabricsearch.service.embedded_config import EmbeddedConfig
 from fabricsearch.service.logs import configure_logging
 from fabricsearch.service.node.config import from_stdin
-from fabricsearch.service.server import running
 from fabricsearch.service.settings import Settings
 from fabricsearch.store.sqlite import SqliteStore
 

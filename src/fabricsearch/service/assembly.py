@@ -1,0 +1,49 @@
+"""Put a server together over any store."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from fabricsearch.service.breeder.processes import BreederProcesses
+from fabricsearch.service.breeder.steps import Breeders
+from fabricsearch.service.campaigns import Campaigns
+from fabricsearch.service.context import Context
+from fabricsearch.service.errands import Errands
+from fabricsearch.service.errors import sole_error
+from fabricsearch.service.hub import Hub
+from fabricsearch.service.ownership.steward import Steward
+from fabricsearch.service.settings import Counters, Settings
+from fabricsearch.service.timing import Clock
+from fabricsearch.service.workers import Workers
+from fabricsearch.store.base import Store
+
+
+class Server(NamedTuple):
+    """What the HTTP API serves."""
+
+    campaigns: Campaigns
+    hub: Hub
+    counters: Counters
+
+
+@contextlib.asynccontextmanager
+async def running(
+    store: Store, settings: Settings, breeders: Breeders | None = None
+) -> AsyncIterator[Server]:
+    """A server that takes its share of the partitions and campaigns for as long as it is open.
+
+    If it breaks, the body of the `with` is cancelled and the error is raised.
+    """
+    async with contextlib.AsyncExitStack() as stack:
+        if breeders is None:
+            breeders = await stack.enter_async_context(contextlib.aclosing(BreederProcesses()))
+        context = Context(settings, store, Clock(), Counters(), Workers())
+        steward, errands = Steward(context, breeders), Errands(context)
+        campaigns = Campaigns(context, errands, steward.hurry)
+        with sole_error():
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(context.clock.run()), group.create_task(steward.run())]
+                yield Server(campaigns, Hub(context, steward, errands), context.counters)
+                for task in tasks:
+                    task.cancel()

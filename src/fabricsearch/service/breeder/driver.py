@@ -1,0 +1,67 @@
+"""Feed a breeder its events, and send its answers."""
+
+import asyncio
+
+from fabricsearch.service.breeder.steps import Outcome, Step, Stepper
+from fabricsearch.service.context import Context
+from fabricsearch.service.protocol import Ask, Report, ToBreeder
+from fabricsearch.service.reader.view import View
+
+_PROGRESS_S = 0.5
+
+
+class Driver:
+    """Takes the breeder through its steps, one at a time."""
+
+    def __init__(self, context: Context, view: View, stepper: Stepper) -> None:
+        self.caught_up = False
+        self.in_flight = 0
+        self.left: list[str] = []
+        self.reported = asyncio.Event()
+        self._context = context
+        self._view = view
+        self._stepper = stepper
+        self._messages: list[tuple[str, ToBreeder]] = []
+        self._asked = asyncio.Event()
+        self._turn = asyncio.Lock()
+        self._progress_at = -_PROGRESS_S
+        self._failure: Outcome | None = None
+
+    def receive(self, worker: str, message: ToBreeder) -> None:
+        self._messages.append((worker, message))
+        if isinstance(message, Ask):
+            self._asked.set()
+        elif isinstance(message, Report):
+            self.reported.set()
+
+    def progress_is_due(self) -> bool:
+        now = self._context.clock.now()
+        if now < self._progress_at + _PROGRESS_S:
+            return False
+        self._progress_at = now
+        return True
+
+    async def serve(self) -> None:
+        while True:
+            await self._asked.wait()
+            await self.step()
+
+    async def step(self, results: bytes = b"", *, wants_progress: bool = False) -> Outcome:
+        async with self._turn:
+            self._asked.clear()
+            step = Step(
+                now=self._context.clock.now(),
+                budget=self._view.cursor.control.budget,
+                results=results,
+                messages=self._messages,
+                left=self.left,
+                wants_progress=wants_progress,
+            )
+            self._messages, self.left = [], []
+            outcome = self._failure or await self._stepper(step)
+            if outcome.error:
+                self._failure = outcome
+        self.in_flight = outcome.in_flight
+        for worker, answer in outcome.answers:
+            self._context.workers.send(worker, answer)
+        return outcome

@@ -1,0 +1,122 @@
+"""A breeder's decisions, for one epoch. It has no sockets and no clock."""
+
+from collections import deque
+from dataclasses import dataclass
+
+import msgspec
+
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.task import Task
+from fabricsearch.service.breeder.steps import Outcome, Start, Step
+from fabricsearch.service.log.records import Progress
+from fabricsearch.service.protocol import Ask, Renew, Report, Tasks
+from fabricsearch.service.timing import Terms
+from fabricsearch.simulate.result import Result, Stage
+
+MOST_TASKS_AN_ASK = 256
+_SWEEP_S = 0.25
+_RESULTS = msgspec.json.Decoder(Result)
+
+
+@dataclass(slots=True)
+class _Lease:
+    task: Task
+    worker: str
+    renewed_at: float
+
+
+class Breeder:
+    """Leases the search's tasks to workers, and tells the search how each one ended."""
+
+    def __init__(self, start: Start, explorer: Explorer) -> None:
+        self._start = start
+        self._explorer = explorer
+        self._leases: dict[str, _Lease] = {}
+        self._granted = 0
+        self._saved: dict[Stage, set[str]] = {"screen": set(), "fine": set()}
+        self._reported: dict[tuple[Stage, str], list[Task]] = {}
+        """Tasks whose key is saved, but further on in the log than we have read."""
+        self._terms = Terms()
+        self._swept_at = 0.0
+        self._paces: deque[tuple[float, int]] = deque(maxlen=20)
+
+    def step(self, step: Step) -> Outcome:
+        explorer = self._explorer
+        if step.budget != explorer.budget:
+            explorer.extend(step.budget)
+        for result in _RESULTS.decode_lines(step.results):
+            self._tell(result)
+        asks = []
+        for worker, message in step.messages:
+            if isinstance(message, Ask):
+                asks.append((worker, message))
+            elif isinstance(message, Renew):
+                self._renew(message, step.now)
+            else:
+                self._report(message)
+        for worker in step.left:
+            self._terms.left(worker, step.now)
+        self._sweep(step.now)
+        answers = [(worker, self._grant(worker, ask, step.now)) for worker, ask in asks]
+        stopped_because = explorer.stopped_because
+        return Outcome(
+            answers=answers,
+            in_flight=len(self._leases),
+            stopped_because=stopped_because,
+            progress=self._progress(step.now) if step.wants_progress or stopped_because else None,
+        )
+
+    def _tell(self, result: Result) -> None:
+        self._explorer.tell(result)
+        self._saved[result.stage].add(result.key)
+        for task in self._reported.pop((result.stage, result.key), ()):
+            self._explorer.duplicate(task, result.key)
+
+    def _renew(self, renew: Renew, now: float) -> None:
+        for name in renew.leases:
+            if lease := self._leases.get(name):
+                lease.renewed_at = now
+
+    def _report(self, report: Report) -> None:
+        """The search ignores `duplicate` for a task whose own result it has been told."""
+        if (lease := self._leases.pop(report.lease, None)) is None:
+            return
+        task = lease.task
+        if not report.key:
+            self._explorer.unbuildable(task, report.limit)
+        elif report.key in self._saved[task.stage]:
+            self._explorer.duplicate(task, report.key)
+        else:
+            self._reported.setdefault((task.stage, report.key), []).append(task)
+
+    def _sweep(self, now: float) -> None:
+        if now < self._swept_at + _SWEEP_S:
+            return
+        self._swept_at = now
+        for name, lease in list(self._leases.items()):
+            if self._terms.lapsed(lease.worker, lease.renewed_at, now):
+                self._explorer.lost(self._leases.pop(name).task)
+
+    def _grant(self, worker: str, ask: Ask, now: float) -> Tasks:
+        leases, fine = {}, ask.fine
+        for _ in range(min(ask.count, MOST_TASKS_AN_ASK)):
+            if (task := self._explorer.ask(fine > 0)) is None:
+                break
+            fine -= task.stage == "fine"
+            self._granted += 1
+            name = f"{self._start.epoch}-{self._granted}"
+            leases[name] = task
+            self._leases[name] = _Lease(task, worker, now)
+        return Tasks(self._start.campaign, self._start.team, ask.ask, leases)
+
+    def _progress(self, now: float) -> Progress:
+        explorer = self._explorer
+        self._paces.append((now, explorer.spent))
+        then, spent_then = self._paces[0]
+        return Progress(
+            duplicates=explorer.duplicates,
+            rechecks_pending=explorer.rechecks_pending,
+            screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
+            message=explorer.message,
+            trust=explorer.trust(),
+        )

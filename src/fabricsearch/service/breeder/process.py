@@ -1,0 +1,56 @@
+"""A breeder's own process. It reads a Start and then Steps, and answers each Step."""
+
+import gc
+import logging
+import os
+import sys
+from typing import BinaryIO, TypeVar
+
+import msgspec
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.service.breeder.machine import Breeder
+from fabricsearch.service.breeder.steps import Outcome, Start, Step
+from fabricsearch.service.lifetime import die_with
+from fabricsearch.service.logs import configure_logging
+from fabricsearch.service.pool.job import LENGTH, frame
+
+Message = TypeVar("Message")
+
+
+def _receive(pipe: BinaryIO, kind: type[Message]) -> Message:
+    if not (length := pipe.read(LENGTH.size)):
+        sys.exit(0)
+    return msgspec.msgpack.decode(pipe.read(*LENGTH.unpack(length)), type=kind)
+
+
+def _breed(inward: BinaryIO, outward: BinaryIO) -> None:
+    start = _receive(inward, Start)
+    configure_logging(f"breeder of {start.campaign}")
+    step = _receive(inward, Step)
+    try:
+        campaign = Campaign.model_validate_json(start.campaign_json)
+        breeder = Breeder(start, Explorer(campaign, step.budget))
+        while True:
+            outward.write(frame(breeder.step(step)))
+            outward.flush()
+            step = _receive(inward, Step)
+    except (MemoryError, OSError):
+        raise  # The machine's fault: a new breeder takes over.
+    except Exception as error:
+        logging.getLogger(__name__).exception("the search failed")
+        outward.write(frame(Outcome(error=f"the search failed: {error!r}")))
+        outward.flush()
+
+
+def main() -> None:
+    die_with(int(sys.argv[1]))
+    gc.set_threshold(100_000)
+    with os.fdopen(os.dup(1), "wb") as outward:
+        os.dup2(2, 1)
+        _breed(sys.stdin.buffer, outward)
+
+
+if __name__ == "__main__":
+    main()

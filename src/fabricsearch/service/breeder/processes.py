@@ -1,0 +1,55 @@
+"""Run each breeder in a process of its own, so that it cannot delay acknowledgements."""
+
+import asyncio
+import contextlib
+import os
+import sys
+from asyncio.subprocess import PIPE, Process
+from collections.abc import AsyncIterator
+from functools import partial
+
+import msgspec
+
+from fabricsearch.service.breeder.steps import Outcome, Start, Step, Stepper
+from fabricsearch.service.pool.job import LENGTH, frame
+
+_OUTCOME = msgspec.msgpack.Decoder(Outcome)
+
+
+class BreederProcesses:
+    """Keeps one process ready, so that a takeover does not wait for Python to start."""
+
+    def __init__(self) -> None:
+        self._spare = asyncio.create_task(_spawn())
+
+    @contextlib.asynccontextmanager
+    async def __call__(self, start: Start) -> AsyncIterator[Stepper]:
+        spare, self._spare = self._spare, asyncio.create_task(_spawn())
+        process = await spare
+        try:
+            assert process.stdin
+            process.stdin.write(frame(start))
+            yield partial(_step, process)
+        finally:
+            await _end(process)
+
+    async def aclose(self) -> None:
+        await _end(await self._spare)
+
+
+async def _spawn() -> Process:
+    arguments = ("-m", "fabricsearch.service.breeder.process", str(os.getpid()))
+    return await asyncio.create_subprocess_exec(sys.executable, *arguments, stdin=PIPE, stdout=PIPE)
+
+
+async def _step(process: Process, step: Step) -> Outcome:
+    assert process.stdin and process.stdout
+    process.stdin.write(frame(step))
+    (length,) = LENGTH.unpack(await process.stdout.readexactly(LENGTH.size))
+    return _OUTCOME.decode(await process.stdout.readexactly(length))
+
+
+async def _end(process: Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.communicate()

@@ -1,0 +1,149 @@
+"""The input and output of a campaign's owner, from its search to its repacking."""
+
+import asyncio
+import contextlib
+import time
+
+from msgspec.structs import replace
+
+from fabricsearch.service.breeder.driver import Driver
+from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
+from fabricsearch.service.context import Context
+from fabricsearch.service.errors import NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import Control, Progress, changed, decode, encode
+from fabricsearch.service.log.repack import repack
+from fabricsearch.service.log.writes import PAUSE_S, landed, until_answered
+from fabricsearch.service.protocol import Ask, Tasks, ToBreeder
+from fabricsearch.service.reader.view import View, read_header
+from fabricsearch.service.timing import wait
+from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
+
+_QUIET_S = 0.25
+_FOLLOW_S_A_TASK = 1e-4
+"""The log is read less often when many tasks are out, as each then matters less."""
+
+
+class BreederShell:
+    """Runs one epoch of a campaign's ownership. Every write is guarded by `fence`."""
+
+    def __init__(
+        self, context: Context, campaign: str, epoch: int, fence: Guard, breeders: Breeders
+    ) -> None:
+        self._context = context
+        self._store = context.store
+        self._campaign = campaign
+        self._epoch = epoch
+        self._fence = fence
+        self._breeders = breeders
+        self._progress_key = layout.named(layout.PROGRESS, campaign)
+        self._progress = Progress()
+        self._earlier_duplicates = 0
+        self._driver: Driver | None = None
+
+    def receive(self, worker: str, message: ToBreeder) -> None:
+        if self._driver and self._driver.caught_up:
+            self._driver.receive(worker, message)
+        elif isinstance(message, Ask):
+            self._context.workers.send(worker, Tasks(self._campaign, "", message.ask, {}))
+
+    def left(self, worker: str) -> None:
+        if self._driver:
+            self._driver.left.append(worker)
+
+    async def run(self) -> None:
+        """Returns when the campaign needs no owner, or has been deleted."""
+        with contextlib.suppress(NotFound):
+            while not await until_answered(self._take_a_turn):
+                await asyncio.sleep(PAUSE_S)
+
+    async def _take_a_turn(self) -> bool:
+        view = View(self._store, self._campaign, await read_header(self._store, self._campaign))
+        input_key = layout.campaign_input(self._campaign)
+        keys = (layout.named(layout.CONTROLS, self._campaign), input_key, self._progress_key)
+        controls, inputs, progress = (await self._store.read(*map(Span, keys))).spans
+        if not controls:
+            return True
+        self._progress = decode(progress[0], Progress) if progress else Progress()
+        if decode(controls[0], Control).state == "running":
+            await self._breed(view, decode(inputs[0], bytes))
+        await view.refresh()
+        return view.control.state != "running" and await self._put_away(view)
+
+    async def _breed(self, view: View, campaign_json: bytes) -> None:
+        """Returns when the campaign is no longer running."""
+        self._earlier_duplicates = self._progress.duplicates
+        start = Start(self._campaign, view.header.team, self._epoch, campaign_json)
+        async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
+            self._driver = driver = Driver(self._context, view, stepper)
+            serving = group.create_task(driver.serve())
+            try:
+                while await until_answered(lambda: self._follow(view, driver)):
+                    await asyncio.sleep(min(0.1, 0.005 + driver.in_flight * _FOLLOW_S_A_TASK))
+                    await wait(driver.reported, _QUIET_S)
+            except NotFound:
+                pass
+            finally:
+                self._driver = None
+                serving.cancel()
+
+    async def _follow(self, view: View, driver: Driver) -> bool:
+        """Tell the search what is new. Whether the campaign is still running."""
+        async for page in view.follow():
+            await driver.step(b"\n".join(page.lines()))
+        if view.control.state != "running":
+            return False
+        driver.caught_up = True
+        outcome = await driver.step(wants_progress=driver.progress_is_due())
+        if outcome.error or outcome.stopped_because:
+            return not await self._finish(view, outcome)
+        if outcome.progress:
+            with contextlib.suppress(Unavailable):
+                await self._write_progress(view, outcome.progress)
+        return True
+
+    def _merged(self, view: View, progress: Progress) -> Progress:
+        return replace(
+            progress,
+            counts=view.tally.counts(),
+            started_at=self._progress.started_at or time.time(),
+            duplicates=self._earlier_duplicates + progress.duplicates,
+        )
+
+    async def _write_progress(self, view: View, progress: Progress) -> None:
+        progress = self._merged(view, progress)
+        if progress != self._progress:
+            put = (self._progress_key, encode(progress))
+            await self._store.commit(Transaction([self._fence], [put]))
+            self._progress = progress
+
+    async def _finish(self, view: View, outcome: Outcome) -> bool:
+        """Write `done`, unless the log holds something that the search has not been told."""
+        if (guards := view.cursor.nothing_newer()) is None:
+            return False
+        progress = self._merged(view, outcome.progress or Progress(message=outcome.error))
+        control = changed(
+            view.control,
+            state="failed" if outcome.error else "done",
+            stopped_because=outcome.stopped_because,
+            final_position=view.tally.position,
+            finished_at=time.time(),
+        )
+        puts = [(guards[0].key, encode(control)), (self._progress_key, encode(progress))]
+        self._progress = progress
+        return await landed(self._store, Transaction([self._fence, *guards], puts))
+
+    async def _put_away(self, view: View) -> bool:
+        """Repack, write the summary and give the campaign up, unless it changes meanwhile."""
+        control, gate = view.control, view.cursor.control_guard
+        guards = [self._fence, gate]
+        for partition in range(view.header.partitions):
+            if not await repack(self._store, self._campaign, partition, guards):
+                return False
+        summary, _ = await view.write_summary()
+        progress = replace(self._progress, counts=view.tally.counts(), rechecks_pending=0)
+        puts = [
+            (gate.key, encode(changed(control, summary=summary))),
+            (self._progress_key, encode(progress)),
+        ]
+        return await landed(self._store, Transaction(guards, puts, [Span(self._fence.key)]))

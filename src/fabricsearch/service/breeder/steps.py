@@ -1,0 +1,48 @@
+"""What passes between a server and a breeder's process."""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from msgspec import Struct
+
+from fabricsearch.service.log.records import Progress
+from fabricsearch.service.protocol import Tasks, ToBreeder
+
+
+class Start(Struct, frozen=True):
+    """What a breeder is made from."""
+
+    campaign: str
+    team: str
+    epoch: int
+    campaign_json: bytes
+
+
+class Step(Struct, frozen=True, kw_only=True):
+    """What has happened since the last step."""
+
+    now: float
+    budget: int
+    results: bytes
+    """The next saved results, as JSON lines."""
+    messages: list[tuple[str, ToBreeder]]
+    left: list[str]
+    """Workers whose connections have closed."""
+    wants_progress: bool
+
+
+class Outcome(Struct, frozen=True, kw_only=True):
+    """What to do about it."""
+
+    answers: list[tuple[str, Tasks]] = []
+    in_flight: int = 0
+    stopped_because: str | None = None
+    """Set if the campaign is done, provided that the log holds nothing newer."""
+    progress: Progress | None = None
+    error: str | None = None
+    """The search has raised an error, so the campaign has failed."""
+
+
+Stepper = Callable[[Step], Awaitable[Outcome]]
+Breeders = Callable[[Start], contextlib.AbstractAsyncContextManager[Stepper]]
+"""Makes a breeder, somewhere that its work cannot hold up the server."""

@@ -1,0 +1,16 @@
+"""What every part of a server shares."""
+
+from typing import NamedTuple
+
+from fabricsearch.service.settings import Counters, Settings
+from fabricsearch.service.timing import Clock
+from fabricsearch.service.workers import Workers
+from fabricsearch.store.base import Store
+
+
+class Context(NamedTuple):
+    settings: Settings
+    store: Store
+    clock: Clock
+    counters: Counters
+    workers: Workers

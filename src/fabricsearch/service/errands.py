@@ -1,0 +1,85 @@
+"""Users' own evaluations. The server that is asked leases each one to a worker."""
+
+import asyncio
+import itertools
+from collections import Counter
+from dataclasses import dataclass, field
+
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.search.task import Task
+from fabricsearch.service.context import Context
+from fabricsearch.service.log.records import Header
+from fabricsearch.service.protocol import CLOSED, USER_LEASE, Renew, Report, Tasks
+from fabricsearch.service.timing import RENEW_S, TERM_S, Terms, wait
+from fabricsearch.store.base import Span, Unavailable
+
+
+@dataclass
+class _Errand:
+    renewed_at: float
+    report: Report | None = None
+    reported: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Errands:
+    """An errand lives only as long as its request. Its result is saved like any other."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._errands: dict[str, _Errand] = {}
+        self._numbers = itertools.count()
+        self._load: Counter[str] = Counter()
+        self._terms = Terms()
+
+    async def run(self, campaign: str, header: Header, task: Task) -> str | None:
+        """The key of the task's saved result, or None if the campaign takes no more."""
+        report = None
+        while report is None:
+            worker = await self._choose(header)
+            lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
+            self._load[worker] += 1
+            try:
+                report = await self._lease(
+                    worker, lease, Tasks(campaign, header.team, None, {lease: task})
+                )
+            finally:
+                self._load -= Counter([worker])
+                del self._errands[lease]
+        if not report.key and report.limit != CLOSED:
+            raise Unbuildable(report.limit, report.problem)
+        return report.key or None
+
+    def receive(self, message: Renew | Report) -> None:
+        if isinstance(message, Renew):
+            for lease in self._errands.keys() & message.leases:
+                self._errands[lease].renewed_at = self._context.clock.now()
+        elif errand := self._errands.get(message.lease):
+            errand.report = message
+            errand.reported.set()
+
+    def left(self, worker: str) -> None:
+        self._terms.left(worker, self._context.clock.now())
+
+    async def _choose(self, header: Header) -> str:
+        workers, clock = self._context.workers, self._context.clock
+        deadline = clock.now() + TERM_S
+        while not (able := workers.running(header.simulators)):
+            if clock.now() > deadline:
+                raise Unavailable(workers.problem(header.simulators))
+            await asyncio.sleep(0.1)
+        turn = next(self._numbers) % len(able)
+        in_turn = able[turn:] + able[:turn]
+        return min(
+            in_turn, key=lambda each: self._load[each.worker] / max(1, each.evaluators)
+        ).worker
+
+    async def _lease(self, worker: str, lease: str, tasks: Tasks) -> Report | None:
+        clock = self._context.clock
+        errand = self._errands[lease] = _Errand(clock.now())
+        self._context.workers.send(worker, tasks)
+        while not self._terms.lapsed(worker, errand.renewed_at, clock.now()):
+            await wait(errand.reported, RENEW_S)
+            if errand.report:
+                return errand.report
+            await self._context.store.read(Span(b"majority"))  # Refuse, rather than wait for one.
+        return None

@@ -1,0 +1,25 @@
+"""Why the service refuses a request, apart from bad input and an unavailable store."""
+
+import contextlib
+from collections.abc import Iterator
+
+
+class NotFound(Exception):
+    """There is no such thing, or it belongs to another team."""
+
+
+class Conflict(Exception):
+    """The campaign's state does not allow the request."""
+
+
+class Damaged(Exception):
+    """A stored record is missing, fails its checksum or has a format that we cannot read."""
+
+
+@contextlib.contextmanager
+def sole_error() -> Iterator[None]:
+    """Raise a task group's first error itself, so that callers can catch it by its type."""
+    try:
+        yield
+    except BaseExceptionGroup as group:
+        raise group.exceptions[0] from None

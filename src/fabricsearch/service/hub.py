@@ -1,0 +1,150 @@
+"""A server's side of the worker protocol: connections, and where each message goes."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterator
+
+import msgspec
+from aiohttp import WSCloseCode, WSMsgType, web
+
+from fabricsearch.service.context import Context
+from fabricsearch.service.errands import Errands
+from fabricsearch.service.errors import NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.blobs import read_blob
+from fabricsearch.service.log.records import decode
+from fabricsearch.service.outbox import Outbox
+from fabricsearch.service.ownership.steward import Steward
+from fabricsearch.service.protocol import (
+    MAX_FRAME_BYTES,
+    PING_S,
+    USER_LEASE,
+    VERSION,
+    Ask,
+    Hello,
+    Need,
+    Renew,
+    Report,
+    ServerFrame,
+    Text,
+    ToServer,
+    WorkerFrame,
+)
+from fabricsearch.service.workers import Connection
+from fabricsearch.store.base import Span, Unavailable
+
+log = logging.getLogger(__name__)
+
+_FRAME = msgspec.json.Decoder(ServerFrame)
+
+
+class Hub:
+    """A message for something that this server does not own is dropped. Its sender will retry."""
+
+    def __init__(self, context: Context, steward: Steward, errands: Errands) -> None:
+        self._context = context
+        self._steward = steward
+        self._errands = errands
+        self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
+
+    async def serve(self, request: web.Request) -> web.WebSocketResponse:
+        """One worker's WebSocket."""
+        socket = web.WebSocketResponse(
+            heartbeat=PING_S, compress=False, max_msg_size=MAX_FRAME_BYTES
+        )
+        await socket.prepare(request)
+        try:
+            await self._converse(socket)
+        except msgspec.MsgspecError as error:
+            log.warning("closing a worker's connection: %s", error)
+            await socket.close(code=WSCloseCode.PROTOCOL_ERROR, message=ascii(error).encode()[:120])
+        return socket
+
+    @contextlib.contextmanager
+    def connected(self, hello: Hello) -> Iterator[Connection]:
+        connections = self._context.workers.connections
+        connection = connections[hello.worker] = Connection(hello, Outbox())
+        connection.outbox.put(self._steward.routes)
+        self._context.counters.workers_connected += 1
+        try:
+            yield connection
+        finally:
+            self._context.counters.workers_connected -= 1
+            if connections.get(hello.worker) is connection:
+                del connections[hello.worker]
+                self._left(hello.worker)
+
+    def receive(self, connection: Connection, frame: ServerFrame) -> None:
+        if frame.cluster == self._context.settings.cluster:
+            worker = connection.hello.worker
+            self._context.workers.connections[worker] = connection
+            for message in frame.messages:
+                self._dispatch(worker, message)
+
+    async def _converse(self, socket: web.WebSocketResponse) -> None:
+        frames = (m.data async for m in socket if m.type in (WSMsgType.BINARY, WSMsgType.TEXT))
+        hello = msgspec.json.decode(await anext(frames, b""), type=Hello)
+        if hello.version != VERSION:
+            raise msgspec.ValidationError(f"this server speaks version {VERSION} of the protocol")
+        with self.connected(hello) as connection:
+            sending = asyncio.create_task(self._send(socket, connection))
+            try:
+                async for data in frames:
+                    self.receive(connection, _FRAME.decode(data))
+            finally:
+                sending.cancel()
+
+    async def _send(self, socket: web.WebSocketResponse, connection: Connection) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                frame = WorkerFrame(self._context.settings.cluster, await connection.outbox.take())
+                await socket.send_bytes(msgspec.json.encode(frame))
+
+    def _dispatch(self, worker: str, message: ToServer) -> None:
+        if isinstance(message, Ask | Renew | Report):
+            self._about_leases(worker, message)
+        elif isinstance(message, Need):
+            if message not in self._fetches:
+                self._fetches[message] = (asyncio.create_task(self._fetch(message)), [])
+            if worker not in self._fetches[message][1]:
+                self._fetches[message][1].append(worker)
+        else:
+            number = layout.partition_of(message.key, self._context.settings.partitions)
+            if partition := self._steward.partitions.shells.get(number):
+                partition.receive(worker, message)
+
+    def _about_leases(self, worker: str, message: Ask | Renew | Report) -> None:
+        if isinstance(message, Report) and message.lease.startswith(USER_LEASE):
+            self._errands.receive(message)
+            return
+        if isinstance(message, Renew):
+            self._errands.receive(message)
+        if breeder := self._steward.campaigns.shells.get(message.campaign):
+            breeder.receive(worker, message)
+
+    def _left(self, worker: str) -> None:
+        self._errands.left(worker)
+        for partition in self._steward.partitions.shells.values():
+            partition.left(worker)
+        for breeder in self._steward.campaigns.shells.values():
+            breeder.left(worker)
+
+    async def _fetch(self, need: Need) -> None:
+        try:
+            text = Text(need.campaign, need.sha256, await self._read_text(need))
+        except Unavailable:
+            return
+        finally:
+            _, workers = self._fetches.pop(need)
+        for worker in workers:
+            self._context.workers.send(worker, text)
+
+    async def _read_text(self, need: Need) -> str | None:
+        store = self._context.store
+        if need.sha256:
+            with contextlib.suppress(NotFound):
+                return (await read_blob(store, need.campaign, need.sha256)).decode()
+            return None
+        [entries] = (await store.read(Span(layout.campaign_input(need.campaign)))).spans
+        return decode(entries[0], bytes).decode() if entries else None

@@ -1,0 +1,121 @@
+"""A batch: results of one campaign and partition, as JSON lines with columns beside them."""
+
+import hashlib
+import math
+import re
+import struct
+from collections.abc import Mapping, Sequence
+from typing import get_args
+
+import msgspec
+import numpy as np
+import zstandard
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.design import Design
+from fabricsearch.simulate.result import STAGES, Result, Stage
+
+MAX_RESULT_BYTES = 256 * 1024
+SOURCES = get_args(Result.__annotations__["source"])
+
+ROW = np.dtype(
+    [
+        ("stage", "u1"),
+        ("key", "V16"),
+        ("position", "<i8"),  # 0 unless repacked: the batch's own revision is the position.
+        ("attempt", "<u8"),
+        ("step_time_s", "<f8"),  # The three scores are NaN in a failed result.
+        ("resilience", "<f8"),
+        ("cost", "<f8"),
+        ("design", "<u8"),
+        ("source", "u1"),
+        ("marked", "?"),
+    ]
+)
+ROW_FIELDS = struct.Struct("<B16sqQdddQB?")
+Rows = NDArray[np.void]
+
+_KEY = re.compile("[0-9a-f]{32}")
+_ZSTD_FAST, _ZSTD_SMALL = zstandard.ZstdCompressor(1), zstandard.ZstdCompressor(6)
+
+
+class Batch(Struct, frozen=True, array_like=True, gc=False):
+    """One commit's results, or those of several in a row once they are repacked."""
+
+    first_sequence: int
+    """Its key ends in the last sequence number that it covers."""
+    position: int
+    """That of the last commit that it covers, or 0 if that is its own revision."""
+    repeated: int
+    """This and `disagreements` are the lane's totals so far."""
+    disagreements: int
+    rows: bytes
+    bodies: bytes
+
+    def lines(self) -> list[bytes]:
+        """One for each row, with position 0."""
+        return zstandard.decompress(self.bodies).splitlines()
+
+
+def compressed(lines: Sequence[bytes], *, for_good: bool = False) -> bytes:
+    return (_ZSTD_SMALL if for_good else _ZSTD_FAST).compress(b"\n".join(lines))
+
+
+def positioned(line: bytes, position: int) -> bytes:
+    """The result as users see it. No text of theirs comes before this field."""
+    return line.replace(b'"position":0,', b'"position":%d,' % position, 1)
+
+
+def design_hash(design: Design) -> bytes:
+    return hashlib.blake2b(msgspec.json.encode(design), digest_size=16).digest()
+
+
+def design_column(design: Design) -> int:
+    return int.from_bytes(design_hash(design)[:8])
+
+
+def is_key(text: str) -> bool:
+    return _KEY.fullmatch(text) is not None
+
+
+def identity(stage: Stage, key: str) -> bytes:
+    """The first bytes of a row, which no other row of its campaign has."""
+    return bytes((STAGES.index(stage),)) + bytes.fromhex(key)
+
+
+def row_and_line(
+    result: Result, attempt: int, simulators: Mapping[Stage, str]
+) -> tuple[bytes, bytes]:
+    """A result as it is stored. Raises ValueError for one that must not be."""
+    _check(result, simulators)
+    line = msgspec.json.encode(msgspec.structs.replace(result, position=0))
+    if len(line) > MAX_RESULT_BYTES:
+        raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
+    scores = (result.step_time_s, result.resilience, result.cost)
+    row = ROW_FIELDS.pack(
+        STAGES.index(result.stage),
+        bytes.fromhex(result.key),
+        0,
+        attempt,
+        *(scores if result.outcome == "scored" else (math.nan,) * 3),
+        design_column(result.design),
+        SOURCES.index(result.source),
+        result.source == "user" or result.known_as is not None,
+    )
+    return row, line
+
+
+def _check(result: Result, simulators: Mapping[Stage, str]) -> None:
+    if not is_key(result.key):
+        raise ValueError("its key is not 32 hexadecimal digits")
+    if result.simulator != simulators[result.stage]:
+        raise ValueError(f"the campaign is pinned to simulator {simulators[result.stage]}")
+    step_time_s, resilience, cost = result.step_time_s, result.resilience, result.cost
+    if result.outcome == "failed":
+        if not result.reason or (step_time_s, resilience, cost) != (None, None, None):
+            raise ValueError("a failed result has a reason and no scores")
+    elif step_time_s is None or resilience is None or cost is None:
+        raise ValueError("a score is missing, infinite or not a number")
+    elif not (0 < step_time_s < math.inf and -1 <= resilience <= 1 and 0 <= cost < 2**53):
+        raise ValueError(f"scores are out of range: {step_time_s=}, {resilience=}, {cost=}")

@@ -1,0 +1,169 @@
+"""Read a campaign's lanes as one log, in position order."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fabricsearch.service.errors import Conflict, NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.batch import Rows, positioned
+from fabricsearch.service.log.lane import Landed, Lane, rows_of, sizes_of
+from fabricsearch.service.log.records import Control, decode
+from fabricsearch.store.base import Entry, Guard, Span, Store
+
+PAGE_ROWS = 2048
+"""About the most that a reader handles before it lets other work run."""
+
+
+class Archived(Conflict):
+    """The results are no longer in the store."""
+
+
+class Source:
+    """A batch whose lines are decompressed only if someone wants one."""
+
+    __slots__ = ("_batch", "_lines", "partition", "sequence")
+
+    def __init__(self, landed: Landed) -> None:
+        self.partition, self.sequence = landed.partition, landed.sequence
+        self._batch = landed.batch
+        self._lines: list[bytes] | None = None
+
+    def line(self, number: int) -> bytes:
+        if self._lines is None:
+            self._lines = self._batch.lines()
+        return self._lines[number]
+
+
+class Page:
+    """Results: their rows, and where each one's line is."""
+
+    def __init__(self, rows: Rows, sources: NDArray[Any], numbers: NDArray[np.int64]) -> None:
+        self.rows, self.sources, self._numbers = rows, sources, numbers
+
+    @classmethod
+    def of(cls, landed: Sequence[Landed]) -> "Page":
+        sizes = np.array(sizes_of(landed), dtype=np.int64)
+        sources = np.repeat(np.array([Source(each) for each in landed], dtype=object), sizes)
+        numbers = np.arange(len(sources)) - np.repeat(np.cumsum(sizes) - sizes, sizes)
+        return cls(rows_of(landed), sources, numbers)
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, which: slice | NDArray[Any]) -> "Page":
+        return Page(self.rows[which], self.sources[which], self._numbers[which])
+
+    def merged(self, other: "Page") -> "Page":
+        """Both, in position order."""
+        both = Page(
+            np.concatenate([self.rows, other.rows]),
+            np.concatenate([self.sources, other.sources]),
+            np.concatenate([self._numbers, other._numbers]),
+        )
+        return both[np.argsort(both.rows["position"], kind="stable")]
+
+    def lines(self) -> list[bytes]:
+        """Each result as JSON, position included."""
+        places = zip(
+            self.sources, self._numbers.tolist(), self.rows["position"].tolist(), strict=True
+        )
+        return [positioned(source.line(number), position) for source, number, position in places]
+
+
+class LaneMark(Struct):
+    """How far a lane has been read, and its totals there."""
+
+    next_sequence: int = 1
+    complete_to: int = 0
+    """Every result of the lane up to this position has been read."""
+    repeated: int = 0
+    disagreements: int = 0
+
+
+class Cursor:
+    """Hands out each of a campaign's results once, in position order."""
+
+    def __init__(self, store: Store, campaign: str, marks: list[LaneMark]) -> None:
+        self.campaign = campaign
+        self.marks = marks
+        self.revision = 0
+        """The store's revision when the last `catch_up` began."""
+        self.control: Control
+        self.control_guard: Guard
+        self._store = store
+        self._lanes = [Lane(campaign, p, mark.next_sequence) for p, mark in enumerate(marks)]
+        self._held = Page.of([])
+
+    @classmethod
+    def at_start(cls, store: Store, campaign: str, partitions: int) -> "Cursor":
+        return cls(store, campaign, [LaneMark() for _ in range(partitions)])
+
+    async def catch_up(self) -> AsyncIterator[Page]:
+        """All that was saved before this call and is new, in pages that end at whole positions."""
+        self.revision = await self._read(self._lanes)
+        while True:
+            complete_to = min(self.revision, *(mark.complete_to for mark in self.marks))
+            while page := self._release(complete_to):
+                yield page
+                await asyncio.sleep(0)
+            if complete_to == self.revision:
+                return
+            await self._read(self._lagging())
+
+    def nothing_newer(self) -> list[Guard] | None:
+        """Guards that hold while the log ends with what was handed out, or None if it does not."""
+        if self._held:
+            return None
+        return [self.control_guard, *(Guard(lane.span().start, None) for lane in self._lanes)]
+
+    def _lagging(self) -> list[Lane]:
+        """The half of the lanes that is furthest behind, so that little waits here."""
+        behind = [lane for lane in self._lanes if self._complete_to(lane) < self.revision]
+        return sorted(behind, key=self._complete_to)[: (len(self._lanes) + 1) // 2]
+
+    def _complete_to(self, lane: Lane) -> int:
+        return self.marks[lane.partition].complete_to
+
+    async def _read(self, lanes: Sequence[Lane]) -> int:
+        control = Span(layout.named(layout.CONTROLS, self.campaign))
+        snapshot = await self._store.read(control, *(lane.span() for lane in lanes))
+        self._take_control(snapshot.spans[0])
+        landed: list[Landed] = []
+        seen_to: list[int] = []
+        for lane, entries in zip(lanes, snapshot.spans[1:], strict=True):
+            mark, new = self.marks[lane.partition], lane.take(entries)
+            landed += new
+            seen_to += [mark.complete_to] * len(new)
+            mark.next_sequence = lane.next_sequence
+            mark.complete_to = new[-1].position if lane.has_more else snapshot.revision
+            if new:
+                mark.repeated = new[-1].batch.repeated
+                mark.disagreements = new[-1].batch.disagreements
+        if landed:
+            page = Page.of(landed)
+            unseen = page.rows["position"] > np.repeat(seen_to, sizes_of(landed))
+            self._held = self._held.merged(page[unseen])
+        return snapshot.revision
+
+    def _take_control(self, entries: Sequence[Entry]) -> None:
+        if not entries:
+            raise NotFound(f"there is no campaign {self.campaign}")
+        [entry] = entries
+        self.control, self.control_guard = decode(entry, Control), Guard(entry.key, entry.value)
+        if self.control.archived:
+            raise Archived(f"campaign {self.campaign} is archived: only its fronts are kept here")
+
+    def _release(self, complete_to: int) -> Page:
+        positions = self._held.rows["position"]
+        if len(positions) > PAGE_ROWS:
+            complete_to = min(complete_to, int(positions[PAGE_ROWS]))
+        count = int(np.searchsorted(positions, complete_to, side="right"))
+        page, self._held = self._held[:count], self._held[count:]
+        if not self._held and page:
+            self._held = Page.of([])  # An empty slice would keep every batch alive.
+        return page

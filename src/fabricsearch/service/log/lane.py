@@ -1,0 +1,72 @@
+"""A lane: the numbered batches that one partition has written for one campaign."""
+
+from collections.abc import AsyncIterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.service.errors import Damaged
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.batch import ROW, Batch, Rows
+from fabricsearch.service.log.records import decode
+from fabricsearch.store.base import Entry, Span, Store
+
+_READ_BYTES = 128 * 1024
+_MOST_BATCHES = 256
+
+
+class Landed(NamedTuple):
+    """A batch with what the store knows of it."""
+
+    batch: Batch
+    partition: int
+    sequence: int
+    position: int
+
+
+class Lane:
+    """Reads a lane in order. Repacking may hand it results that it has already read."""
+
+    def __init__(self, campaign: str, partition: int, next_sequence: int = 1) -> None:
+        self.campaign = campaign
+        self.partition = partition
+        self.next_sequence = next_sequence
+        self.has_more = True
+        self._limit = 2
+
+    def span(self) -> Span:
+        return layout.lane(self.campaign, self.partition, self.next_sequence, self._limit)
+
+    def take(self, entries: Sequence[Entry]) -> list[Landed]:
+        """Check and decode what a read of `span()` returned."""
+        landed = []
+        expected = self.next_sequence
+        for entry in entries:
+            batch, sequence = decode(entry, Batch), layout.sequence_in(entry.key)
+            if batch.first_sequence > expected:
+                raise Damaged(f"the batch before {entry.key!r} is missing")
+            landed.append(Landed(batch, self.partition, sequence, batch.position or entry.revision))
+            expected = sequence + 1
+        self.next_sequence, self.has_more = expected, len(entries) == self._limit
+        if entries:
+            mean_bytes = sum(len(entry.value) for entry in entries) // len(entries)
+            self._limit = max(2, min(_MOST_BATCHES, _READ_BYTES // mean_bytes))
+        return landed
+
+    async def read_on(self, store: Store) -> AsyncIterator[list[Landed]]:
+        """The rest of the lane."""
+        while self.has_more:
+            [entries] = (await store.read(self.span())).spans
+            yield self.take(entries)
+
+
+def sizes_of(landed: Sequence[Landed]) -> list[int]:
+    return [len(each.batch.rows) // ROW.itemsize for each in landed]
+
+
+def rows_of(landed: Sequence[Landed]) -> Rows:
+    """The batches' rows, with their positions filled in."""
+    rows = np.frombuffer(bytearray().join(each.batch.rows for each in landed), ROW)
+    revisions = np.repeat([each.position for each in landed], sizes_of(landed))
+    rows["position"] = np.where(rows["position"], rows["position"], revisions)
+    return rows

@@ -1,0 +1,67 @@
+"""The keys in the store. docs/service.md has a table of them."""
+
+import hashlib
+import zlib
+
+from fabricsearch.store.base import Span, prefix
+
+SERVERS = b"s/"
+PARTITIONS = b"o/"
+BREEDERS = b"a/"
+HEADERS = b"n/"
+CONTROLS = b"c/"
+PROGRESS = b"p/"
+IMPORTS = b"t/"
+
+
+def partition_of(key: str, partitions: int) -> int:
+    return zlib.crc32(key.encode()) % partitions
+
+
+def named(kind: bytes, name: str | int) -> bytes:
+    """The key of a server's, a partition's or a campaign's record of one of the kinds above."""
+    return kind + str(name).encode(errors="replace")
+
+
+def name_in(key: bytes) -> str:
+    return key[2:].decode()
+
+
+def head(partition: int) -> bytes:
+    return b"h/%d" % partition
+
+
+def request(team: str, idempotency_key: str) -> bytes:
+    digest = hashlib.sha256(ascii((team, idempotency_key)).encode()).hexdigest()
+    return b"r/" + digest.encode()
+
+
+def data(campaign: str) -> bytes:
+    """The start of every key that holds the campaign's input, results or blobs."""
+    return named(b"d/", campaign) + b"/"
+
+
+def campaign_input(campaign: str) -> bytes:
+    return data(campaign) + b"i"
+
+
+def blob(campaign: str, sha256: str) -> bytes:
+    return data(campaign) + named(b"o/", sha256) + b"/"
+
+
+def batches(campaign: str) -> Span:
+    return prefix(data(campaign) + b"b/")
+
+
+def batch(campaign: str, partition: int, sequence: int) -> bytes:
+    return b"d/%b/b/%02x/%08x" % (campaign.encode(), partition, sequence)
+
+
+def sequence_in(batch_key: bytes) -> int:
+    return int(batch_key[-8:], 16)
+
+
+def lane(campaign: str, partition: int, first_sequence: int, limit: int) -> Span:
+    """One partition's batches for one campaign, from a sequence number on."""
+    start = batch(campaign, partition, first_sequence)
+    return Span(start, batch(campaign, partition + 1, 0), limit)

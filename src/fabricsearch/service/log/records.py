@@ -1,0 +1,108 @@
+"""The small records in the store, and the envelope that every stored value has."""
+
+import zlib
+from typing import Literal, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from fabricsearch.search.trust import Trust
+from fabricsearch.service.errors import Damaged
+from fabricsearch.simulate.result import Stage
+from fabricsearch.store.base import Entry
+
+FORMAT = b"\x01"
+Record = TypeVar("Record")
+
+
+def encode(record: object) -> bytes:
+    """The format version, a CRC-32 and the record as MessagePack."""
+    body = msgspec.msgpack.encode(record)
+    return FORMAT + zlib.crc32(body).to_bytes(4) + body
+
+
+def decode(entry: Entry, kind: type[Record]) -> Record:
+    value = entry.value
+    if value[:1] != FORMAT:
+        raise Damaged(f"{entry.key!r} has format {value[:1].hex()}, and this version reads 01")
+    body = memoryview(value)[5:]
+    if zlib.crc32(body) != int.from_bytes(value[1:5]):
+        raise Damaged(f"{entry.key!r} fails its checksum")
+    return msgspec.msgpack.decode(body, type=kind)
+
+
+class Presence(Struct, frozen=True):
+    """A server's heartbeat: it writes this again and again."""
+
+    owner: str
+    url: str
+    simulators: dict[Stage, str]
+
+
+class Assignment(Struct, frozen=True, omit_defaults=True):
+    """Who owns a partition, or a campaign that is running or has yet to be repacked."""
+
+    owner: str
+    epoch: int
+    """The revision that the owner had seen when it took over, so epochs only rise."""
+    team: str = ""
+    simulators: dict[Stage, str] = {}
+
+
+class Head(Struct, frozen=True, array_like=True):
+    """A partition's fence. Each commit swaps it for the next."""
+
+    epoch: int
+    sequence: int
+
+
+class Header(Struct, frozen=True, kw_only=True):
+    """What never changes about a campaign."""
+
+    name: str
+    team: str
+    simulators: dict[Stage, str]
+    partitions: int
+    submitted_at: float
+    request: bytes | None = None
+    """The key of its idempotency record."""
+
+
+class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A campaign's state. Every commit of its results is guarded on this value."""
+
+    version: int
+    """Rises with each change, so that a guard that has failed once never holds again."""
+    state: Literal["running", "done", "cancelled", "failed"]
+    budget: int
+    stopped_because: str | None = None
+    final_position: int | None = None
+    finished_at: float | None = None
+    summary: str | None = None
+    """The hash of a blob that holds its counts and fronts, as of when it was repacked."""
+    archived: bool = False
+
+
+def changed(control: Control, **changes: object) -> Control:
+    return msgspec.structs.replace(control, version=control.version + 1, **changes)
+
+
+class Counts(Struct, frozen=True, kw_only=True):
+    """What a prefix of a campaign's log adds up to."""
+
+    saved: dict[Stage, int]
+    failed: dict[Stage, int]
+    repeated: int = 0
+    disagreements: int = 0
+
+
+class Progress(Struct, frozen=True, kw_only=True):
+    """What the breeder last wrote down. Nothing but a status depends on it."""
+
+    counts: Counts | None = None
+    started_at: float | None = None
+    duplicates: int = 0
+    rechecks_pending: int = 0
+    screens_per_s: float | None = None
+    message: str | None = None
+    trust: Trust | None = None

@@ -1,0 +1,41 @@
+"""Commits whose outcome may at first be unknown."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from fabricsearch.store.base import Span, Store, StoreFull, Transaction, Unavailable
+
+PAUSE_S = 0.05
+_FULL_PAUSE_S = 1.0
+_TRIES = 6
+Value = TypeVar("Value")
+
+
+async def until_answered(call: Callable[[], Awaitable[Value]]) -> Value:
+    """Repeat a call to the store for as long as it takes."""
+    while True:
+        try:
+            return await call()
+        except Unavailable as error:
+            await asyncio.sleep(_FULL_PAUSE_S if isinstance(error, StoreFull) else PAUSE_S)
+
+
+async def landed(store: Store, transaction: Transaction) -> bool:
+    """Commit, sending the same bytes a few times if need be. False if a guard did not hold.
+
+    A second try may be refused because the first one landed, which its first write then shows.
+    """
+    for tries in range(1, _TRIES + 1):
+        try:
+            if await store.commit(transaction) is not None:
+                return True
+            break
+        except Unavailable as error:
+            if tries == _TRIES or isinstance(error, StoreFull):
+                raise
+    if tries == 1 or not transaction.puts:
+        return False
+    key, value = transaction.puts[0]
+    [entries] = (await store.read(Span(key))).spans
+    return [entry.value for entry in entries] == [value]

@@ -1,0 +1,1 @@
+"""Which server owns each partition and each campaign."""

@@ -1,0 +1,56 @@
+"""Start and stop shells as assignments come and go."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping
+from typing import Generic, NamedTuple, TypeVar
+
+from fabricsearch.service.breeder.shell import BreederShell
+from fabricsearch.service.ownership.directory import Post
+from fabricsearch.service.partition.shell import PartitionShell
+
+log = logging.getLogger(__name__)
+
+_REST_S = 1.0
+"""Between the end of a shell and the next epoch of the same assignment."""
+
+Name = TypeVar("Name", int, str)
+Shell = TypeVar("Shell", PartitionShell, BreederShell)
+
+
+class _Term(NamedTuple):
+    epoch: int
+    task: asyncio.Task[None]
+
+
+class Owned(Generic[Name, Shell]):
+    """The shells of the assignments that name this server. An epoch is run once at most."""
+
+    def __init__(self, owner: str, make: Callable[[Name, Post], Shell]) -> None:
+        self.shells: dict[Name, Shell] = {}
+        self._owner = owner
+        self._make: Callable[[Name, Post], Shell] = make
+        self._terms: dict[Name, _Term] = {}
+
+    def follow(self, posts: Mapping[Name, Post], group: asyncio.TaskGroup) -> None:
+        ours = {name: post for name, post in posts.items() if post.assignment.owner == self._owner}
+        for name, term in list(self._terms.items()):
+            if name not in ours or ours[name].assignment.epoch != term.epoch:
+                term.task.cancel()
+                del self._terms[name], self.shells[name]
+        for name, post in ours.items():
+            if name not in self._terms:
+                self.shells[name] = shell = self._make(name, post)
+                self._terms[name] = _Term(post.assignment.epoch, group.create_task(_run(shell)))
+
+    def has_ended(self, name: Name) -> bool:
+        """Whether the assignment is still ours, but needs a new epoch."""
+        return name in self._terms and self._terms[name].task.done()
+
+
+async def _run(shell: PartitionShell | BreederShell) -> None:
+    try:
+        await shell.run()
+    except Exception:
+        log.exception("an owner stopped, and will start again in a new epoch")
+    await asyncio.sleep(_REST_S)

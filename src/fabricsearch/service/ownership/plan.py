@@ -1,0 +1,86 @@
+"""Who is alive, and who should own what. Every server works this out for itself."""
+
+import zlib
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+SILENCE_S = 2.0
+MOST_SILENCE_S = 16.0
+CALM_S = 60.0
+"""A server that has kept its heartbeat up for this long is forgiven its late ones."""
+CAMPAIGNS_A_SERVER = 32
+
+
+@dataclass
+class _Pulse:
+    revision: int
+    heard_at: float
+    patience_s: float = SILENCE_S
+    late_at: float = 0.0
+
+
+class Liveness:
+    """Judges servers by their heartbeats, in time during which the store was answering.
+
+    One that comes back after being given up was only slow. It is given twice as long next time, so
+    that overload does not turn into a storm of takeovers.
+    """
+
+    def __init__(self) -> None:
+        self._pulses: dict[str, _Pulse] = {}
+
+    def observe(self, heartbeats: Mapping[str, int], now: float) -> list[str]:
+        """The live ones, given the revision of each owner's last heartbeat."""
+        self._pulses = {o: self._pulses.get(o) or _Pulse(r, now) for o, r in heartbeats.items()}
+        for owner, pulse in self._pulses.items():
+            if pulse.revision == heartbeats[owner]:
+                continue
+            silence_s = now - pulse.heard_at
+            if silence_s > pulse.patience_s:
+                pulse.patience_s = min(2 * pulse.patience_s, MOST_SILENCE_S)
+            if silence_s > SILENCE_S:
+                pulse.late_at = now
+            elif now > pulse.late_at + CALM_S:
+                pulse.patience_s = SILENCE_S
+            pulse.revision, pulse.heard_at = heartbeats[owner], now
+        return sorted(o for o, p in self._pulses.items() if now - p.heard_at <= p.patience_s)
+
+    def silent_for(self, owner: str, now: float) -> float:
+        return now - self._pulses[owner].heard_at
+
+
+def plan_partitions(owners: Sequence[str], live: Sequence[str]) -> list[str]:
+    """An owner for each partition: as even as can be, with the fewest moves."""
+    held = Counter(owners)
+    share, extra = divmod(len(owners), len(live))
+    richest_first = sorted(live, key=lambda owner: (-held[owner], _spread(owner)))
+    room = {owner: share + (rank < extra) for rank, owner in enumerate(richest_first)}
+    kept: list[str | None] = []
+    for owner in owners:
+        kept.append(owner if room.get(owner, 0) > 0 else None)
+        if kept[-1]:
+            room[owner] -= 1
+    takers = (owner for owner in sorted(room) for _ in range(room[owner]))
+    return [owner or next(takers) for owner in kept]
+
+
+def plan_campaigns(owners: Mapping[str, str], able: Mapping[str, Sequence[str]]) -> dict[str, str]:
+    """New owners for the campaigns, oldest first, whose owner is not among those able to run them.
+
+    A live owner is never relieved: its leases would be lost, and the budget overshot.
+    """
+    held = Counter(owners.values())
+    plan = {}
+    for campaign, owner in owners.items():
+        if owner not in able[campaign]:
+            free = [server for server in able[campaign] if held[server] < CAMPAIGNS_A_SERVER]
+            if free:
+                plan[campaign] = min(free, key=lambda s: (held[s], _spread(s + campaign)))
+                held[plan[campaign]] += 1
+    return plan
+
+
+def _spread(text: str) -> int:
+    """Breaks ties without favouring the servers of one node."""
+    return zlib.crc32(text.encode())

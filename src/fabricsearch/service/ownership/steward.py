@@ -1,0 +1,130 @@
+"""Keep this server's heartbeat up, take what falls to it, and run what it owns."""
+
+import asyncio
+import contextlib
+import logging
+
+from msgspec.structs import replace
+
+from fabricsearch.service.breeder.shell import BreederShell
+from fabricsearch.service.breeder.steps import Breeders
+from fabricsearch.service.context import Context
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import Head, Presence, encode
+from fabricsearch.service.ownership.directory import Directory, Post, read_directory
+from fabricsearch.service.ownership.owned import Owned
+from fabricsearch.service.ownership.plan import Liveness, plan_campaigns, plan_partitions
+from fabricsearch.service.partition.shell import PartitionShell
+from fabricsearch.service.protocol import Routes
+from fabricsearch.service.timing import wait
+from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
+
+log = logging.getLogger(__name__)
+
+ROUND_S = 0.25
+_FORGET_S = 300.0
+_ROUTES_AGAIN_S = 3.0
+
+
+class Steward:
+    """Goes round: write a heartbeat, read the directory, and act on it."""
+
+    def __init__(self, context: Context, breeders: Breeders) -> None:
+        owner = context.settings.owner
+        self.partitions: Owned[int, PartitionShell] = Owned(owner, self._partition_shell)
+        self.campaigns: Owned[str, BreederShell] = Owned(owner, self._breeder_shell)
+        self.routes = Routes(0, [], [], {})
+        self.hurry = asyncio.Event()
+        """Set this to begin the next round now."""
+        self._context = context
+        self._breeders = breeders
+        self._liveness = Liveness()
+        self._watched_s = 0.0
+        self._routes_sent_at = 0.0
+
+    async def run(self) -> None:
+        clock = self._context.clock
+        async with asyncio.TaskGroup() as group:
+            while True:
+                began = clock.now()
+                with contextlib.suppress(Unavailable):
+                    await self._round(group)
+                    await wait(self.hurry, ROUND_S)
+                    self._watched_s += min(clock.now() - began, 2 * ROUND_S)
+                    continue
+                await asyncio.sleep(ROUND_S / 4)
+
+    async def _round(self, group: asyncio.TaskGroup) -> None:
+        settings, store, counters = (
+            self._context.settings,
+            self._context.store,
+            self._context.counters,
+        )
+        presence = encode(Presence(settings.owner, settings.url, SIMULATOR))
+        await store.commit(
+            Transaction(puts=[(layout.named(layout.SERVERS, settings.name), presence)])
+        )
+        directory = await read_directory(store, settings.partitions)
+        self._publish(directory.routes())
+        self.partitions.follow(dict(enumerate(directory.partitions)), group)
+        self.campaigns.follow(directory.campaigns, group)
+        counters.partitions_owned = len(self.partitions.shells)
+        counters.campaigns_owned = len(self.campaigns.shells)
+        heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
+        live = self._liveness.observe(heartbeats, self._watched_s)
+        if settings.owner not in live:
+            return
+        changes = self._takeovers(directory, live) + self._removals(directory)
+        outcomes = await asyncio.gather(*map(store.commit, changes), return_exceptions=True)
+        if any(isinstance(outcome, int) for outcome in outcomes):
+            self.hurry.set()
+
+    def _takeovers(self, directory: Directory, live: list[str]) -> list[Transaction]:
+        me = self._context.settings.owner
+        takeovers = []
+        owners = [post.assignment.owner for post in directory.partitions]
+        for number, planned in enumerate(plan_partitions(owners, live)):
+            if planned == me != owners[number] or self.partitions.has_ended(number):
+                head = (layout.head(number), encode(Head(directory.revision, 0)))
+                takeovers.append(self._take(directory.partitions[number], directory.revision, head))
+        posts = directory.campaigns
+        able = {
+            campaign: [s for s in live if directory.servers[s][0].simulators == each.simulators]
+            for campaign, (each, _) in posts.items()
+        }
+        plan = plan_campaigns({c: post.assignment.owner for c, post in posts.items()}, able)
+        for campaign, post in posts.items():
+            if plan.get(campaign) == me or self.campaigns.has_ended(campaign):
+                takeovers.append(self._take(post, directory.revision))
+        return takeovers
+
+    def _take(self, post: Post, epoch: int, *more: tuple[bytes, bytes]) -> Transaction:
+        if post.assignment.owner:
+            self._context.counters.takeovers += 1
+            log.info("taking %s over from %s", post.guard.key.decode(), post.assignment.owner)
+        assignment = replace(post.assignment, owner=self._context.settings.owner, epoch=epoch)
+        return Transaction([post.guard], [(post.guard.key, encode(assignment)), *more])
+
+    def _removals(self, directory: Directory) -> list[Transaction]:
+        return [
+            Transaction([Guard(entry.key, entry.value)], deletes=[Span(entry.key)])
+            for owner, (_, entry) in directory.servers.items()
+            if self._liveness.silent_for(owner, self._watched_s) > _FORGET_S
+        ]
+
+    def _publish(self, routes: Routes) -> None:
+        now = self._context.clock.now()
+        is_news = replace(self.routes, revision=routes.revision) != routes
+        self.routes = routes
+        if is_news or now > self._routes_sent_at + _ROUTES_AGAIN_S:
+            self._routes_sent_at = now
+            for connection in self._context.workers.connections.values():
+                connection.outbox.put(routes)
+
+    def _partition_shell(self, number: int, post: Post) -> PartitionShell:
+        return PartitionShell(self._context, number, post.assignment.epoch)
+
+    def _breeder_shell(self, campaign: str, post: Post) -> BreederShell:
+        epoch = post.assignment.epoch
+        return BreederShell(self._context, campaign, epoch, post.guard, self._breeders)

@@ -1,0 +1,127 @@
+"""What a partition knows of one campaign."""
+
+import logging
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from fabricsearch.service.log.batch import ROW, ROW_FIELDS, Batch, compressed
+from fabricsearch.service.log.lane import Landed, rows_of
+from fabricsearch.service.log.records import Control, encode
+from fabricsearch.service.protocol import Simulators, Stored, ToPartition
+from fabricsearch.store.base import Guard
+
+log = logging.getLogger(__name__)
+
+_IDENTITY = slice(0, 17)
+_POSITION = slice(17, 25)
+_ATTEMPT = slice(25, 33)
+_SCORES = slice(33, 57)
+
+
+class Gate(NamedTuple):
+    """A campaign's control record, and the guard that holds while it is unchanged."""
+
+    control: Control
+    guard: Guard
+    simulators: Simulators
+
+    def admits(self, user: bool) -> bool:
+        return self.control.state == "running" or (user and not self.control.archived)
+
+
+class Holder(NamedTuple):
+    """Who has claimed a key."""
+
+    worker: str
+    attempt: int
+    renewed_at: float
+
+
+class Pending(NamedTuple):
+    """A result that is not yet saved, and the attempts that will be told when it is."""
+
+    row: bytes
+    line: bytes
+    user: bool
+    waiters: dict[int, str]
+
+
+@dataclass
+class Book:
+    """Saved rows, claims and pending results, each by stage and key."""
+
+    used_at: float
+    gate: Gate | None = None
+    stale: bool = True
+    """While the gate must be read again, messages wait."""
+    waiting: dict[tuple[type, int], tuple[str, ToPartition]] = field(default_factory=dict)
+    saved: dict[bytes, bytes] = field(default_factory=dict)
+    claims: dict[bytes, Holder] = field(default_factory=dict)
+    pending: dict[bytes, Pending] = field(default_factory=dict)
+    next_sequence: int = 1
+    repeated: int = 0
+    disagreements: int = 0
+    totals_saved: tuple[int, int] = (0, 0)
+    counted: set[int] = field(default_factory=set)
+    """Attempts that `repeated` already allows for."""
+    compared: set[int] = field(default_factory=set)
+
+    def load(self, landed: list[Landed]) -> None:
+        """Take in batches that earlier owners wrote."""
+        rows = rows_of(landed).view(f"V{ROW.itemsize}").tolist()
+        self.saved.update({row[_IDENTITY]: row for row in rows})
+        if landed:
+            last = landed[-1]
+            self.next_sequence = last.sequence + 1
+            self.repeated, self.disagreements = last.batch.repeated, last.batch.disagreements
+            self.totals_saved = self.totals()
+
+    def totals(self) -> tuple[int, int]:
+        return self.repeated, self.disagreements
+
+    def has_news(self) -> bool:
+        return bool(self.pending) or self.totals() != self.totals_saved
+
+    def batch_of(self, results: list[Pending]) -> bytes:
+        rows, bodies = b"".join(r.row for r in results), compressed([r.line for r in results])
+        return encode(Batch(self.next_sequence, 0, self.repeated, self.disagreements, rows, bodies))
+
+    def save(self, result: Pending, position: int) -> bytes:
+        """Move a committed result to the saved ones, and return its row."""
+        identity = result.row[_IDENTITY]
+        row = identity + position.to_bytes(8, "little") + result.row[_POSITION.stop :]
+        self.saved[identity] = row
+        del self.pending[identity]
+        self.claims.pop(identity, None)
+        return row
+
+    def count_repeat(self, attempt: int, other: int) -> None:
+        """Count a second computation of one key, once however often we hear of it."""
+        if not self.counted >= {attempt, other}:
+            self.counted |= {attempt, other}
+            self.repeated += 1
+
+    def compare(self, first: bytes, again: bytes) -> None:
+        """Note a submission for a key whose result, `first`, stands."""
+        attempt, standing = (int.from_bytes(row[_ATTEMPT], "little") for row in (again, first))
+        if attempt == standing or attempt in self.compared:
+            return
+        self.compared.add(attempt)
+        self.count_repeat(attempt, standing)
+        if first[_SCORES] != again[_SCORES]:
+            self.disagreements += 1
+            log.error(
+                "two computations of key %s disagree: %s stands, against %s",
+                first[1:17].hex(),
+                stored(first, standing),
+                stored(again, attempt),
+            )
+
+
+def stored(row: bytes, attempt: int) -> Stored:
+    """The answer that a saved row gives to an attempt."""
+    _, _, position, its_attempt, step_time_s, resilience, cost, *_ = ROW_FIELDS.unpack(row)
+    if math.isnan(cost):
+        step_time_s = resilience = cost = None
+    return Stored(attempt, position, its_attempt == attempt, step_time_s, resilience, cost)

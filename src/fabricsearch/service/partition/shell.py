@@ -1,0 +1,120 @@
+"""The input and output of a partition."""
+
+import asyncio
+import logging
+
+from fabricsearch.service.context import Context
+from fabricsearch.service.errors import Damaged
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.lane import Lane
+from fabricsearch.service.log.records import Control, Header, decode
+from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.partition.book import Gate
+from fabricsearch.service.partition.machine import GRACE_S, Partition
+from fabricsearch.service.protocol import Submit, ToPartition
+from fabricsearch.service.timing import TICK_S, wait
+from fabricsearch.store.base import Guard, Span, Transaction
+
+log = logging.getLogger(__name__)
+
+COMMIT_INTERVAL_S = 0.02
+"""The least time between commits. It sets the size of batches, and so the load on the store."""
+
+
+class PartitionShell:
+    """Runs one epoch of a partition, which no other shell may ever run."""
+
+    def __init__(self, context: Context, number: int, epoch: int) -> None:
+        self._context = context
+        opens_at = context.clock.now() + GRACE_S
+        self._machine = Partition(number, epoch, opens_at, context.counters)
+        self._submitted = asyncio.Event()
+        self._to_read = asyncio.Event()
+
+    def receive(self, worker: str, message: ToPartition) -> None:
+        self._machine.receive(worker, message, self._context.clock.now())
+        if isinstance(message, Submit):
+            self._submitted.set()
+        self._flush()
+
+    def left(self, worker: str) -> None:
+        self._machine.terms.left(worker, self._context.clock.now())
+
+    async def run(self) -> None:
+        """Returns when another epoch has begun."""
+        async with asyncio.TaskGroup() as group:
+            upkeep = group.create_task(self._keep_up())
+            while await self._commit_next():
+                pass
+            upkeep.cancel()
+
+    def _flush(self) -> None:
+        machine = self._machine
+        for worker, answer in machine.answers:
+            self._context.workers.send(worker, answer)
+        machine.answers.clear()
+        if machine.to_read:
+            self._to_read.set()
+
+    async def _keep_up(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await wait(self._to_read, TICK_S)
+                self._machine.tick(self._context.clock.now())
+                while self._machine.to_read:
+                    group.create_task(self._read(*self._machine.to_read.pop()))
+                self._flush()
+
+    async def _read(self, campaign: str, with_lane: bool) -> None:
+        try:
+            gate = await until_answered(lambda: self._read_gate(campaign))
+            if with_lane:
+                lane = Lane(campaign, self._machine.number)
+                await until_answered(lambda: self._read_lane(lane))
+        except Damaged as error:
+            log.error("campaign %s takes no more results: %s", campaign, error)
+            return
+        self._machine.gate_read(campaign, gate, self._context.clock.now())
+        self._submitted.set()
+        self._flush()
+
+    async def _read_gate(self, campaign: str) -> Gate | None:
+        keys = (layout.named(kind, campaign) for kind in (layout.CONTROLS, layout.HEADERS))
+        controls, headers = (await self._context.store.read(*map(Span, keys))).spans
+        if not controls:
+            return None
+        guard = Guard(controls[0].key, controls[0].value)
+        return Gate(decode(controls[0], Control), guard, decode(headers[0], Header).simulators)
+
+    async def _read_lane(self, lane: Lane) -> None:
+        async for landed in lane.read_on(self._context.store):
+            self._machine.lane_read(lane.campaign, landed)
+
+    async def _commit_next(self) -> bool:
+        """Whether the partition is still ours."""
+        transaction = self._machine.begin_commit()
+        if transaction is None:
+            await wait(self._submitted, 1)
+            return True
+        loop, counters = asyncio.get_running_loop(), self._context.counters
+        began = loop.time()
+        ours = await until_answered(lambda: self._commit(transaction))
+        self._flush()
+        counters.commits += 1
+        counters.commit_seconds += loop.time() - began
+        await asyncio.sleep(began + COMMIT_INTERVAL_S - loop.time())
+        return ours
+
+    async def _commit(self, transaction: Transaction) -> bool:
+        position = await self._context.store.commit(transaction)
+        if position is None:
+            key, next_head = transaction.puts[0]
+            [[head]] = (await self._context.store.read(Span(key))).spans
+            if head.value == transaction.guards[0].value:
+                self._machine.refused()
+                return True
+            if head.value != next_head:
+                return False
+            position = head.revision  # An earlier try landed.
+        self._machine.committed(position)
+        return True

@@ -1,0 +1,190 @@
+"""What workers and servers say to each other. docs/service.md describes it in full.
+
+Any message may be lost, late or repeated: whoever needs an answer asks again.
+"""
+
+from msgspec import Raw, Struct
+
+from fabricsearch.search.task import Task
+from fabricsearch.simulate.result import Stage
+
+PATH = "/internal/worker"
+VERSION = 1
+MAX_FRAME_BYTES = 256 * 1024 * 1024
+PING_S = 10.0
+USER_LEASE = "user-"
+"""How the lease of a user's own evaluation begins."""
+CLOSED = "closed"
+"""The `limit` in the report of a user's task whose campaign takes no more results."""
+
+Simulators = dict[Stage, str]
+
+
+class _Message(Struct, frozen=True, tag=str.lower, gc=False):
+    pass
+
+
+class Hello(Struct, frozen=True):
+    """The first frame on a connection."""
+
+    version: int
+    worker: str
+    """Unique to this run of the agent."""
+    simulators: Simulators
+    evaluators: int
+
+
+class Ask(_Message, frozen=True):
+    """To the breeder: up to `count` tasks, of which up to `fine` may be re-checks."""
+
+    campaign: str
+    ask: int
+    count: int
+    fine: int
+
+
+class Renew(_Message, frozen=True):
+    """To the server that granted them: these leases are still held."""
+
+    campaign: str
+    leases: list[str]
+
+
+class Report(_Message, frozen=True):
+    """To the server that granted it: the task's key is saved, or it breaks a limit."""
+
+    campaign: str
+    lease: str
+    key: str = ""
+    limit: str = ""
+    problem: str = ""
+
+
+class Need(_Message, frozen=True):
+    """To any server: the campaign's input, or the cable list with this hash."""
+
+    campaign: str
+    sha256: str = ""
+
+
+class _AboutKey(_Message, frozen=True):
+    campaign: str
+    stage: Stage
+    key: str
+    attempt: int
+    """Names one computation, among all those of all workers."""
+
+
+class Claim(_AboutKey, frozen=True):
+    """To the partition: may I score this key? The answer is Go, Busy, Stored or Closed."""
+
+    user: bool = False
+
+
+class Hold(_AboutKey, frozen=True):
+    """To the partition: I am still scoring this key."""
+
+
+class Release(_AboutKey, frozen=True):
+    """To the partition: I will submit nothing for this key."""
+
+
+class Submit(_AboutKey, frozen=True):
+    """To the partition: save this result. The answer is Stored, Invalid or Closed."""
+
+    result: Raw
+
+
+class Owner(Struct, frozen=True):
+    """Where a partition or a breeder is. The URL is empty while it has no server."""
+
+    url: str
+    epoch: int
+
+
+class Active(Struct, frozen=True):
+    """A campaign that may have work."""
+
+    team: str
+    simulators: Simulators
+    breeder: Owner
+
+
+class Routes(_Message, frozen=True):
+    """Who owns what, as of a revision of the store."""
+
+    revision: int
+    servers: list[str]
+    partitions: list[Owner]
+    campaigns: dict[str, Active]
+
+
+class Tasks(_Message, frozen=True):
+    """Tasks by lease, in answer to an Ask, or unasked if a user wants one scored."""
+
+    campaign: str
+    team: str
+    ask: int | None
+    leases: dict[str, Task]
+
+
+class Text(_Message, frozen=True):
+    """The answer to a Need. The text is None if the campaign has been deleted."""
+
+    campaign: str
+    sha256: str
+    text: str | None
+
+
+class _Answer(_Message, frozen=True):
+    attempt: int
+
+
+class Go(_Answer, frozen=True):
+    """The claim is yours."""
+
+
+class Busy(_Answer, frozen=True):
+    """Another attempt holds the claim. Claim again later."""
+
+
+class Stored(_Answer, frozen=True):
+    """A result for the key is on a majority's disks. The scores are None if it failed."""
+
+    position: int
+    yours: bool
+    """Whether that result came from this attempt."""
+    step_time_s: float | None
+    resilience: float | None
+    cost: float | None
+
+
+class Closed(_Answer, frozen=True):
+    """The campaign takes no such result any more."""
+
+
+class Invalid(_Answer, frozen=True):
+    """The result was not saved, because of what it holds."""
+
+    problem: str
+
+
+ToPartition = Claim | Hold | Release | Submit
+ToBreeder = Ask | Renew | Report
+ToServer = ToPartition | ToBreeder | Need
+Answer = Go | Busy | Stored | Closed | Invalid
+ToWorker = Answer | Routes | Tasks | Text
+
+
+class ServerFrame(Struct, frozen=True):
+    """A frame from a worker. A server ignores one that is meant for another cluster."""
+
+    cluster: str
+    messages: list[ToServer]
+
+
+class WorkerFrame(Struct, frozen=True):
+    """A frame from a server. A worker drops all that it holds when the cluster changes."""
+
+    cluster: str
+    messages: list[ToWorker]

@@ -1,0 +1,24 @@
+"""Let many callers share one refresh, without any of them getting a stale one."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+
+class Coalesced:
+    """Runs one refresh at a time. Each caller waits for one that begins after its call."""
+
+    def __init__(self, refresh: Callable[[], Awaitable[None]]) -> None:
+        self._refresh = refresh
+        self._turn = asyncio.Lock()
+        self._next: asyncio.Task[None] | None = None
+
+    async def __call__(self) -> None:
+        if self._next is None:
+            self._next = asyncio.create_task(self._run())
+            self._next.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await asyncio.shield(self._next)
+
+    async def _run(self) -> None:
+        async with self._turn:
+            self._next = None
+            await self._refresh()

@@ -1,0 +1,181 @@
+"""The reads that users make of their campaigns."""
+
+from collections.abc import AsyncGenerator, Callable
+from functools import lru_cache
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.report.records import Front, Status
+from fabricsearch.service.context import Context
+from fabricsearch.service.errors import NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.batch import is_key
+from fabricsearch.service.log.blobs import read_blob
+from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.service.log.records import Control, Header, Progress, decode
+from fabricsearch.service.reader.index import Index
+from fabricsearch.service.reader.tally import Tally
+from fabricsearch.service.reader.view import View, read_header
+from fabricsearch.simulate.result import STAGES, Stage
+from fabricsearch.store.base import Span, prefix
+
+_VIEWS = 256
+_INDEXES = 64
+
+_parsed: Callable[[bytes], Campaign] = lru_cache(64)(Campaign.model_validate_json)
+
+
+class Readers:
+    """Each read covers everything that was acknowledged before it began.
+
+    `team` is the caller's, or None for one who may see every team's campaigns.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._store = context.store
+        self._headers: dict[str, Header] = {}
+        self._view = lru_cache(_VIEWS)(lambda c: View(self._store, c, self._headers[c]))
+        self._index = lru_cache(_INDEXES)(
+            lambda c: Index(self._store, c, self._headers[c].partitions)
+        )
+
+    async def statuses(self, team: str | None) -> list[Status]:
+        """Oldest first. The counts are the breeders' last, so they may lag."""
+        kinds = (layout.HEADERS, layout.CONTROLS, layout.PROGRESS)
+        headers, controls, notes = (await self._store.read(*map(prefix, kinds))).spans
+        noted = {layout.name_in(entry.key): entry for entry in notes}
+        statuses = []
+        for header_entry, control in zip(headers, controls, strict=True):
+            campaign, header = layout.name_in(control.key), decode(header_entry, Header)
+            if team in (None, header.team):
+                progress = decode(noted[campaign], Progress) if campaign in noted else Progress()
+                statuses.append(self._status(campaign, header, decode(control, Control), progress))
+        return sorted(statuses, key=lambda status: status.submitted_at)
+
+    async def status(self, team: str | None, campaign: str) -> Status:
+        view = await self._fresh_view(team, campaign)
+        control, counts, searched_to = view.control, view.tally.counts(), view.tally.searched_to
+        if control.state != "running" and control.final_position is None:
+            control = msgspec.structs.replace(control, final_position=searched_to)
+        [notes] = (await self._store.read(Span(layout.named(layout.PROGRESS, campaign)))).spans
+        progress = decode(notes[0], Progress) if notes else Progress()
+        progress = msgspec.structs.replace(progress, counts=counts)
+        return self._status(campaign, view.header, control, progress)
+
+    async def campaign(self, team: str | None, campaign: str) -> Campaign:
+        await self._header(team, campaign)
+        [entries] = (await self._store.read(Span(layout.campaign_input(campaign)))).spans
+        if not entries:
+            raise NotFound(f"there is no campaign {campaign}")
+        return _parsed(decode(entries[0], bytes))
+
+    async def front(
+        self, team: str | None, campaign: str, stage: Stage, upto: int | None = None
+    ) -> bytes:
+        """A `Front` as JSON: of the whole log, or of its prefix that ends at `upto`."""
+        view = await self._fresh_view(team, campaign)
+        tally = view.tally
+        if upto is None:
+            upto = tally.position
+        elif upto > max(tally.position, view.cursor.revision):
+            raise InputError(
+                f"upto={upto} is in the future: the last result is at {tally.position}"
+            )
+        elif upto < tally.position:
+            tally = await self._tally_upto(view, upto)
+        part = tally.stages[stage]
+        front = Front(
+            campaign=campaign,
+            stage=stage,
+            simulator=view.header.simulators[stage],
+            upto=upto,
+            saved=part.saved,
+            failed=part.failed,
+            members=msgspec.Raw(part.members()),  # type: ignore[arg-type]
+        )
+        return msgspec.json.encode(front)
+
+    async def marked(self, team: str | None, campaign: str, stage: Stage) -> bytes:
+        """The textbook designs and users' own wirings, as a JSON list of results."""
+        view = await self._fresh_view(team, campaign)
+        return b"[%b]" % b",".join(view.tally.stages[stage].marked)
+
+    async def results(
+        self, team: str | None, campaign: str, stage: Stage | None, after: int = 0
+    ) -> AsyncGenerator[bytes, None]:
+        """JSON lines in position order, in pages that end at whole positions."""
+        header = await self._header(team, campaign)
+        async for page in Cursor.at_start(self._store, campaign, header.partitions).catch_up():
+            wanted = page.rows["position"] > after
+            if stage is not None:
+                wanted &= page.rows["stage"] == STAGES.index(stage)
+            if wanted.any():
+                yield b"\n".join([*page[wanted].lines(), b""])
+
+    async def lookup(self, team: str | None, campaign: str, stage: Stage, key: str) -> bytes | None:
+        """The saved result as JSON."""
+        await self._header(team, campaign)
+        return await self._index(campaign).by_key(stage, key) if is_key(key) else None
+
+    async def cable_list(self, team: str | None, campaign: str, sha256: str) -> str:
+        await self._header(team, campaign)
+        return (await read_blob(self._store, campaign, sha256)).decode(errors="replace")
+
+    async def _header(self, team: str | None, campaign: str) -> Header:
+        if campaign not in self._headers:
+            self._headers[campaign] = await read_header(self._store, campaign)
+        if team not in (None, self._headers[campaign].team):
+            raise NotFound(f"there is no campaign {campaign}")
+        return self._headers[campaign]
+
+    async def _fresh_view(self, team: str | None, campaign: str) -> View:
+        await self._header(team, campaign)
+        view = self._view(campaign)
+        await view.refresh()
+        return view
+
+    async def _tally_upto(self, view: View, upto: int) -> Tally:
+        tally = Tally.empty(view.header.partitions)
+        async for page in Cursor(self._store, view.campaign, tally.marks).catch_up():
+            tally.add(page[page.rows["position"] <= upto])
+            if page.rows["position"][-1] >= upto:
+                break
+        return tally
+
+    def _status(
+        self, campaign: str, header: Header, control: Control, progress: Progress
+    ) -> Status:
+        counts = progress.counts or Tally.empty(0).counts()
+        running = control.state == "running"
+        problems = [progress.message]
+        if running:
+            problems.append(self._context.workers.problem(header.simulators))
+        if counts.disagreements:
+            problems.append(
+                f"{counts.disagreements} repeated computations disagreed: check the workers"
+            )
+        return Status(
+            id=campaign,
+            name=header.name,
+            team=header.team,
+            state="queued" if running and progress.started_at is None else control.state,
+            stopped_because=control.stopped_because,
+            message="; ".join(filter(None, problems)) or None,
+            budget=control.budget,
+            saved=counts.saved,
+            failed=sum(counts.failed.values()),
+            duplicates=progress.duplicates,
+            repeated=counts.repeated,
+            disagreements=counts.disagreements,
+            rechecks_pending=progress.rechecks_pending if running else 0,
+            screens_per_s=progress.screens_per_s if running else None,
+            final_position=control.final_position,
+            archived=control.archived,
+            submitted_at=header.submitted_at,
+            started_at=progress.started_at,
+            finished_at=control.finished_at,
+            search=progress.trust,
+        )

@@ -1,0 +1,53 @@
+"""A server process: `python -m fabricsearch.service.server`, configured on standard input."""
+
+import asyncio
+import contextlib
+import gc
+import signal
+import socket
+
+import uvloop
+
+from fabricsearch.service.api.app import serve_api
+from fabricsearch.service.assembly import running
+from fabricsearch.service.logs import configure_logging
+from fabricsearch.service.node.config import ServerConfig, from_stdin
+from fabricsearch.service.settings import Settings
+from fabricsearch.store.etcd import EtcdStore
+
+
+async def _serve(config: ServerConfig) -> None:
+    stop = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
+    settings = Settings(
+        cluster=config.cluster, name=config.name, url=config.url, partitions=config.partitions
+    )
+    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
+    listener = socket.create_server((config.listen_host, config.listen_port), family=family)
+    async with contextlib.AsyncExitStack() as stack:
+        store = EtcdStore(config.etcd)
+        stack.push_async_callback(store.close)
+        server = await stack.enter_async_context(running(store, settings))
+        api = serve_api(
+            server,
+            store,
+            admin_token=config.admin_token,
+            worker_token=config.worker_token,
+            listener=listener,
+            tls=config.tls.server_context() if config.tls else None,
+        )
+        await stack.enter_async_context(api)
+        await stop.wait()
+
+
+def main() -> None:
+    """Serve until SIGTERM."""
+    config = from_stdin(ServerConfig)
+    configure_logging(config.name)
+    gc.freeze()
+    gc.set_threshold(20_000)
+    uvloop.run(_serve(config))
+
+
+if __name__ == "__main__":
+    main()

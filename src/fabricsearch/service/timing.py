@@ -1,0 +1,56 @@
+"""Time as the service measures it, and the terms of leases and claims."""
+
+import asyncio
+import contextlib
+
+TICK_S = 0.1
+RENEW_S = 1.0
+"""How often a worker renews its leases and claims, and repeats what has had no answer."""
+TERM_S = 5.0
+"""How long a lease or a claim lasts without renewal."""
+RECONNECT_S = 1.5
+"""How long it lasts after its worker's connection has closed."""
+
+
+class Clock:
+    """Seconds during which this process was running.
+
+    A process that was paused or starved has heard from nobody, and must not blame them for it.
+    """
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._ticked_at = self._loop.time()
+        self._counted_s = 0.0
+
+    def now(self) -> float:
+        return self._counted_s + min(self._loop.time() - self._ticked_at, 3 * TICK_S)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            self._counted_s, self._ticked_at = self.now(), self._loop.time()
+
+
+class Terms:
+    """Decides when what a worker holds has lapsed."""
+
+    def __init__(self) -> None:
+        self._left_at: dict[str, float] = {}
+
+    def left(self, worker: str, now: float) -> None:
+        """Note that the worker's connection has closed."""
+        self._left_at = {w: at for w, at in self._left_at.items() if now < at + TERM_S}
+        self._left_at[worker] = now
+
+    def lapsed(self, worker: str, renewed_at: float, now: float) -> bool:
+        left_at = self._left_at.get(worker, -1.0)
+        return now > renewed_at + TERM_S or renewed_at <= left_at < now - RECONNECT_S
+
+
+async def wait(event: asyncio.Event, timeout_s: float) -> None:
+    """Wait until the event is set or the time is up, and clear it."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+    event.clear()

@@ -1,0 +1,1 @@
+"""The worker agent: its decisions, and its connections to the servers."""

@@ -1,0 +1,99 @@
+"""Run a worker's state machine, over any kind of connection."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+
+from fabricsearch.service.outbox import Outbox
+from fabricsearch.service.pool.events import Event
+from fabricsearch.service.protocol import ToServer, WorkerFrame
+from fabricsearch.service.worker.machine import Pool, Worker
+
+log = logging.getLogger(__name__)
+
+_TICK_S = 0.02
+_RECONNECT_S = 0.3
+
+
+class Agent:
+    """Keeps a connection to every server. `seeds` are tried while it has none."""
+
+    def __init__(self, pool: Pool, seeds: Sequence[str], first_attempt: int) -> None:
+        self.cluster = ""
+        self._pool = pool
+        self._seeds = seeds
+        self._attempts = itertools.count(first_attempt)
+        self._worker = Worker(pool, self._attempts)
+        self._outboxes: dict[str, Outbox[ToServer]] = {}
+        self._heard: set[str] = set()
+        self._loop = asyncio.get_running_loop()
+        self._flush_is_due = False
+
+    async def run(self, converse: Callable[[str], Awaitable[None]]) -> None:
+        """`converse` holds one connection to a URL, and returns when it is lost."""
+        links: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                wanted = self._wanted()
+                for url in [url for url in links if url not in wanted]:
+                    links.pop(url).cancel()
+                for url in wanted:
+                    if url not in links:
+                        links[url] = group.create_task(_keep(converse, url))
+                self._worker.tick(self._loop.time())
+                self._flush()
+                await asyncio.sleep(_TICK_S)
+
+    @contextlib.contextmanager
+    def connected(self, url: str) -> Iterator[Outbox[ToServer]]:
+        outbox = self._outboxes[url] = Outbox()
+        try:
+            yield outbox
+        finally:
+            del self._outboxes[url]
+            self._heard.discard(url)
+            self._worker.connection(url, False, self._loop.time())
+
+    def receive(self, url: str, frame: WorkerFrame) -> None:
+        now = self._loop.time()
+        if frame.cluster != self.cluster:
+            if self._heard:
+                return  # One cluster at a time.
+            log.info("working for cluster %s", frame.cluster)
+            self._worker.abandon()
+            self.cluster, self._worker = frame.cluster, Worker(self._pool, self._attempts)
+        if url not in self._heard:
+            self._heard.add(url)
+            self._worker.connection(url, True, now)
+        for message in frame.messages:
+            self._worker.receive(url, message, now)
+        self._flush_soon()
+
+    def evaluated(self, event: Event) -> None:
+        self._worker.evaluated(event, self._loop.time())
+        self._flush_soon()
+
+    def _wanted(self) -> Sequence[str]:
+        servers = self._worker.routes.servers
+        return servers if self._heard.intersection(servers) else [*servers, *self._seeds]
+
+    def _flush_soon(self) -> None:
+        if not self._flush_is_due:
+            self._flush_is_due = True
+            self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._flush_is_due = False
+        self._worker.advance(self._loop.time())
+        for url, message in self._worker.outgoing:
+            if url in self._heard:
+                self._outboxes[url].put(message)
+        self._worker.outgoing.clear()
+
+
+async def _keep(converse: Callable[[str], Awaitable[None]], url: str) -> None:
+    while True:
+        await converse(url)
+        await asyncio.sleep(_RECONNECT_S)

@@ -1,0 +1,107 @@
+"""Which campaigns a worker asks for tasks, and in which order it starts them."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from fabricsearch.service.protocol import Ask
+from fabricsearch.service.timing import RENEW_S
+from fabricsearch.service.worker.job import Job
+from fabricsearch.service.worker.shares import Account, Shares
+
+BACKLOG_S = 0.05
+"""Work to keep waiting for each evaluator, on top of what the pool holds."""
+_TASK_WEIGHT_S = (0.004, 0.1)
+_SLOW_ANSWER_S = 0.2
+_BACK_OFF_S = (0.01, 0.25)
+
+
+@dataclass(eq=False)
+class Supply:
+    """A campaign, as a source of tasks."""
+
+    campaign: str
+    account: Account
+    breeder: str = ""
+    """The URL to ask, if it can be asked."""
+    text: bytes | None = None
+    needed_at: float = -math.inf
+    queue: deque[Job] = field(default_factory=deque)
+    quiet_until: float = 0
+    back_off_s: float = _BACK_OFF_S[0]
+
+    def weight_s(self) -> float:
+        """What a waiting task counts for in the backlog."""
+        return min(max(self.account.expected_s["screen"], _TASK_WEIGHT_S[0]), _TASK_WEIGHT_S[1])
+
+
+class _Asked(NamedTuple):
+    supply: Supply
+    ask: Ask
+    at: float
+    charged_s: float
+
+
+class Demand:
+    """Keeps a short backlog, drawn from whoever has had the least."""
+
+    def __init__(self, evaluators: int) -> None:
+        self.supplies: dict[str, Supply] = {}
+        self.shares = Shares()
+        self._evaluators = evaluators
+        self._asked: dict[int, _Asked] = {}
+        self._asks = 0
+
+    def supply(self, campaign: str, team: str) -> Supply:
+        if campaign not in self.supplies:
+            self.supplies[campaign] = Supply(campaign, Account(team))
+        return self.supplies[campaign]
+
+    def next_job(self) -> Job | None:
+        ready = [each for each in self.supplies.values() if each.queue and each.text is not None]
+        return min(ready, key=self._rank).queue.popleft() if ready else None
+
+    def asks(self, fine_held: int, now: float) -> list[tuple[str, Ask]]:
+        """No more re-checks are held than there are evaluators, so none waits for another."""
+        wanted_s = target_s = self._evaluators * BACKLOG_S
+        wanted_s -= sum(len(s.queue) * s.weight_s() for s in self.supplies.values() if s.queue)
+        wanted_s -= sum(a.ask.count * a.supply.weight_s() for a in self._asked.values())
+        if wanted_s < target_s / 4:
+            return []
+        fine = self._evaluators - fine_held - sum(a.ask.fine for a in self._asked.values())
+        open_now = [s for s in self.supplies.values() if s.breeder and now >= s.quiet_until]
+        asks = []
+        while open_now and wanted_s > 0:
+            supply = min(open_now, key=self._rank)
+            count = math.ceil(min(wanted_s, target_s / 2) / supply.weight_s())
+            self._asks += 1
+            ask = Ask(supply.campaign, self._asks, count, max(0, min(count, fine)))
+            charged_s = count * supply.account.expected_s["screen"]
+            self.shares.charge(supply.account, charged_s)
+            self._asked[ask.ask] = _Asked(supply, ask, now, charged_s)
+            wanted_s, fine = wanted_s - count * supply.weight_s(), fine - ask.fine
+            asks.append((supply.breeder, ask))
+        return asks
+
+    def answered(self, campaign: str, ask: int, tasks: int, now: float) -> None:
+        self._settle(ask)
+        if supply := self.supplies.get(campaign):
+            supply.quiet_until = now if tasks else now + supply.back_off_s
+            doubled_s = min(2 * supply.back_off_s, _BACK_OFF_S[1])
+            supply.back_off_s = _BACK_OFF_S[0] if tasks else doubled_s
+
+    def tick(self, now: float) -> None:
+        """A breeder that is slow to answer is left alone for a while, and others are asked."""
+        self.shares.fade([supply.account for supply in self.supplies.values()], now)
+        for number, asked in list(self._asked.items()):
+            if now > asked.at + _SLOW_ANSWER_S:
+                asked.supply.quiet_until = now + RENEW_S
+                self._settle(number)
+
+    def _settle(self, ask: int) -> None:
+        if asked := self._asked.pop(ask, None):
+            self.shares.charge(asked.supply.account, -asked.charged_s)
+
+    def _rank(self, supply: Supply) -> tuple[float, float]:
+        return self.shares.rank(supply.account)

@@ -1,0 +1,77 @@
+"""One leased task, on its way through a worker."""
+
+import math
+from dataclasses import dataclass
+from enum import Enum, auto
+
+import msgspec
+from msgspec.structs import replace
+
+from fabricsearch.fabric.design import Design
+from fabricsearch.search.task import Task
+from fabricsearch.service.log.batch import design_hash
+from fabricsearch.service.protocol import Claim, Hold, Submit, ToPartition
+from fabricsearch.simulate.result import SIMULATOR, Result
+
+
+class Phase(Enum):
+    WAITING = auto()
+    """For room in the pool, or for a text."""
+    KEYING = auto()
+    CLAIMING = auto()
+    SCORING = auto()
+    SUBMITTING = auto()
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    attempt: int
+    campaign: str
+    server: str
+    """The URL of the server that granted the lease."""
+    lease: str
+    task: Task
+    design: Design
+    """The task's, with the text of its cable list once that has come."""
+    charged_s: float | None
+    """What its campaign has been charged in advance, until that is settled."""
+    phase: Phase = Phase.WAITING
+    key: str = ""
+    granted: bool = False
+    """Whether it holds the claim on its key."""
+    result: Result | None = None
+    sent_at: float = -math.inf
+    retry_at: float = math.inf
+    strikes: int = 0
+    cpu_s: float = 0
+
+    def message(self) -> ToPartition | None:
+        """What its partition must hear, again and again until the job moves on."""
+        about = (self.campaign, self.task.stage, self.key, self.attempt)
+        if self.phase is Phase.SUBMITTING:
+            return Submit(*about, msgspec.Raw(msgspec.json.encode(self.result)))
+        if self.phase is Phase.CLAIMING:
+            return Claim(*about, self.task.source == "user")
+        return Hold(*about) if self.granted else None
+
+    def finish(self, result: Result) -> None:
+        task = self.task
+        self.result = replace(
+            result, design=task.design, source=task.source, known_as=task.known_as
+        )
+        self.phase = Phase.SUBMITTING
+
+    def fail(self, reason: str) -> None:
+        """A design that has no key is saved under its hash."""
+        task = self.task
+        self.key = task.key or self.key or design_hash(task.design).hex()
+        self.finish(
+            Result(
+                key=self.key,
+                stage=task.stage,
+                simulator=SIMULATOR[task.stage],
+                outcome="failed",
+                reason=reason[:2000] or "unknown",
+                design=task.design,
+            )
+        )

@@ -1,0 +1,109 @@
+"""A worker agent's WebSockets."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import socket
+import ssl
+from collections.abc import Callable
+from typing import Protocol
+
+import aiohttp
+import msgspec
+
+from fabricsearch.service.errors import sole_error
+from fabricsearch.service.node.config import WorkerConfig
+from fabricsearch.service.outbox import Outbox
+from fabricsearch.service.pool.events import Event
+from fabricsearch.service.protocol import (
+    MAX_FRAME_BYTES,
+    PATH,
+    PING_S,
+    VERSION,
+    Hello,
+    ServerFrame,
+    ToServer,
+    WorkerFrame,
+)
+from fabricsearch.service.worker.agent import Agent
+from fabricsearch.service.worker.machine import Pool
+from fabricsearch.simulate.result import SIMULATOR
+
+log = logging.getLogger(__name__)
+
+_FRAME = msgspec.json.Decoder(WorkerFrame)
+_CONNECT_S = 5
+
+
+class RunningPool(Pool, Protocol):
+    """A pool with processes to start and end."""
+
+    async def start(self) -> None: ...
+    async def failure(self) -> None: ...
+    async def close(self) -> None: ...
+
+
+async def work(
+    config: WorkerConfig, make_pool: Callable[[Callable[[Event], None]], RunningPool]
+) -> None:
+    """Work for the cluster until cancelled, or until the pool breaks."""
+    pool = make_pool(lambda event: agent.evaluated(event))
+    agent = Agent(pool, [url.rstrip("/") for url in config.servers], secrets.randbits(62))
+    await pool.start()
+    tls = ssl.create_default_context(cafile=config.ca) if config.ca else True
+    try:
+        with sole_error():
+            async with (
+                aiohttp.ClientSession(
+                    connector=aiohttp.TCPConnector(limit=0, ssl=tls),
+                    headers={"Authorization": f"Bearer {config.token}"},
+                    timeout=aiohttp.ClientTimeout(total=_CONNECT_S),
+                ) as session,
+                asyncio.TaskGroup() as group,
+            ):
+                group.create_task(pool.failure())
+                group.create_task(agent.run(_Links(agent, session, pool.processes).converse))
+    finally:
+        await pool.close()
+
+
+class _Links:
+    def __init__(self, agent: Agent, session: aiohttp.ClientSession, evaluators: int) -> None:
+        self._agent = agent
+        self._session = session
+        name = f"{socket.gethostname()}/{secrets.token_hex(6)}"
+        self._hello = msgspec.json.encode(Hello(VERSION, name, SIMULATOR, evaluators))
+        self._problems: dict[str, str] = {}
+
+    async def converse(self, url: str) -> None:
+        try:
+            async with self._session.ws_connect(
+                url + PATH, heartbeat=PING_S, max_msg_size=MAX_FRAME_BYTES
+            ) as link:
+                await link.send_bytes(self._hello)
+                problem = await self._listen(url, link)
+        except (aiohttp.ClientError, OSError, msgspec.MsgspecError) as error:
+            problem = str(error) or type(error).__name__
+        if self._problems.get(url) != problem:
+            self._problems[url] = problem
+            log.warning("no connection to %s: %s", url, problem)
+
+    async def _listen(self, url: str, link: aiohttp.ClientWebSocketResponse) -> str:
+        """Returns why the connection ended."""
+        with self._agent.connected(url) as outbox:
+            sending = asyncio.create_task(self._send(link, outbox))
+            try:
+                while (message := await link.receive()).type == aiohttp.WSMsgType.BINARY:
+                    self._agent.receive(url, _FRAME.decode(message.data))
+            finally:
+                sending.cancel()
+        return str(message.extra or "it closed")
+
+    async def _send(self, link: aiohttp.ClientWebSocketResponse, outbox: Outbox[ToServer]) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                messages = await outbox.take()
+                await link.send_bytes(
+                    msgspec.json.encode(ServerFrame(self._agent.cluster, messages))
+                )

@@ -1,0 +1,308 @@
+"""A worker agent's decisions, within one cluster. It has no sockets and no clock."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Protocol
+
+from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.service.log.layout import partition_of
+from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
+from fabricsearch.service.protocol import (
+    CLOSED,
+    Answer,
+    Busy,
+    Closed,
+    Go,
+    Need,
+    Release,
+    Renew,
+    Report,
+    Routes,
+    Stored,
+    Tasks,
+    Text,
+    ToPartition,
+    ToServer,
+    ToWorker,
+)
+from fabricsearch.service.timing import RENEW_S
+from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.job import Job, Phase
+from fabricsearch.simulate.result import SIMULATOR, Stage
+
+STRIKES = 3
+PARK_S = 0.25
+"""A job whose claim takes longer than this gives up its place in the pool."""
+_BUSY_AGAIN_S = 0.2
+_MOST_JOBS_AN_EVALUATOR = 200
+"""Stops work piling up while nothing can be saved."""
+
+
+class Pool(Protocol):
+    """The evaluators. These calls only give orders: outcomes come back later as events."""
+
+    processes: int
+    capacity: int
+
+    def key(self, task: int, campaign_json: bytes, design: Design) -> None: ...
+    def score(self, task: int, stage: Stage) -> None: ...
+    def drop(self, task: int) -> None: ...
+
+
+class Worker:
+    """Takes each job from lease to key, claim, score, submission and report.
+
+    After any event the shell calls `advance`, and sends what is in `outgoing` to each URL.
+    """
+
+    def __init__(self, pool: Pool, attempts: Iterator[int]) -> None:
+        self.outgoing: list[tuple[str, ToServer]] = []
+        self.routes = Routes(-1, [], [], {})
+        self._pool = pool
+        self._attempts = attempts
+        self._demand = Demand(pool.processes)
+        self._connected: set[str] = set()
+        self._jobs: dict[int, Job] = {}
+        self._pooled: set[int] = set()
+        self._urgent: list[Job] = []
+        """Users' jobs and those that hold a claim, which go before any campaign's queue."""
+        self._fine_held = 0
+        self._renewed_at = -math.inf
+
+    def connection(self, url: str, is_open: bool, now: float) -> None:
+        (self._connected.add if is_open else self._connected.discard)(url)
+        self._find_breeders()
+        if is_open:
+            self._renewed_at = -math.inf
+            for job in self._jobs.values():
+                if job.key and self._partition_url(job) == url:
+                    self._tell_partition(job, now)
+
+    def receive(self, url: str, message: ToWorker, now: float) -> None:
+        if isinstance(message, Tasks):
+            self._take_tasks(url, message, now)
+        elif isinstance(message, Routes):
+            self._take_routes(message, now)
+        elif isinstance(message, Text):
+            self._take_text(message)
+        elif job := self._jobs.get(message.attempt):
+            self._take_answer(job, message, now)
+
+    def evaluated(self, event: Event, now: float) -> None:
+        job = self._jobs[event.task]
+        job.cpu_s += event.cpu_s
+        if isinstance(event, Keyed):
+            self._keyed(job, event.key, now)
+            return
+        self._pooled.discard(job.attempt)
+        if isinstance(event, Refused):
+            self._end(job, Report(job.campaign, job.lease, "", event.limit, event.problem))
+            return
+        job.strikes += isinstance(event, Crashed)
+        if isinstance(event, Scored):
+            job.finish(event.result)
+        elif isinstance(event, Crashed) and job.strikes >= STRIKES:
+            job.fail(event.reason)
+        else:
+            self._start_again(job)
+            return
+        self._settle_account(job)
+        self._tell_partition(job, now)
+
+    def tick(self, now: float) -> None:
+        """Call this every few hundredths of a second."""
+        self._demand.tick(now)
+        for job in self._jobs.values():
+            if job.phase is Phase.CLAIMING and now > job.sent_at + PARK_S:
+                self._leave_pool(job)
+            if now >= job.retry_at:
+                self._tell_partition(job, now)
+        if now >= self._renewed_at + RENEW_S:
+            self._renewed_at = now
+            self._renew(now)
+
+    def advance(self, now: float) -> None:
+        """Fill the pool, and ask for more."""
+        while len(self._pooled) < self._pool.capacity and (job := self._next_job()):
+            text = self._demand.supplies[job.campaign].text
+            assert text is not None
+            job.phase = Phase.KEYING
+            self._pooled.add(job.attempt)
+            self._pool.key(job.attempt, text, job.design)
+        if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
+            self.outgoing += self._demand.asks(self._fine_held, now)
+
+    def abandon(self) -> None:
+        """Take every job out of the pool, for good."""
+        for job in self._jobs.values():
+            self._leave_pool(job)
+
+    def _take_routes(self, routes: Routes, now: float) -> None:
+        if routes.revision <= self.routes.revision:
+            return
+        before, self.routes = self.routes.partitions, routes
+        self._find_breeders()
+        if before != routes.partitions:
+            for job in self._jobs.values():
+                number = partition_of(job.key, len(routes.partitions))
+                if job.key and (not before or before[number] != routes.partitions[number]):
+                    self._tell_partition(job, now)
+
+    def _find_breeders(self) -> None:
+        for supply in self._demand.supplies.values():
+            supply.breeder = ""
+        for campaign, active in self.routes.campaigns.items():
+            if active.simulators == SIMULATOR and active.breeder.url in self._connected:
+                self._demand.supply(campaign, active.team).breeder = active.breeder.url
+
+    def _take_tasks(self, url: str, tasks: Tasks, now: float) -> None:
+        if tasks.ask is not None:
+            self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
+        for lease, task in tasks.leases.items():
+            supply = self._demand.supply(tasks.campaign, tasks.team)
+            expected_s = supply.account.expected_s[task.stage]
+            self._demand.shares.charge(supply.account, expected_s)
+            job = Job(
+                next(self._attempts), tasks.campaign, url, lease, task, task.design, expected_s
+            )
+            self._jobs[job.attempt] = job
+            self._fine_held += task.stage == "fine"
+            if tasks.ask is None or _missing_cables(job):
+                self._urgent.append(job)
+            else:
+                supply.queue.append(job)
+            self._ask_for_texts(job, now)
+
+    def _ask_for_texts(self, job: Job, now: float) -> None:
+        supply = self._demand.supplies[job.campaign]
+        url = job.server if job.server in self._connected else min(self._connected, default="")
+        if supply.text is None and now >= supply.needed_at + RENEW_S / 2:
+            supply.needed_at = now
+            self.outgoing.append((url, Need(job.campaign)))
+        if sha256 := _missing_cables(job):
+            self.outgoing.append((url, Need(job.campaign, sha256)))
+
+    def _take_text(self, text: Text) -> None:
+        supply = self._demand.supplies.get(text.campaign)
+        if supply and not text.sha256 and text.text is not None:
+            supply.text = text.text.encode()
+            return
+        for job in list(self._jobs.values()):
+            if job.campaign == text.campaign and text.sha256 in ("", _missing_cables(job)):
+                if text.text is None:
+                    self._end_closed(job)
+                else:
+                    job.design = CableList(csv=text.text)
+
+    def _take_answer(self, job: Job, answer: Answer, now: float) -> None:
+        """Once scoring has begun, only the answer to its submission matters."""
+        if job.phase not in (Phase.CLAIMING, Phase.SUBMITTING):
+            return
+        if isinstance(answer, Stored):
+            job.granted = False
+            self._end(job, Report(job.campaign, job.lease, job.key))
+        elif isinstance(answer, Closed):
+            self._end_closed(job)
+        elif isinstance(answer, Go | Busy):
+            if job.phase is Phase.CLAIMING:
+                self._take_verdict(job, isinstance(answer, Go), now)
+        elif job.result and job.result.outcome == "scored":
+            job.fail(f"its scores were refused: {answer.problem}")
+            self._tell_partition(job, now)
+
+    def _take_verdict(self, job: Job, go: bool, now: float) -> None:
+        job.granted = go
+        if not go:
+            self._leave_pool(job)
+            job.retry_at = now + _BUSY_AGAIN_S
+        elif job.attempt in self._pooled:
+            self._score(job)
+        else:
+            self._start_again(job)
+
+    def _keyed(self, job: Job, key: str, now: float) -> None:
+        if job.granted:
+            self._score(job)
+            return
+        job.key, job.phase = key, Phase.CLAIMING
+        if job.task.key not in (None, key):
+            self._leave_pool(job)
+            job.fail(f"its design was built again with another key, {key}")
+        self._tell_partition(job, now)
+
+    def _score(self, job: Job) -> None:
+        job.phase = Phase.SCORING
+        self._pool.score(job.attempt, job.task.stage)
+
+    def _start_again(self, job: Job) -> None:
+        job.phase = Phase.WAITING
+        self._urgent.append(job)
+
+    def _next_job(self) -> Job | None:
+        for job in self._urgent:
+            if self._demand.supplies[job.campaign].text is not None and not _missing_cables(job):
+                self._urgent.remove(job)
+                return job
+        return self._demand.next_job()
+
+    def _leave_pool(self, job: Job) -> None:
+        if job.attempt in self._pooled:
+            self._pooled.remove(job.attempt)
+            self._pool.drop(job.attempt)
+
+    def _settle_account(self, job: Job) -> None:
+        """Replace what the job was expected to take by what it took."""
+        if job.charged_s is None:
+            return
+        account = self._demand.supplies[job.campaign].account
+        self._demand.shares.charge(account, job.cpu_s - job.charged_s)
+        if job.result:
+            account.learn(job.task.stage, job.cpu_s)
+        self._fine_held -= job.task.stage == "fine"
+        job.charged_s = None
+
+    def _end_closed(self, job: Job) -> None:
+        """A breeder is told nothing: if the campaign goes on, the lease lapses."""
+        closed = Report(job.campaign, job.lease, limit=CLOSED)
+        self._end(job, closed if job.task.source == "user" and not job.task.key else None)
+
+    def _end(self, job: Job, report: Report | None) -> None:
+        self._leave_pool(job)
+        self._settle_account(job)
+        del self._jobs[job.attempt]
+        if job.phase is Phase.WAITING:
+            queue = self._demand.supplies[job.campaign].queue
+            (self._urgent if job in self._urgent else queue).remove(job)
+        if job.granted:
+            self._send(job, Release(job.campaign, job.task.stage, job.key, job.attempt))
+        if report:
+            self.outgoing.append((job.server, report))
+
+    def _tell_partition(self, job: Job, now: float) -> None:
+        if message := job.message():
+            job.sent_at, job.retry_at = now, now + RENEW_S
+            self._send(job, message)
+
+    def _send(self, job: Job, message: ToPartition) -> None:
+        self.outgoing.append((self._partition_url(job), message))
+
+    def _partition_url(self, job: Job) -> str:
+        partitions = self.routes.partitions
+        return partitions[partition_of(job.key, len(partitions))].url if partitions else ""
+
+    def _renew(self, now: float) -> None:
+        leases = defaultdict(list)
+        for job in self._jobs.values():
+            leases[job.server, job.campaign].append(job.lease)
+            self._ask_for_texts(job, now)
+        self.outgoing += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
+        wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
+        for campaign in self._demand.supplies.keys() - wanted:
+            del self._demand.supplies[campaign]
+
+
+def _missing_cables(job: Job) -> str:
+    """The hash of the cable list that the job still lacks, if any."""
+    design = job.design
+    return design.sha256 if isinstance(design, CableList) and not design.csv else ""
