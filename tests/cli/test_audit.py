@@ -1,0 +1,96 @@
+"""The audit passes an honest campaign, and catches each fault that is planted in one."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.cli.audit import audit, non_dominated
+from fabricsearch.fabric.design import CableList
+from fabricsearch.report.records import Front, Status
+from fabricsearch.simulate.result import Result
+
+
+def random_results(seed, count):
+    draw = random.Random(seed)
+    return [
+        Result(
+            key=f"{n:032x}",
+            stage="screen",
+            simulator="s",
+            position=n + 1,
+            design=CableList(),
+            cost=draw.randint(1, 6),
+            step_time_s=draw.randint(1, 6) / 7,
+            resilience=draw.randint(-2, 3) / 3,
+        )
+        for n in range(count)
+    ]
+
+
+def naive_front(results):
+    def dominates(a, b):
+        gains = (b.cost - a.cost, b.step_time_s - a.step_time_s, a.resilience - b.resilience)
+        return min(gains) >= 0 and max(gains) > 0
+
+    return [r for r in results if not any(dominates(other, r) for other in results)]
+
+
+class Records:
+    def __init__(self):
+        self.log = random_results(seed=1, count=40)
+        self.members = naive_front(self.log)
+        self.budget = self.counted = 40
+
+    def status(self):
+        saved = {"screen": self.counted, "fine": 0}
+        ending = {"state": "done", "stopped_because": "budget"}
+        return Status(id="c", name="n", team="t", budget=self.budget, saved=saved, **ending)
+
+    def front(self, stage):
+        saved, members = (40, self.members) if stage == "screen" else (0, [])
+        return Front(
+            campaign="c", stage=stage, simulator="s", upto=40, saved=saved, members=members
+        )
+
+    def results(self):
+        return iter(self.log)
+
+    def dominated(self):
+        return next(result for result in self.log if result not in self.members)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_its_front_is_the_definition_s_with_ties(seed):
+    results = random_results(seed, count=seed * 3)
+    assert sorted(non_dominated(results), key=lambda r: r.key) == naive_front(results)
+
+
+def test_an_honest_campaign_passes_even_while_it_saves_more():
+    records = Records()
+    records.log.append(replace(records.log[0], key="f" * 32, position=41, cost=0))
+    assert audit(records).problems == []
+
+
+PLANTED = {
+    "misses": lambda r: r.members.pop(),
+    "dominated or unsaved": lambda r: r.members.append(r.dominated()),
+    "differ from the saved": lambda r: r.members.append(replace(r.members.pop(), cost=0)),
+    "lists a member twice": lambda r: r.members.append(r.members[0]),
+    "Saved twice": lambda r: r.log.append(replace(r.log[0], position=41)),
+    "prefix has 39": lambda r: r.log.remove(r.dominated()),
+    "Out of position order": lambda r: r.log.reverse(),
+    "out of range": lambda r: r.log.append(replace(r.log.pop(), resilience=1.5)),
+    "another simulator": lambda r: r.log.append(replace(r.log.pop(), simulator="t")),
+    "stopped on its budget": lambda r: setattr(r, "budget", 41),
+    "status counts 41": lambda r: setattr(r, "counted", 41),
+}
+
+
+@pytest.mark.parametrize("problem", PLANTED)
+def test_it_catches(problem):
+    records = Records()
+    PLANTED[problem](records)
+    found = audit(records)
+    assert not found.ok
+    assert problem in "\n".join(found.problems)

@@ -1,0 +1,158 @@
+"""The client against servers that misbehave on purpose."""
+
+import json
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
+
+import msgspec
+import pytest
+
+from fabricsearch.client import Client, InputError, ServiceError, Unreachable
+from fabricsearch.fabric.design import CableList
+from fabricsearch.report.records import Status
+from fabricsearch.simulate.result import Result
+
+STATUS = msgspec.json.encode(
+    Status(id="c1", name="n", team="t", state="done", budget=1, saved={"screen": 1, "fine": 0})
+)
+RESULTS = [
+    Result(key=f"{n:032x}", stage="screen", simulator="s", position=10 + n // 3, design=CableList())
+    for n in range(12)
+]
+
+
+@pytest.fixture
+def serve():
+    """Starts a server that answers with `respond(handler)`, and gives its URL."""
+    servers = []
+
+    def start(respond):
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def handle_any(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                self.close_connection = True
+                respond(self)
+
+            do_GET = do_POST = do_DELETE = handle_any
+
+            def log_message(self, *arguments):
+                pass
+
+        servers.append(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=servers[-1].serve_forever, args=[0.01], daemon=True).start()
+        return f"http://127.0.0.1:{servers[-1].server_port}"
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def dead_url():
+    with socket.socket() as bound:  # Ours, and never listening.
+        bound.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{bound.getsockname()[1]}"
+
+
+def answer(status, body):
+    def respond(handler):
+        handler.send_response(status)
+        handler.send_header("Content-Length", str(len(body)))
+        handler.send_header("Connection", "close")
+        handler.end_headers()
+        handler.wfile.write(body)
+
+    return respond
+
+
+def error(status, text):
+    return answer(status, json.dumps({"error": text}).encode())
+
+
+def stream(cut_at=None):
+    def respond(handler):
+        after = int(parse_qs(urlsplit(handler.path).query)["after"][0])
+        body = msgspec.json.Encoder().encode_lines(r for r in RESULTS if r.position > after)
+        body = body[:cut_at]
+        handler.send_response(200)
+        handler.send_header("Transfer-Encoding", "chunked")
+        handler.send_header("Connection", "close")
+        handler.end_headers()
+        handler.wfile.write(b"%x\r\n%b\r\n" % (len(body), body) if body else b"")
+        handler.wfile.write(b"0\r\n\r\n" if cut_at is None else b"")
+
+    return respond
+
+
+def test_it_passes_over_dead_refusing_and_silent_servers(serve, dead_url):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        servers = [
+            dead_url,
+            serve(error(503, "no majority")),
+            f"http://127.0.0.1:{silent.getsockname()[1]}",
+            serve(answer(200, STATUS)),
+        ]
+        with Client(servers, "token") as client:
+            assert client.campaign("c1").status().id == "c1"
+
+
+def test_when_none_answers_it_gives_each_server_s_reason(serve, dead_url):
+    with Client([dead_url, serve(error(503, "no majority"))], "token", patience_s=0.01) as client:
+        with pytest.raises(Unreachable, match=f"(?s){dead_url}: .*refused.*no majority"):
+            client.campaigns()
+
+
+def test_a_submission_whose_answer_was_lost_is_repeated_under_the_same_key(serve):
+    keys = []
+
+    def hang_up(handler):
+        keys.append(handler.headers["Idempotency-Key"])
+
+    def accept(handler):
+        hang_up(handler)
+        answer(200, STATUS)(handler)
+
+    with Client([serve(hang_up), serve(accept)], "token") as client:
+        client.submit({"name": "x"})
+        client.submit({"name": "x"})
+    assert keys[0] == keys[1] != keys[2]
+
+
+def test_a_stream_cut_anywhere_resumes_without_a_gap_or_a_repeat(serve):
+    line = len(msgspec.json.encode(RESULTS[0])) + 1
+    whole = serve(stream())
+    for cut_at in [0, 1, line, 3 * line, 3 * line + 5, 4 * line, 5 * line - 1, 12 * line]:
+        with Client([serve(stream(cut_at)), whole], "token") as client:
+            assert list(client.campaign("c1").results()) == RESULTS, cut_at
+
+
+def test_a_stream_that_keeps_breaking_is_an_error_and_not_a_short_answer(serve):
+    with Client(serve(stream(cut_at=10)), "token", patience_s=0.01) as client:
+        with pytest.raises(Unreachable):
+            list(client.campaign("c1").results())
+
+
+def test_a_deletion_that_got_through_before_its_answer_was_lost_succeeds(serve):
+    gone = serve(error(404, "no such campaign"))
+    with Client([serve(lambda handler: None), gone], "token") as client:
+        client.campaign("c1").delete()
+        with pytest.raises(ServiceError, match="no such campaign"):
+            client.campaign("c1").delete()
+
+
+def test_a_mistake_is_not_tried_again(serve):
+    with Client([serve(error(422, "one\ntwo")), serve(answer(200, STATUS))], "token") as client:
+        with pytest.raises(InputError) as refusal:
+            client.submit({})
+    assert refusal.value.problems == ("one", "two")
+
+
+@pytest.mark.parametrize(("servers", "token"), [("host:7400", "t"), (",", "t"), ("http://h", "é")])
+def test_settings_that_cannot_work_are_refused_before_any_request(servers, token):
+    with pytest.raises(InputError):
+        Client(servers, token)

@@ -1,0 +1,94 @@
+"""The commands that need no service."""
+
+import csv
+import subprocess
+import sys
+from decimal import Decimal
+
+import pytest
+
+from tests.cli.support import small, write_campaign
+
+
+@pytest.fixture
+def file(tmp_path):
+    return write_campaign(tmp_path / "c.yaml", small())
+
+
+def test_help_loads_no_heavy_library():
+    script = "import sys, fabricsearch.cli.main; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert not {"numpy", "numba", "pydantic", "aiohttp", "httpx", "rich.console"} & set(loaded)
+
+
+def test_init_writes_a_valid_campaign_and_overwrites_nothing(tmp_path, command):
+    assert command("init", tmp_path / "c.yaml").status == 0
+    assert "rail-optimized" in command("check", tmp_path / "c.yaml", "--json").json["textbook"]
+    assert command("init", tmp_path / "c.yaml").status == 2
+
+
+def test_the_schema_is_json(command):
+    assert "hardware" in command("schema").json["required"]
+
+
+def test_a_mistake_is_plain_text_on_standard_error(tmp_path, command):
+    file = write_campaign(tmp_path / "c.yaml", small(**{"\x1b[2J[bold]": 1}))
+    outcome = command("check", file, "--json")
+    assert (outcome.status, outcome.out) == (2, "")
+    assert "c.yaml" in outcome.err
+    assert "[bold]" in outcome.err
+    assert "\x1b" not in outcome.err
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["check", "missing.yaml"],
+        ["check", "."],
+        ["evaluate", "FILE", "no-such-family"],
+        ["evaluate", "FILE", "bcube"],
+        ["evaluate", "FILE", "0123abcd"],
+        ["evaluate", "FILE", "FILE"],
+        ["export", "FILE", "zcube", "--format", "pdf", "--out", "x"],
+        ["export", "FILE", "zcube", "--format", "bom", "--out", "."],
+        ["front", "."],
+        ["front", "FILE"],
+        ["status", "c1"],
+        ["list"],
+    ],
+)
+def test_ordinary_mistakes_exit_with_status_2(file, command, monkeypatch, arguments):
+    monkeypatch.chdir(file.parent)
+    monkeypatch.delenv("FABRICSEARCH_SERVERS", raising=False)
+    outcome = command(*[file if argument == "FILE" else argument for argument in arguments])
+    assert (outcome.status, outcome.out) == (2, "")
+    assert outcome.err
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+def test_every_way_to_name_a_wiring_gives_the_same_result(file, command, stage):
+    named = command("evaluate", file, "zcube", "--stage", stage, "--json")
+    assert (named.json["stage"], named.json["known_as"]) == (stage, "zcube")
+    assert named.json["apl"] < named.json["apl_fail"]
+    assert named.json["breakdown"]
+    saved, cables = file.with_name("result.json"), file.with_name("cables.csv")
+    saved.write_text(named.out)
+    assert command("export", file, saved, "--format", "cables", "--out", cables).status == 0
+    for design in (saved, cables):
+        again = command("evaluate", file, design, "--stage", stage, "--json").json
+        assert again | {"design": None} == named.json | {"design": None}
+
+
+def test_the_bill_adds_up_to_the_cost(file, command):
+    bom = file.with_name("bom.csv")
+    assert command("export", file, "hpn", "--format", "bom", "--out", bom).status == 0
+    total = sum(Decimal(row["total"]) for row in csv.DictReader(bom.read_text().splitlines()))
+    assert total == Decimal(str(command("evaluate", file, "hpn", "--json").json["cost"]))
+
+
+def test_designs_are_shown_as_text(file, command):
+    key = command("evaluate", file, "hpn", "--json").json["key"]
+    for arguments in (["evaluate", file], ["explain", file], ["compare", file, "zcube"]):
+        outcome = command(*arguments, "hpn")
+        assert outcome.status == 0
+        assert key[:8] in outcome.out

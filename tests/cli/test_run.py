@@ -1,0 +1,100 @@
+"""`run`, on real processes."""
+
+import json
+import os
+import signal
+
+import psutil
+import pytest
+
+from fabricsearch.client import Saved
+from tests.cli.support import ended, small, spawn, until, write_campaign
+
+FILES = "status.json front.json front-screen.json front.csv results.jsonl report.html".split()
+
+
+def screened(folder):
+    status = folder / "status.json"
+    return json.loads(status.read_text())["saved"]["screen"] if status.exists() else 0
+
+
+def finish(*arguments):
+    with spawn("run", *arguments, "--workers", 2) as process:
+        out, err = process.communicate()
+    assert process.returncode == 0, err
+    return out, err
+
+
+def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command):
+    file, out = write_campaign(tmp_path / "c.yaml", small(evaluations=999)), tmp_path / "out"
+    printed, progress = finish(file, "--out", out, "--evaluations", 60)
+    assert all((out / name).stat().st_size for name in FILES)
+    assert str(out / "report.html") in printed
+    assert "60 of 60 screened" in progress
+    assert "\x1b" not in printed + progress
+    first = list(Saved(out).results())
+    assert sum(result.stage == "screen" for result in first) == 60
+    best = Saved(out).front().members[0]
+    assert best.key[:8] in printed
+
+    status = json.loads(finish(file, "--out", out, "--evaluations", 100, "--json")[0])
+    assert (status["state"], status["saved"]["screen"]) == ("done", 100)
+    assert list(Saved(out).results())[: len(first)] == first
+    assert command("audit", out, "--json").json["ok"]
+    assert (
+        command("export", out, best.key[:8], "--format", "bom", "--out", tmp_path / "b").status == 0
+    )
+    assert len(Saved(out).frame("screen")) == 100
+
+    dearer = small(evaluations=100)
+    dearer["hardware"]["switches"][1]["price"] += 1000
+    write_campaign(file, dearer)
+    before = {name: (out / name).read_bytes() for name in FILES}
+    refusal = command("run", file, "--out", out)
+    assert refusal.status == 2
+    assert "hardware.switches[1].price changed" in refusal.err
+    assert before == {name: (out / name).read_bytes() for name in FILES}
+
+    finish(file, "--out", tmp_path / "new", "--from", out)
+    reused = {r.key for r in Saved(tmp_path / "new").results("screen") if r.source != "search"}
+    assert reused >= {result.key for result in Saved(out).results("screen")}
+
+
+def test_an_interrupted_run_leaves_nothing_running_and_resumes(tmp_path, command):
+    file, out = write_campaign(tmp_path / "c.yaml", small(evaluations=100_000)), tmp_path / "out"
+    counts = [0]
+    for number, status in [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)]:
+        with spawn("run", file, "--out", out, "--workers", 2) as process:
+            until(lambda: process.poll() is not None or screened(out) > counts[-1])
+            assert command("run", file, "--out", out).err.startswith("Another run is using")
+            children = psutil.Process(process.pid).children(recursive=True)
+            (os.killpg if number == signal.SIGINT else os.kill)(process.pid, number)
+            _, err = process.communicate()
+        assert process.returncode == status, err
+        assert "Traceback" not in err + (out / "service.log").read_text()
+        assert len(children) >= 5
+        until(lambda: all(map(ended, children)), 30)  # noqa: B023
+        counts.append(screened(out))
+    assert counts == sorted(set(counts))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["--evaluations", 0], "--evaluations: "),
+        (["--seed", -1], "--seed: "),
+        (["--from", "nowhere"], "not the folder of a run"),
+    ],
+)
+def test_a_bad_option_is_refused(tmp_path, command, arguments, message):
+    file = write_campaign(tmp_path / "c.yaml", small())
+    outcome = command("run", file, "--out", tmp_path / "out", *arguments)
+    assert (outcome.status, outcome.out) == (2, "")
+    assert message in outcome.err
+
+
+def test_someone_else_s_files_are_not_overwritten(tmp_path, command):
+    file = write_campaign(tmp_path / "c.yaml", small())
+    (tmp_path / "report.html").write_text("mine")
+    assert command("run", file, "--out", tmp_path).status == 2
+    assert (tmp_path / "report.html").read_text() == "mine"
