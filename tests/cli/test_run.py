@@ -10,7 +10,14 @@ import pytest
 from fabricsearch.client import Saved
 from tests.cli.support import ended, small, spawn, until, write_campaign
 
-FILES = "status.json front.json front-screen.json front.csv results.jsonl report.html".split()
+FILES = [
+    "status.json",
+    "front.json",
+    "front-screen.json",
+    "front.csv",
+    "results.jsonl",
+    "report.html",
+]
 
 
 def screened(folder):

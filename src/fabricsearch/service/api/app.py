@@ -18,6 +18,7 @@ from fabricsearch.service.api.openapi import openapi_schema, package_version
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
+from fabricsearch.service.assembly import Server
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.store.base import Span, Store, Unavailable
 
@@ -29,7 +30,7 @@ _METRICS = web.AppKey("metrics", Metrics)
 
 @contextlib.asynccontextmanager
 async def serve_api(
-    server: "Server",
+    server: Server,
     store: Store,
     *,
     admin_token: str,
