@@ -92,7 +92,7 @@ class RawEncoding:
         return RawWiring(sizes, between, within)
 
     def overload(self, wiring: RawWiring) -> float:
-        """In octaves, how far the layers' mean bandwidths exceed any part's. 0 if they might fit."""
+        """In octaves, how far the layers' bandwidths exceed any part's. 0 if they might fit."""
         gbps = [0.0] * LAYERS
         for between in wiring.between:
             each = between.links * between.gbps

@@ -75,7 +75,7 @@ class Explorer:
 
     def duplicate(self, task: Task, key: str) -> None:
         """The task's wiring turned out to be that of a result that is already saved."""
-        if task.stage == "screen" and self._screening.pop(task.design, None):
+        if task.stage == "screen" and self._end_screen(task):
             self.duplicates += 1
             self._fruitless += 1
             self._note_known(task, key)
@@ -84,7 +84,7 @@ class Explorer:
         """The task's wiring cannot be built within the named limit."""
         if task.stage == "fine":
             self._rechecks.abandon(task)
-        elif self._screening.pop(task.design, None):
+        elif self._end_screen(task):
             self._refusals[limit] += 1
             self._fruitless += 1
 
@@ -92,7 +92,7 @@ class Explorer:
         """Nobody is working on the task any more, so hand it out again."""
         if task.stage == "fine":
             self._rechecks.give_back(task)
-        elif self._screening.pop(task.design, None):
+        elif self._end_screen(task):
             self._waiting.appendleft(task)
 
     def extend(self, budget: int) -> None:
@@ -128,6 +128,10 @@ class Explorer:
         refusals = self._refusals or self._proposer.dead_ends
         limits = [limit for limit, _ in refusals.most_common() if limit != "ports"] or ["ports"]
         return f"no wiring that the search tried can be built; they broke: {', '.join(limits)}"
+
+    def _end_screen(self, task: Task) -> bool:
+        """False if the task was not in flight."""
+        return self._screening.pop(task.design, None) is not None
 
     def _screen_limit(self) -> int:
         cap = self._max_in_flight or max(LEAST_IN_FLIGHT, self.budget // 100)

@@ -14,7 +14,7 @@ from fabricsearch.fabric.shape import (
 )
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.legal import Legal, with_ports
-from fabricsearch.fabric.space.values import Choose, DeadEnd, ladder
+from fabricsearch.fabric.space.values import Choose, DeadEnd, counts
 
 _ANY = 1 << 30
 
@@ -116,11 +116,11 @@ class Layout:
         members = ceil_div(self._sizes[tier], stride)
         # A smaller ring is a mesh, and a global dimension of one group has nothing to join.
         if wish.kind == "mesh":
-            sizes = legal.dimension_sizes(members, 2, legal.free_ports(load, gbps) + 1)
+            sizes = counts(2, min(members, legal.free_ports(load, gbps) + 1))
         elif wish.kind == "ring":
-            sizes = legal.dimension_sizes(members, 4, members)
+            sizes = counts(4, members)
         else:
-            sizes = legal.dimension_sizes(members, 2, members // 2)
+            sizes = counts(2, members // 2)
         size = choose(sizes, wish.size)
         ports = dimension_ports(Dimension(wish.kind, gbps, size, stride), self._sizes[tier])
         links = choose(legal.link_counts(load, gbps, ports), wish.links)
@@ -140,7 +140,7 @@ class Layout:
         upper_block = upper_pod // planes
         room = legal.free_ports(loads[upper], gbps) * upper_block // block
         most = min(room, legal.free_ports(loads[lower], gbps))
-        uplinks = choose(ladder(most), wish.uplinks)
+        uplinks = choose(counts(1, most), wish.uplinks)
         loads[lower] = with_ports(loads[lower], gbps, uplinks)
         loads[upper] = with_ports(loads[upper], gbps, ceil_div(block * uplinks, upper_block))
         return Bundle(lower, upper, gbps, uplinks, pod_size, planes, plane_stride, upper_stride)

@@ -7,7 +7,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.catalogue import Catalogue, Ports, ports_fit
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.fabric.space.values import Values, between, divisors, ladder
+from fabricsearch.fabric.space.values import Values, between, counts, divisors
 
 
 @cache
@@ -61,8 +61,8 @@ class Legal:
 
     def copies(self, gpu_load: Ports, gbps: int) -> Values:
         """Numbers of further ports that a GPU's NICs can have at this speed."""
-        counts = range(1, self._most_nic_ports + 1)
-        return tuple(n for n in counts if self._nics_fit(with_ports(gpu_load, gbps, n)))
+        more = range(1, self._most_nic_ports + 1)
+        return tuple(n for n in more if self._nics_fit(with_ports(gpu_load, gbps, n)))
 
     def _nics_fit(self, gpu_load: Ports) -> bool:
         try:
@@ -87,14 +87,12 @@ class Legal:
         """GPUs that a switch takes from each fold."""
         whole = ceil_div(self._gpus, stride * fold)
         most = min(self.free_ports((), gbps) // fold, whole - (fold > 1))
-        aligned = (span // stride for span in self._spans if span % stride == 0)
-        return between(2, most, ladder(most), aligned)
+        return counts(2, most)
 
     def pod_sizes(self, size: int, unit: int) -> Values:
         """Pods of whole units, or of equal parts of one. The last value is the whole tier."""
         units = ceil_div(size, unit)
-        counts = between(1, units, ladder(units // 2), divisors(units))
-        return between(2, units * unit, divisors(unit), (unit * count for count in counts))
+        return between(2, units * unit, divisors(unit), range(unit, (units + 1) * unit, unit))
 
     def planes(self, pod_size: int, width: int) -> Values:
         """Plane counts that leave two switches in a block, and repeat within `width` switches."""
@@ -109,7 +107,7 @@ class Legal:
 
     def link_counts(self, load: Ports, gbps: int, ports_each: int = 1) -> Values:
         """Numbers of links that fit, if each takes `ports_each` ports."""
-        return ladder(self.free_ports(load, gbps) // ports_each)
+        return counts(1, self.free_ports(load, gbps) // ports_each)
 
     def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
         """Switches above a block, from the fewest that have the ports to four for each uplink.
@@ -117,15 +115,9 @@ class Legal:
         A multiple of the uplinks is left out, as it splits the block into planes.
         """
         links = block * uplinks
-        full = [ceil_div(links, m.ports[gbps]) for m in self._models if gbps in m.ports]
-        most = min(4 * uplinks, links // 2)
-        counts = between(min(full), most, ladder(most), divisors(uplinks), full)
-        return tuple(count for count in counts if count == uplinks or count % uplinks)
+        fitting = counts(ceil_div(links, self.free_ports((), gbps)), min(4 * uplinks, links // 2))
+        return tuple([count for count in fitting if count == uplinks or count % uplinks])
 
     def dimension_strides(self, tier_size: int, unit: int) -> Values:
         """Distances between the members of a dimension."""
         return between(1, tier_size // 2, divisors(tier_size), divisors(unit))
-
-    def dimension_sizes(self, members: int, least: int, most: int) -> Values:
-        """Group sizes for a dimension over `members` switches."""
-        return between(least, min(members, most), divisors(members), ladder(members))

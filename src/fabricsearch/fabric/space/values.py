@@ -34,9 +34,9 @@ def ladder_step(number: int) -> int:
 
 
 @cache
-def ladder(most: int) -> Values:
-    """1 to 16, then eight rungs an octave (18, 20 ... 32, 36 ...), and `most` itself."""
-    return tuple(n for n in range(1, most + 1) if n == most or n % ladder_step(n) == 0)
+def counts(least: int, most: int) -> Values:
+    """Every number within the bounds."""
+    return tuple(range(least, most + 1))
 
 
 def between(least: int, most: int, *groups: Iterable[int]) -> Values:

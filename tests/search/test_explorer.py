@@ -1,0 +1,149 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.baselines import baselines
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.explorer import LEAST_IN_FLIGHT, Explorer
+from fabricsearch.search.front import front_of
+from tests.search.world import World, scored, small_campaign
+
+UNSEEDED = {"start_from_known": False}
+
+
+def keys(results):
+    return {result.key for result in results}
+
+
+@pytest.mark.parametrize(("budget", "workers"), [(1, 8), (50, 1), (500, 200)])
+def test_it_saves_exactly_the_budget_and_rechecks_the_whole_front(budget, workers):
+    world = World(small_campaign())
+    explorer = Explorer(world.campaign, budget)
+    asked = world.run(explorer, workers)
+    assert explorer.stopped_because == "budget"
+    assert len(world.results("screen")) == explorer.spent == budget
+    assert len(set(asked)) == len(asked)
+    assert keys(front_of(world.results("screen"))) <= keys(world.results("fine"))
+
+
+def test_every_textbook_wiring_is_rechecked_under_its_name():
+    world = World(small_campaign())
+    world.run(Explorer(world.campaign, 200), workers=30)
+    names = {result.key: result.known_as for result in world.results("fine")}
+    assert all(names[build.candidate.wiring.key] for build in baselines(world.campaign))
+
+
+def test_without_start_from_known_nothing_comes_from_the_textbook():
+    world = World(small_campaign(search=UNSEEDED))
+    world.run(Explorer(world.campaign, 100))
+    assert {(result.source, result.known_as) for result in world.log} == {("search", None)}
+
+
+def test_screens_in_flight_are_capped():
+    for budget, cap in [(10, 10), (1000, LEAST_IN_FLIGHT), (20_000, 200)]:
+        assert len(list(iter(Explorer(small_campaign(), budget).ask, None))) == cap
+
+
+def test_a_lost_task_comes_again_once_however_often_it_is_reported():
+    explorer = Explorer(small_campaign(), 3)
+    tasks = list(iter(explorer.ask, None))
+    explorer.lost(tasks[1])
+    explorer.lost(tasks[1])
+    assert list(iter(explorer.ask, None)) == [tasks[1]]
+
+
+def test_a_lost_recheck_comes_again_and_holds_up_the_end():
+    world = World(small_campaign())
+    explorer = Explorer(world.campaign, 1)
+    world.carry_out(explorer.ask(), explorer)
+    assert explorer.ask(fine=False) is None
+    recheck = explorer.ask()
+    explorer.lost(recheck)
+    assert explorer.stopped_because is None
+    assert world.run(explorer) == [recheck]
+    assert explorer.stopped_because == "budget"
+
+
+def test_failed_results_count_but_users_and_reused_ones_do_not():
+    explorer = Explorer(small_campaign(search=UNSEEDED), 1)
+    explorer.tell(scored("own", 1, 1, 1, source="user"))
+    explorer.tell(scored("old", 2, 2, 0, source="reused"))
+    task = explorer.ask(fine=False)
+    assert explorer.spent == 0
+    explorer.tell(replace(scored("bad", None, None, None, design=task.design), outcome="failed"))
+    assert explorer.spent == 1
+    assert [task.key for task in iter(explorer.ask, None)] == ["own"]
+
+
+def test_a_tiny_space_is_saved_whole_and_ends_as_exhausted():
+    world = World(small_campaign(gpus=16, ports=8, nic_ports=1, max_tiers=1))
+    explorer = Explorer(world.campaign, 100_000)
+    world.run(explorer, workers=8)
+    every_key = set()
+    for genome in filter(None, Space(world.campaign).everything()):
+        try:
+            every_key.add(assemble(genome, world.campaign).wiring.key)
+        except Unbuildable:
+            continue
+    assert explorer.stopped_because == "exhausted"
+    assert len(every_key) > 20
+    assert sorted(result.key for result in world.results("screen")) == sorted(every_key)
+
+
+@pytest.mark.parametrize("limit", [{"max_cost": 1000}, {"max_switches": 2}, {"max_watts": 50}])
+def test_with_nothing_buildable_the_message_names_the_limit(limit):
+    world = World(small_campaign(nic_ports=1, max_tiers=2, **limit))
+    explorer = Explorer(world.campaign, 100)
+    world.run(explorer)
+    assert explorer.stopped_because == "exhausted"
+    assert next(iter(limit)) in explorer.message
+
+
+def test_a_successor_breeds_on_from_the_log_and_repeats_nothing():
+    world = World(small_campaign())
+    world.run(Explorer(world.campaign, 900), workers=20, until=lambda: len(world.log) >= 600)
+    successor = Explorer(world.campaign, 900)
+    for result in world.log:
+        successor.tell(result)
+    saved = {(result.stage, result.design) for result in world.log}
+    asked = world.run(successor, workers=20)
+    assert not saved & {(task.stage, task.design) for task in asked}
+    assert len(world.results("screen")) == 900
+    assert successor.stopped_because == "budget"
+
+
+def test_a_finished_log_needs_nothing_more_until_it_is_extended():
+    world = World(small_campaign())
+    world.run(Explorer(world.campaign, 300), workers=20)
+    successor = Explorer(world.campaign, 300)
+    for result in world.log:
+        successor.tell(result)
+    assert successor.ask() is None
+    assert successor.stopped_because == "budget"
+    successor.extend(400)
+    assert successor.stopped_because is None
+    world.run(successor, workers=20)
+    assert len(world.results("screen")) == 400
+    assert keys(front_of(world.results("screen"))) <= keys(world.results("fine"))
+
+
+def test_proposals_depend_on_the_seed_and_not_on_string_hashing():
+    script = (
+        "import sys; from fabricsearch.search.explorer import Explorer;"
+        "from tests.search.world import World, small_campaign;"
+        "campaign = small_campaign(search={'seed': int(sys.argv[1])});"
+        "print(World(campaign).run(Explorer(campaign, 600), workers=10))"
+    )
+
+    def proposals(seed, hash_seed):
+        environment = {**os.environ, "PYTHONHASHSEED": hash_seed}
+        command = [sys.executable, "-c", script, seed]
+        return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[2])
+
+    assert proposals("1", "1") == proposals("1", "2") != proposals("2", "1")

@@ -1,0 +1,94 @@
+"""Small campaigns, and a stand-in for workers that builds real wirings but invents their scores."""
+
+import json
+from random import Random
+
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.simulate.result import SIMULATOR, Result
+
+GENOME = Genome((Attached(400, 8),))
+
+
+def small_campaign(gpus=64, server=8, ports=16, nic_ports=2, search=None, **limits):
+    document = {
+        "name": "small",
+        "cluster": {"gpus": gpus, "gpus_per_server": server},
+        "hardware": {
+            "switches": [{"name": "s", "price": 7000, "watts": 300, "ports": {400: ports}}],
+            "nics": [{"name": "n", "ports": nic_ports, "gbps": 400, "price": 1700, "watts": 20}],
+            "cables": [
+                {"name": "dac", "gbps": 400, "max_m": 3, "price": 160},
+                {"name": "optic", "gbps": 400, "max_m": 500, "price": 1300, "watts": 18},
+            ],
+        },
+        "workloads": [
+            {
+                "name": "w",
+                "model": {"layers": 4, "hidden": 1024, "seq_len": 1024},
+                "global_batch": gpus,
+            }
+        ],
+        "limits": limits,
+        "search": search or {},
+    }
+    return parse_campaign(json.dumps(document).encode())
+
+
+def scored(key, cost, step_time_s, resilience, stage="screen", **fields):
+    return Result(
+        key=str(key),
+        stage=stage,
+        simulator=SIMULATOR[stage],
+        cost=cost,
+        step_time_s=step_time_s,
+        resilience=resilience,
+        **{"design": GENOME, **fields},
+    )
+
+
+class World:
+    """Carries out tasks and keeps the log, with one result for each stage and key."""
+
+    def __init__(self, campaign):
+        self.campaign = campaign
+        self.log = []
+        self._saved = set()
+
+    def results(self, stage):
+        return [result for result in self.log if result.stage == stage]
+
+    def carry_out(self, task, explorer):
+        try:
+            _, wiring, bill = assemble(task.design, self.campaign)
+        except Unbuildable as error:
+            explorer.unbuildable(task, error.limit)
+            return
+        if (task.stage, wiring.key) in self._saved:
+            explorer.duplicate(task, wiring.key)
+            return
+        luck = Random(wiring.key)
+        step_time_s = 1 + 100 / bill.links + luck.random() / 10
+        resilience = 1 - 1 / bill.switches - luck.random() / 10
+        if task.stage == "fine":
+            step_time_s *= 1 + luck.random() / 100
+        fields = {"design": task.design, "source": task.source, "known_as": task.known_as}
+        self._saved.add((task.stage, wiring.key))
+        self.log.append(
+            scored(wiring.key, bill.cost, step_time_s, resilience, task.stage, **fields)
+        )
+        explorer.tell(self.log[-1])
+
+    def run(self, explorer, workers=1, until=lambda: False):
+        """Finish tasks in a shuffled order. Returns them in the order that they were asked."""
+        random, asked, running = Random(0), [], []
+        while not until():
+            while len(running) < workers and (task := explorer.ask()):
+                asked.append(task)
+                running.append(task)
+            if not running:
+                break
+            self.carry_out(running.pop(random.randrange(len(running))), explorer)
+        return asked
