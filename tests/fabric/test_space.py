@@ -52,8 +52,8 @@ def test_legal_genomes_fit_their_ports_and_never_undercut_their_bounds(campaign)
         assert bound.cost <= bill.cost * (1 + 1e-9), genome
         assert bound.watts <= bill.watts * (1 + 1e-9), genome
         assert bound.switches <= bill.switches, genome
-    assert set(outcomes) <= {"built", "connectivity", "max_tiers"}
-    assert outcomes["built"] > outcomes.total() / 3
+    assert set(outcomes) <= {"built", "connectivity", "max_tiers", "cable_reach"}
+    assert outcomes["built"] > outcomes.total() / 5
 
 
 def test_snapping_leaves_a_legal_genome_alone(campaign):

@@ -4,6 +4,7 @@ from collections import Counter
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.space.space import tier_depths
 
 
 def family_of(design: Design) -> str:
@@ -17,7 +18,8 @@ def family_of(design: Design) -> str:
     speeds = " + ".join(f"{count}x{gbps}G" for gbps, count in sorted(ports.items()))
     patterns = {"rails" if tier.stride > 1 else "top-of-rack" for tier in attached}
     parts = [f"{speeds} a GPU", " and ".join(sorted(patterns))]
-    parts.append("1 tier" if len(design.tiers) == 1 else f"{len(design.tiers)} tiers")
+    depth = max(tier_depths(design))
+    parts.append("1 tier" if depth == 1 else f"{depth} tiers")
     if design.bundles or any(tier.dimensions for tier in design.tiers):
         parts.append("side links")
     return ", ".join(parts)

@@ -31,6 +31,7 @@ class Proposer:
         self._sweep = self._space.everything()
         self._brood: list[Parent] = []
         self._scored = 0
+        self._tries = _BREEDING_TRIES
 
     @property
     def dead_ends(self) -> Counter[str]:
@@ -50,11 +51,13 @@ class Proposer:
 
     def propose(self) -> Genome | None:
         """A new genome, or None if there is none left."""
-        for _ in range(_BREEDING_TRIES):
+        for _ in range(self._tries):
             if (genome := self._breed()) and genome not in self._seen:
+                self._tries = min(_BREEDING_TRIES, 2 * self._tries)
                 self._seen.add(genome)
                 return genome
         # Breeding finds only repeats, so the space is small: go through all of it.
+        self._tries = self._tries // 2 + 1
         for _, genome in zip(range(_MAX_BARREN_STEPS), self._sweep, strict=False):
             if genome and genome not in self._seen:
                 self._seen.add(genome)

@@ -6,6 +6,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.catalogue import Ports
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import (
+    MAX_SWITCHES,
     attached_size,
     ceil_div,
     dimension_ports,
@@ -14,9 +15,11 @@ from fabricsearch.fabric.shape import (
 )
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.legal import Legal, with_ports
-from fabricsearch.fabric.space.values import Choose, DeadEnd, counts
+from fabricsearch.fabric.space.values import Choose, DeadEnd, Values, counts
 
 _ANY = 1 << 30
+_MOST_SPEED_UP = 4
+"""No set of links has more than this many times the bandwidth of all the GPUs' ports."""
 
 
 class Layout:
@@ -29,7 +32,8 @@ class Layout:
         self._bounds = bounds
         self._choose = choose
         self._gpu_load: Ports = ()
-        self._span = 1
+        self._spans: Values = ()
+        self._gpu_gbps = 0
         self._tiers: list[Attached | Upper] = []
         self._sizes: list[int] = []
         self._units: list[int] = []
@@ -58,7 +62,7 @@ class Layout:
         legal, choose = self._legal, self._choose
         gbps = choose(legal.nic_speeds(self._gpu_load), wish.gbps)
         copies = choose(legal.copies(self._gpu_load, gbps), wish.copies)
-        strides = legal.strides(self._span)
+        strides = legal.strides(self._spans)
         if spanning:
             # Every server must reach every switch of some plane, so one switch takes a whole rail.
             stride = choose(tuple([s for s in strides if s <= self._server]), wish.stride)
@@ -71,7 +75,8 @@ class Layout:
             run = choose(legal.runs(gbps, stride, fold), wish.group // fold)
         tier = Attached(gbps, run * fold, copies, stride, fold)
         self._gpu_load = with_ports(self._gpu_load, gbps, copies)
-        self._span = run * stride
+        self._spans += (run * stride,)
+        self._gpu_gbps += gbps * copies
         self._open_tier(attached_size(tier, self._gpus), stride * copies, gbps, tier.group)
         return tier
 
@@ -79,7 +84,7 @@ class Layout:
         legal, choose, parent = self._legal, self._choose, wish.parent
         gbps = choose(legal.link_speeds(self._loads[parent]), wish.gbps)
         pod_size, planes, plane_stride, block = self._blocks(wish, parent, spanning)
-        uplinks = choose(legal.link_counts(self._loads[parent], gbps), wish.uplinks)
+        uplinks = choose(counts(1, self._spare_ports(parent, gbps)), wish.uplinks)
         switches = choose(legal.upper_switches(gbps, block, uplinks), wish.switches)
         tier = Upper(parent, gbps, uplinks, switches, pod_size, planes, plane_stride)
         self._loads[parent] = with_ports(self._loads[parent], gbps, uplinks)
@@ -91,6 +96,13 @@ class Layout:
         self._sizes.append(size)
         self._units.append(unit)
         self._loads.append(((gbps, downlinks),))
+        if sum(self._sizes) > min(MAX_SWITCHES, self._legal.most_switches(self._gpu_load)):
+            raise DeadEnd
+
+    def _spare_ports(self, tier: int, gbps: int) -> int:
+        """Ports on each switch of a tier that one set of links may take."""
+        useful = _MOST_SPEED_UP * self._gpus * self._gpu_gbps // (gbps * self._sizes[tier])
+        return min(self._legal.free_ports(self._loads[tier], gbps), max(1, useful))
 
     def _blocks(
         self, wish: Upper | Bundle, lower: int, spanning: bool
@@ -116,14 +128,14 @@ class Layout:
         members = ceil_div(self._sizes[tier], stride)
         # A smaller ring is a mesh, and a global dimension of one group has nothing to join.
         if wish.kind == "mesh":
-            sizes = counts(2, min(members, legal.free_ports(load, gbps) + 1))
+            sizes = counts(2, min(members, self._spare_ports(tier, gbps) + 1))
         elif wish.kind == "ring":
             sizes = counts(4, members)
         else:
             sizes = counts(2, members // 2)
         size = choose(sizes, wish.size)
         ports = dimension_ports(Dimension(wish.kind, gbps, size, stride), self._sizes[tier])
-        links = choose(legal.link_counts(load, gbps, ports), wish.links)
+        links = choose(counts(1, self._spare_ports(tier, gbps) // ports), wish.links)
         self._loads[tier] = with_ports(load, gbps, links * ports)
         return Dimension(wish.kind, gbps, size, stride, links)
 
@@ -132,14 +144,13 @@ class Layout:
         lower, upper = wish.lower, wish.upper
         gbps = choose(legal.link_speeds(loads[lower], loads[upper]), wish.gbps)
         pod_size, planes, plane_stride, block = self._blocks(wish, lower, spanning=False)
-        upper_pod = self._sizes[upper] // pod_count(pod_size, self._sizes[lower])
-        if upper_pod < planes:
-            raise DeadEnd
+        upper_pod = ceil_div(self._sizes[upper], pod_count(pod_size, self._sizes[lower]))
         upper_strides = legal.plane_strides(upper_pod, planes, _ANY) or (1,)
         upper_stride = choose(upper_strides, wish.upper_plane_stride)
-        upper_block = upper_pod // planes
+        last_pod = self._sizes[upper] % upper_pod or upper_pod
+        upper_block = last_pod // (planes * upper_stride) * upper_stride
         room = legal.free_ports(loads[upper], gbps) * upper_block // block
-        most = min(room, legal.free_ports(loads[lower], gbps))
+        most = min(room, self._spare_ports(lower, gbps))
         uplinks = choose(counts(1, most), wish.uplinks)
         loads[lower] = with_ports(loads[lower], gbps, uplinks)
         loads[upper] = with_ports(loads[upper], gbps, ceil_div(block * uplinks, upper_block))

@@ -9,6 +9,8 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
 
+_FEW_SWITCHES = 16
+
 
 @cache
 def with_ports(load: Ports, gbps: int, ports: int) -> Ports:
@@ -74,9 +76,9 @@ class Legal:
         """Speeds at which a GPU can have another port."""
         return tuple(gbps for gbps in self.speeds if self.copies(gpu_load, gbps))
 
-    def strides(self, earlier_span: int) -> Values:
+    def strides(self, earlier_spans: Values) -> Values:
         """Strides that fit the servers or the jobs, or that cross an earlier tier's groups."""
-        return between(1, self._gpus // 2, self._spans, [earlier_span])
+        return between(1, self._gpus // 2, self._spans, earlier_spans)
 
     def folds(self, gbps: int, stride: int) -> Values:
         """Folds that leave at least two runs of two in a period. Any other repeats a stride."""
@@ -105,9 +107,12 @@ class Legal:
         most = min(width, pod_size // 2) // planes
         return between(1, most, divisors(pod_size // planes))
 
-    def link_counts(self, load: Ports, gbps: int, ports_each: int = 1) -> Values:
-        """Numbers of links that fit, if each takes `ports_each` ports."""
-        return counts(1, self.free_ports(load, gbps) // ports_each)
+    def most_switches(self, gpu_load: Ports) -> int:
+        """Half as many again as a four-tier Clos of the smallest switch would have."""
+        return _FEW_SWITCHES + sum(
+            11 * self._gpus * ports // min(m.ports[gbps] for m in self._models if gbps in m.ports)
+            for gbps, ports in gpu_load
+        )
 
     def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
         """Switches above a block, from the fewest that have the ports to four for each uplink.

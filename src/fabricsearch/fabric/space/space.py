@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import combinations, pairwise, product
+from itertools import combinations, pairwise, permutations, product
 from random import Random
 from typing import Literal, NamedTuple
 
@@ -95,11 +95,8 @@ class Space:
 
     def allows(self, wish: Genome) -> bool:
         """Whether the structure is within the space, and within `max_tiers`."""
-        depths: list[int] = []
-        dimensions = 0
-        for tier in wish.tiers:
-            depths.append(1 if isinstance(tier, Attached) else depths[tier.parent] + 1)
-            dimensions += len(tier.dimensions)
+        depths = tier_depths(wish)
+        dimensions = sum([len(tier.dimensions) for tier in wish.tiers])
         return (
             len(depths) <= self._scope.tiers
             and max(depths) <= self._max_depth
@@ -120,6 +117,14 @@ class Space:
                         yield from _with_side_links(tiers, self._scope)
 
 
+def tier_depths(genome: Genome) -> list[int]:
+    """Each tier's height above the GPUs, along its parents."""
+    depths: list[int] = []
+    for tier in genome.tiers:
+        depths.append(1 if isinstance(tier, Attached) else depths[tier.parent] + 1)
+    return depths
+
+
 def blank_upper(parent: int) -> Upper:
     """A wish for one block with all the uplinks that fit, and as few switches as will do."""
     return Upper(parent, MOST, MOST, 1)
@@ -138,11 +143,11 @@ def with_dimension(
 
 
 def _with_side_links(tiers: tuple[Attached | Upper, ...], scope: Scope) -> Iterator[Genome]:
-    pairs = [blank_bundle(*pair) for pair in combinations(range(len(tiers)), 2)]
+    pairs = [blank_bundle(*pair) for pair in permutations(range(len(tiers)), 2)]
     places = list(product(range(len(tiers)), DIMENSION_KINDS))
     for bundles, dimensions in product(range(scope.bundles + 1), range(scope.dimensions + 1)):
         for chosen, added in product(
-            combinations(pairs, bundles), product(places, repeat=dimensions)
+            product(pairs, repeat=bundles), product(places, repeat=dimensions)
         ):
             if all(first[0] <= second[0] for first, second in pairwise(added)):
                 linked = list(tiers)
