@@ -6,7 +6,6 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.catalogue import Ports
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import (
-    MAX_SWITCHES,
     attached_size,
     ceil_div,
     dimension_ports,
@@ -96,7 +95,7 @@ class Layout:
         self._sizes.append(size)
         self._units.append(unit)
         self._loads.append(((gbps, downlinks),))
-        if sum(self._sizes) > min(MAX_SWITCHES, self._legal.most_switches(self._gpu_load)):
+        if sum(self._sizes) > self._legal.most_switches():
             raise DeadEnd
 
     def _spare_ports(self, tier: int, gbps: int) -> int:

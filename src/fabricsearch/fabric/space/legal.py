@@ -6,7 +6,7 @@ from functools import cache
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.catalogue import Catalogue, Ports, ports_fit
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
 
 _FEW_SWITCHES = 16
@@ -107,12 +107,18 @@ class Legal:
         most = min(width, pod_size // 2) // planes
         return between(1, most, divisors(pod_size // planes))
 
-    def most_switches(self, gpu_load: Ports) -> int:
-        """Half as many again as a four-tier Clos of the smallest switch would have."""
-        return _FEW_SWITCHES + sum(
-            11 * self._gpus * ports // min(m.ports[gbps] for m in self._models if gbps in m.ports)
-            for gbps, ports in gpu_load
+    def most_switches(self) -> int:
+        """Half as many again as the largest four-tier Clos of the catalogue would have."""
+        gpu_ports = [
+            (gbps, self._gpus * max(self.copies((), gbps))) for gbps in self.nic_speeds(())
+        ]
+        largest = max(
+            ports // model.ports[gbps]
+            for gbps, ports in gpu_ports
+            for model in self._models
+            if gbps in model.ports
         )
+        return min(MAX_SWITCHES, _FEW_SWITCHES + 11 * largest)
 
     def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
         """Switches above a block, from the fewest that have the ports to four for each uplink.
