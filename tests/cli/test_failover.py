@@ -102,9 +102,11 @@ def test_it_passes_over_dead_refusing_and_silent_servers(serve, dead_url):
 
 
 def test_when_none_answers_it_gives_each_server_s_reason(serve, dead_url):
-    with Client([dead_url, serve(error(503, "no majority"))], "token", patience_s=0.01) as client:
-        with pytest.raises(Unreachable, match=f"(?s){dead_url}: .*refused.*no majority"):
-            client.campaigns()
+    with (
+        Client([dead_url, serve(error(503, "no majority"))], "token", patience_s=0.01) as client,
+        pytest.raises(Unreachable, match=f"(?s){dead_url}: .*refused.*no majority"),
+    ):
+        client.campaigns()
 
 
 def test_a_submission_whose_answer_was_lost_is_repeated_under_the_same_key(serve):
@@ -132,9 +134,11 @@ def test_a_stream_cut_anywhere_resumes_without_a_gap_or_a_repeat(serve):
 
 
 def test_a_stream_that_keeps_breaking_is_an_error_and_not_a_short_answer(serve):
-    with Client(serve(stream(cut_at=10)), "token", patience_s=0.01) as client:
-        with pytest.raises(Unreachable):
-            list(client.campaign("c1").results())
+    with (
+        Client(serve(stream(cut_at=10)), "token", patience_s=0.01) as client,
+        pytest.raises(Unreachable),
+    ):
+        list(client.campaign("c1").results())
 
 
 def test_a_deletion_that_got_through_before_its_answer_was_lost_succeeds(serve):
@@ -146,9 +150,11 @@ def test_a_deletion_that_got_through_before_its_answer_was_lost_succeeds(serve):
 
 
 def test_a_mistake_is_not_tried_again(serve):
-    with Client([serve(error(422, "one\ntwo")), serve(answer(200, STATUS))], "token") as client:
-        with pytest.raises(InputError) as refusal:
-            client.submit({})
+    with (
+        Client([serve(error(422, "one\ntwo")), serve(answer(200, STATUS))], "token") as client,
+        pytest.raises(InputError) as refusal,
+    ):
+        client.submit({})
     assert refusal.value.problems == ("one", "two")
 
 
