@@ -69,7 +69,8 @@ class EvaluatorPool:
 
     async def failure(self) -> None:
         """Never return, but raise if the pool breaks, as when a new template fails the proof."""
-        await asyncio.shield(asyncio.gather(*self._loops))
+        for loop in (await asyncio.wait(self._loops, return_when=asyncio.FIRST_COMPLETED))[0]:
+            loop.result()
 
     def key(self, task: int, campaign_json: bytes, design: Design) -> None:
         """Build a wiring. `campaign_json` is a checked campaign's `model_dump_json`."""
