@@ -1,6 +1,6 @@
 """The contract of a store: ordered keys, one revision counter and guarded transactions."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 MAX_OPERATIONS = 128
@@ -102,9 +102,6 @@ class Store(Protocol):
         The transaction is sent once. After `Unavailable` it may still land at any later time.
         One that changes nothing takes no new revision, and returns the latest.
         """
-
-    def watch(self, span: Span) -> AsyncIterator[list[Entry]]:
-        """Hints of what is written from now on. Any may be missed; a deletion has no value."""
 
     async def usage(self) -> Usage:
         """How full the store is."""

@@ -62,18 +62,6 @@ class _TransactionReply(Reply):
     responses: tuple[_Outcome, ...] = ()
 
 
-class _Event(msgspec.Struct):
-    kv: _Pair
-
-
-class _Events(Reply):
-    events: tuple[_Event, ...] = ()
-
-
-class _WatchLine(msgspec.Struct):
-    result: _Events
-
-
 class _Deadline:
     """How long to wait for one answer.
 
@@ -106,7 +94,6 @@ class EtcdStore:
         self._endpoints = list(config.endpoints)
         self._reads = _Deadline()
         self._commits = _Deadline()
-        self._watches: set[aiohttp.ClientResponse] = set()
 
     async def read(self, *spans: Span) -> Snapshot:
         check_spans(spans)
@@ -127,27 +114,6 @@ class EtcdStore:
         request = {"compare": list(map(_compare, transaction.guards)), "success": deletes + puts}
         reply = await self._call("kv/txn", request, _TransactionReply, repeatable=False)
         return reply.header.revision if reply.succeeded else None
-
-    async def watch(self, span: Span) -> AsyncIterator[list[Entry]]:
-        while not self._gateway.session.closed:
-            endpoint = self._endpoints[0]
-            with contextlib.suppress(aiohttp.ClientError, OSError, ValueError, Unavailable):
-                async with self._gateway.session.post(
-                    f"{endpoint}/v3/watch",
-                    data=msgspec.json.encode({"create_request": _bounds(span)}),
-                    headers=NEEDS_LEADER,
-                    timeout=aiohttp.ClientTimeout(connect=1, sock_read=30),
-                ) as stream:
-                    self._watches.add(stream)
-                    try:
-                        async for line in _lines(stream):
-                            events = msgspec.json.decode(line, type=_WatchLine, strict=False).result
-                            self._gateway.check(events.header)
-                            if events.events:
-                                yield [event.kv.entry() for event in events.events]
-                    finally:
-                        self._watches.discard(stream)
-            await asyncio.sleep(0.1)
 
     async def usage(self) -> Usage:
         status = await self._call("maintenance/status", {}, Status, repeatable=True)
@@ -205,11 +171,9 @@ class EtcdStore:
                 return reply
 
     def _leave(self, endpoint: str) -> None:
-        """Put a member that failed last in line. Watches follow, since a hung one says nothing."""
-        if self._endpoints[0] == endpoint and len(self._endpoints) > 1:
+        """Put a member that failed last in line."""
+        if self._endpoints[0] == endpoint:
             self._endpoints.append(self._endpoints.pop(0))
-            for stream in self._watches:
-                stream.close()
 
 
 def _bounds(span: Span) -> dict[str, object]:
@@ -220,14 +184,3 @@ def _compare(guard: Guard) -> dict[str, object]:
     if guard.value is None:
         return {"key": guard.key, "target": "VERSION", "version": 0}
     return {"key": guard.key, "target": "VALUE", "value": guard.value}
-
-
-async def _lines(stream: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
-    """Lines of any length, unlike the stream's own `readline`."""
-    pending = bytearray()
-    async for chunk in stream.content.iter_any():
-        *ends, rest = chunk.split(b"\n")
-        for end in ends:
-            yield bytes(pending) + end
-            pending.clear()
-        pending += rest

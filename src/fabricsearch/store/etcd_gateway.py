@@ -9,7 +9,7 @@ import msgspec
 from fabricsearch.store.base import StoreFull, Unavailable
 from fabricsearch.store.tls import Tls
 
-NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
+_NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
 """Makes a member that has no leader refuse at once, before it proposes anything."""
 _REFUSED_UNTRIED = ("no leader", "not supported for learner", "too many requests")
 
@@ -51,9 +51,7 @@ class Status(Reply, rename="camel"):
     db_size: int = 0
     db_size_in_use: int = 0
     raft_index: int = 0
-    raft_term: int = 0
     raft_applied_index: int = 0
-    is_learner: bool = False
 
 
 Answer = TypeVar("Answer", bound=Reply)
@@ -66,24 +64,26 @@ class Gateway:
         self._cluster_id = cluster_id
         connector = aiohttp.TCPConnector(ssl=tls.client_context() if tls else True, limit=0)
         self.session = aiohttp.ClientSession(
-            connector=connector, timeout=aiohttp.ClientTimeout(), read_bufsize=2**20
+            connector=connector, timeout=aiohttp.ClientTimeout(), read_bufsize=2**20, headers=_NEEDS_LEADER
         )
 
-    async def call(
-        self,
-        url: str,
-        request: object,
-        answer: type[Answer],
-        timeout_s: float,
-        *,
-        needs_leader: bool = True,
-    ) -> Answer:
+    async def call(self, url: str, request: object, answer: type[Answer], timeout_s: float) -> Answer:
         """Send `request` once, and take the answer only if it comes from this cluster."""
-        headers = NEEDS_LEADER if needs_leader else None
+        body = await self.post(url, request, timeout_s)
+        try:
+            decoded = msgspec.json.decode(body, type=answer, strict=False)
+        except msgspec.DecodeError as error:
+            raise Unavailable(f"{url} did not answer as etcd does: {error}") from error
+        if decoded.header.cluster_id != self._cluster_id:
+            raise Unavailable(f"{url} belongs to another cluster")
+        return decoded
+
+    async def post(self, url: str, request: object, timeout_s: float) -> bytes:
+        """Send `request` once, and return the answer's body."""
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self.session.post(url, data=msgspec.json.encode(request), headers=headers) as reply,
+                self.session.post(url, data=msgspec.json.encode(request)) as reply,
             ):
                 body = await reply.read()
         except aiohttp.ClientConnectorError as error:
@@ -94,17 +94,7 @@ class Gateway:
             raise Unavailable(f"the connection to {url} broke: {error}") from error
         if not reply.ok:
             raise _refusal(body)
-        try:
-            decoded = msgspec.json.decode(body, type=answer, strict=False)
-        except msgspec.DecodeError as error:
-            raise Unavailable(f"{url} did not answer as etcd does: {error}") from error
-        self.check(decoded.header)
-        return decoded
-
-    def check(self, header: Header) -> None:
-        """Refuse an answer from any other cluster, such as the one that a restore replaced."""
-        if header.cluster_id != self._cluster_id:
-            raise Unavailable(f"a member of another etcd cluster ({header.cluster_id:x}) answered")
+        return body
 
     async def close(self) -> None:
         """Close every connection."""

@@ -49,7 +49,6 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._mark = path.with_name(f"{path.name}-mark")
-        self._watchers: dict[asyncio.Queue[list[Entry]], Span] = {}
         self._thread = ThreadPoolExecutor(1, "store")
         path.parent.mkdir(parents=True, exist_ok=True)
         with self._explained():
@@ -66,22 +65,7 @@ class SqliteStore:
 
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.check()
-        revision, changes = await self._run(lambda: self._commit(transaction))
-        for queue, span in self._watchers.items():
-            start, end = _bounds(span)
-            hints = [entry for entry in changes if start <= entry.key < end]
-            if hints and not queue.full():
-                queue.put_nowait(hints)
-        return revision
-
-    async def watch(self, span: Span) -> AsyncIterator[list[Entry]]:
-        queue: asyncio.Queue[list[Entry]] = asyncio.Queue(1024)
-        self._watchers[queue] = span
-        try:
-            while True:
-                yield await queue.get()
-        finally:
-            del self._watchers[queue]
+        return await self._run(lambda: self._commit(transaction))
 
     async def usage(self) -> Usage:
         disk = shutil.disk_usage(self._path)
@@ -128,34 +112,35 @@ class SqliteStore:
         rows = self._db.execute(query, (*_bounds(span), span.limit or -1))
         return [self._checked(row) for row in rows]
 
-    def _commit(self, transaction: Transaction) -> tuple[int | None, list[Entry]]:
+    def _commit(self, transaction: Transaction) -> int | None:
         for key, expected in transaction.guards:
             if next((entry.value for entry in self._select(Span(key))), None) != expected:
-                return None, []
+                return None
         with self._mark.open("r+b") as mark:
             mark.write(self._revision.to_bytes(8))
         revision = self._revision + 1
         written = [Entry(key, value, revision) for key, value in transaction.puts]
         with self._db:
-            deleted = [row for span in transaction.deletes for row in self._delete(span)]
-            replaced = [row for entry in written for row in self._delete(Span(entry.key))]
+            deleted = [each for span in transaction.deletes for each in self._delete(span)]
+            replaced = [each for entry in written for each in self._delete(Span(entry.key))]
             if not written and not deleted:
-                return self._revision, []
+                return self._revision
             rows = [(entry.key, _checksum(entry), revision, entry.value) for entry in written]
             self._db.executemany("INSERT INTO entries VALUES (?, ?, ?, ?)", rows)
-            growth = sum(row[1] for row in rows) - sum(row[1] for row in deleted + replaced)
+            growth = sum(row[1] for row in rows) - sum(deleted + replaced)
             self._db.execute(
                 "UPDATE head SET revision = ?, checksum_total = checksum_total + ?",
                 (revision, growth),
             )
         self._revision = revision
-        return revision, [Entry(key, b"", revision) for key, _ in deleted] + written
+        return revision
 
-    def _delete(self, span: Span) -> list[tuple[bytes, int]]:
-        rows = self._db.execute(f"SELECT key, checksum {_IN_SPAN}", _bounds(span)).fetchall()
+    def _delete(self, span: Span) -> list[int]:
+        """Delete a span, and return its entries' checksums."""
+        rows = self._db.execute(f"SELECT checksum {_IN_SPAN}", _bounds(span)).fetchall()
         if rows:
             self._db.execute(f"DELETE {_IN_SPAN}", _bounds(span))
-        return rows
+        return [checksum for (checksum,) in rows]
 
     def _checked(self, row: tuple[bytes, bytes, int, int]) -> Entry:
         entry = Entry(*row[:3])

@@ -1,0 +1,260 @@
+"""Commands that create, run and look after a cluster."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.output import JsonOption, note, print_json, say, show
+
+if TYPE_CHECKING:
+    from fabricsearch.service.node.address import Address
+    from fabricsearch.service.node.admin import Admin
+    from fabricsearch.service.node.bundle import Plan
+
+app = typer.Typer()
+cluster = typer.Typer(help="Create, run and look after a cluster.", no_args_is_help=True)
+app.add_typer(cluster, name="cluster")
+
+Data = Annotated[Path, typer.Option("--data", metavar="DIR", help="The cluster's folder.")]
+Name = Annotated[str, typer.Argument(help="A node's name, such as n2.")]
+NewHost = Annotated[
+    str | None, typer.Argument(metavar="[HOST[:PORT]]", help="Not needed after `cluster up`.")
+]
+Nodes = Annotated[int | None, typer.Option(help="1, 3 or 5.  [default: 3]")]
+Port = Annotated[int | None, typer.Option(help="The first of the ports.  [default: any free]")]
+Servers = Annotated[int, typer.Option(min=1, max=16, help="Server processes on each node.")]
+Partitions = Annotated[int, typer.Option(min=1, max=64, help="Fixed for the cluster's life.")]
+Quota = Annotated[int, typer.Option(min=8, help="The most that the store may hold.")]
+Workers = Annotated[int | None, typer.Option(min=0, help="Evaluators.  [default: one a core]")]
+QUOTA_MIB = 8192
+
+
+@cluster.command()
+def up(
+    data: Data,
+    nodes: Nodes = None,
+    workers: Workers = None,
+    port: Port = None,
+    servers: Servers = 2,
+    partitions: Partitions = 16,
+    quota_mib: Quota = QUOTA_MIB,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for it.")] = 90,
+    as_json: JsonOption = False,
+) -> None:
+    """Start a cluster on this machine, or whatever of it has died."""
+    from fabricsearch.service.node import layout, local
+
+    settings = layout.Settings(
+        tls=False, local=True, servers=servers, partitions=partitions, quota_mib=quota_mib
+    )
+    with _failing_if_unavailable():
+        running = local.up(data, local.prepare(data, nodes, port, settings), workers, timeout)
+    with _admin(data) as admin:
+        for node in admin.status().nodes:
+            if node.state != "serving":
+                note(f"{node.name} is not serving: {node.awaiting or 'it does not answer'}")
+    if as_json:
+        print_json(running)
+        return
+    evaluators = sum(agent.evaluators for agent in running.workers)
+    say(f"Nodes: {len(running.nodes)}. Evaluators: {evaluators}. Web pages: {running.servers[0]}")
+    say(f"To use it from this shell: . {data.resolve() / layout.CLIENT_FILE}")
+
+
+@cluster.command()
+def down(data: Data) -> None:
+    """Stop a cluster on this machine, and keep its data."""
+    from fabricsearch.service.node import local
+
+    local.down(data)
+
+
+@cluster.command()
+def init(
+    hosts: Annotated[list[str], typer.Argument(metavar="HOST[:PORT]...", help="1, 3 or 5.")],
+    data: Data,
+    servers: Servers = 4,
+    partitions: Partitions = 16,
+    quota_mib: Quota = QUOTA_MIB,
+    tls: Annotated[bool, typer.Option(help="Only loopback addresses can do without.")] = True,
+) -> None:
+    """Write the configuration, certificates and tokens of a cluster of several machines."""
+    from fabricsearch.service.node import layout
+    from fabricsearch.service.node.address import Address
+
+    settings = layout.Settings(tls=tls, servers=servers, partitions=partitions, quota_mib=quota_mib)
+    _say_how_to_start(data, layout.create(data, list(map(Address.parse, hosts)), settings))
+
+
+@cluster.command()
+def status(data: Data, as_json: JsonOption = False) -> None:
+    """Show each node, and what it is waiting for. Exit status 1 means no majority."""
+    from rich.table import Table
+
+    with _admin(data) as admin:
+        found = admin.status()
+    if as_json:
+        print_json(found)
+    else:
+        table = Table("node", "address", "state", "position", "store", "waiting for", box=None)
+        for node in found.nodes:
+            state = node.state + ", leader" * node.leader + ", disk full" * node.short_of_disk
+            used = f"{node.used_bytes / found.quota_bytes:.1%} full" if node.used_bytes else ""
+            table.add_row(node.name, node.address, state, str(node.position or ""), used, node.awaiting)
+        show(table)
+    if not found.available:
+        raise Failure("no majority of the nodes is working")
+
+
+@cluster.command()
+def add(data: Data, host: NewHost = None) -> None:
+    """Write the folder of one more node, which joins when it is started."""
+    with _admin(data) as admin:
+        name = admin.add(_new_address(admin.plan, host))
+    _say_how_to_start(data, admin.plan, name)
+
+
+@cluster.command()
+def remove(data: Data, name: Name) -> None:
+    """Take a node out of the cluster for good."""
+    with _admin(data) as admin:
+        admin.remove(name)
+    say(f"Removed {name}. Its folders can be deleted.")
+
+
+@cluster.command()
+def replace(data: Data, name: Name, host: NewHost = None) -> None:
+    """Remove a node, and write the folder of one to take its place."""
+    with _admin(data) as admin:
+        new_name = admin.replace(name, _new_address(admin.plan, host))
+    _say_how_to_start(data, admin.plan, new_name)
+
+
+@cluster.command()
+def trust(data: Data, name: Name) -> None:
+    """Start a waiting node on its disk as it is. If the disk is old, saved results can be lost."""
+    with _admin(data) as admin:
+        admin.trust(name)
+
+
+@cluster.command()
+def backup(
+    data: Data,
+    out: Annotated[Path, typer.Option(metavar="FILE", help="The backup to write.")],
+    from_disk: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="With no majority left: a stopped node's data folder."),
+    ] = None,
+) -> None:
+    """Copy all that is saved to one file, while the cluster runs."""
+    from fabricsearch.cli.files import atomic_file
+    from fabricsearch.service.node.backup import back_up, salvage
+
+    with _admin(data) as admin, atomic_file(out) as file:
+        os.fchmod(file.fileno(), 0o600)
+        if from_disk:
+            salvage(admin.plan, from_disk, file)
+        else:
+            back_up(admin, file)
+
+
+@cluster.command()
+def restore(
+    file: Annotated[Path, typer.Argument(help="A backup.")],
+    data: Data,
+    hosts: Annotated[
+        list[str] | None,
+        typer.Argument(metavar="[HOST[:PORT]]...", help="Leave out for `cluster up`."),
+    ] = None,
+    nodes: Nodes = None,
+    port: Port = None,
+    servers: Servers = 4,
+    quota_mib: Quota = QUOTA_MIB,
+) -> None:
+    """Write a new cluster, with new certificates and tokens, that starts from a backup."""
+    from fabricsearch.service.node import backup, layout, local
+    from fabricsearch.service.node.address import Address
+
+    settings = layout.Settings(tls=bool(hosts), local=not hosts, servers=servers, quota_mib=quota_mib)
+    addresses = list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
+    _say_how_to_start(data, backup.restore(file, data, addresses, settings))
+
+
+@app.command()
+def node(
+    folder: Annotated[Path, typer.Argument(help="This node's folder, from `cluster init`.")],
+    data: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="What it stores.  [default: FOLDER/data]")
+    ] = None,
+    listen: Annotated[
+        str | None,
+        typer.Option(metavar="HOST[:PORT]", help="Where to bind, if not at its own address."),
+    ] = None,
+) -> None:
+    """Run one of a cluster's nodes: an etcd member and its servers."""
+    from fabricsearch.service.logs import configure_logging
+    from fabricsearch.service.node.site import Site
+    from fabricsearch.service.node.supervisor import run_node
+
+    site = Site.load(folder, data, listen)
+    configure_logging(f"node {site.name}")
+    run_node(site)
+
+
+@app.command()
+def worker(
+    folder: Annotated[Path, typer.Argument(help="The `worker` folder from `cluster init`.")],
+    workers: Annotated[int | None, typer.Option(min=1, help="[default: one a core]")] = None,
+) -> None:
+    """Score wirings for a cluster, on this machine's cores."""
+    from fabricsearch.service.agent import run_agent
+    from fabricsearch.service.node.bundle import WorkerBundle
+
+    run_agent(WorkerBundle.load(folder).config(folder, workers or len(os.sched_getaffinity(0))))
+
+
+@contextlib.contextmanager
+def _failing_if_unavailable() -> Iterator[None]:
+    from fabricsearch.store.base import Unavailable
+
+    try:
+        yield
+    except Unavailable as error:
+        raise Failure(str(error)) from error
+
+
+@contextlib.contextmanager
+def _admin(data: Path) -> Iterator["Admin"]:
+    from fabricsearch.service.node.admin import Admin
+
+    with _failing_if_unavailable():
+        yield Admin(data)
+
+
+def _new_address(plan: "Plan", host: str | None) -> "Address":
+    from fabricsearch.service.node.address import Address
+    from fabricsearch.service.node.local import free_addresses
+
+    if host:
+        return Address.parse(host)
+    if not plan.local:
+        raise typer.BadParameter("give the new node's HOST or HOST:PORT")
+    return free_addresses(1, plan.servers, taken=plan.nodes.values())[0]
+
+
+def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None:
+    from fabricsearch.service.node.layout import CLIENT_FILE, WORKER_FOLDER
+
+    if plan.local:
+        say(f"To start {only or 'it'}: fabricsearch cluster up --data {data}")
+        return
+    for name in [only] if only else plan.nodes:
+        say(f"Copy {data / name} to {plan.nodes[name].host}, and there run: fabricsearch node {name}")
+    if not only:
+        say(f"Copy {data / WORKER_FOLDER} to each worker, and there run: fabricsearch worker worker")
+        say(f"Keep {data} private. To use the cluster from this shell: . {data / CLIENT_FILE}")

@@ -1,0 +1,97 @@
+"""The folders that `cluster init` writes: the operator's, one for each node, and the workers'."""
+
+from pathlib import Path
+from typing import ClassVar, Literal, Self
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.address import Address, Member, server_offsets
+from fabricsearch.service.node.config import WorkerConfig
+from fabricsearch.service.node.files import write_json
+from fabricsearch.store.tls import Tls
+
+DATA = "data"
+SEED = "seed"
+"""In a first node's folder until its first start: empty, or the snapshot to restore."""
+
+
+class _File(msgspec.Struct, frozen=True, kw_only=True):
+    """The one JSON file that says what its folder is."""
+
+    FILE: ClassVar[str]
+    format: Literal[1] = 1
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        path = folder / cls.FILE
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=cls)
+        except OSError as error:
+            raise InputError(
+                f"{path}: {error.strerror}. Name a folder that `cluster init` or `cluster up` wrote"
+            ) from error
+        except msgspec.DecodeError as error:
+            raise InputError(f"{path}: {error}") from error
+
+    def save(self, folder: Path) -> None:
+        write_json(folder / self.FILE, self)
+
+
+class Plan(_File, frozen=True, kw_only=True):
+    """A cluster as its operator has laid it out."""
+
+    FILE = "plan.json"
+    cluster: str
+    etcd_cluster_id: int
+    tls: bool
+    local: bool
+    """Whether `cluster up` runs it."""
+    nodes: dict[str, Address]
+    names_used: int
+    servers: int
+    """Server processes on each node."""
+    partitions: int
+    quota_mib: int
+    admin_token: str
+    worker_token: str
+
+    @property
+    def quota_bytes(self) -> int:
+        return self.quota_mib * 2**20
+
+    def server_urls(self) -> list[str]:
+        """Each node's first server, then each node's second, and so on."""
+        offsets = server_offsets(self.servers)
+        return [node.url(offset, self.tls) for offset in offsets for node in self.nodes.values()]
+
+    def tls_files(self, folder: Path) -> Tls | None:
+        """The certificates in the operator's folder or a node's."""
+        names = ("ca.pem", "node.pem", "node.key")
+        return Tls(*(str(folder.resolve() / name) for name in names)) if self.tls else None
+
+
+class NodeBundle(_File, frozen=True, kw_only=True):
+    """All that one node needs, with the plan as it was when the node was added."""
+
+    FILE = "node.json"
+    name: str
+    plan: Plan
+
+
+class WorkerBundle(_File, frozen=True, kw_only=True):
+    """All that a worker machine needs. It holds no key, so it cannot open etcd."""
+
+    FILE = "worker.json"
+    servers: tuple[str, ...]
+    token: str
+    tls: bool
+
+    def config(self, folder: Path, evaluators: int) -> WorkerConfig:
+        ca = str(folder.resolve() / "ca.pem") if self.tls else None
+        return WorkerConfig(servers=self.servers, token=self.token, ca=ca, evaluators=evaluators)
+
+
+def founders(cluster: str, nodes: dict[str, Address], tls: bool) -> tuple[Member, ...]:
+    """The members that a new cluster of these nodes begins with."""
+    return tuple(Member.of(name, cluster, address, tls) for name, address in nodes.items())

@@ -1,0 +1,81 @@
+"""A cluster's own certificate authority."""
+
+import datetime
+import ipaddress
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fabricsearch.service.node.files import write_private
+
+LIFETIME = datetime.timedelta(days=20 * 365)
+CLOCK_SLACK = datetime.timedelta(days=365)
+"""Certificates are backdated, so that a wrong clock does not cut a node off."""
+
+
+def create_authority(folder: Path, cluster: str) -> None:
+    """Write `ca.pem`, which everyone trusts, and `ca.key`, which never leaves `folder`."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _name(f"fabricsearch {cluster}")
+    signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+    certificate = (
+        _draft(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(signs_only, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    _write(folder / "ca", certificate, key)
+
+
+def issue(authority: Path, folder: Path, name: str, hosts: Iterable[str]) -> None:
+    """Write `node.pem` and `node.key`. They serve `hosts`, and they open etcd."""
+    issuer = x509.load_pem_x509_certificate((authority / "ca.pem").read_bytes())
+    issuer_key = serialization.load_pem_private_key((authority / "ca.key").read_bytes(), None)
+    assert isinstance(issuer_key, ec.EllipticCurvePrivateKey)
+    key = ec.generate_private_key(ec.SECP256R1())
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
+    certificate = (
+        _draft(_name(name), issuer.subject, key)
+        .add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+        .add_extension(issuer_id, critical=False)
+        .sign(issuer_key, hashes.SHA256())
+    )
+    _write(folder / "node", certificate, key)
+
+
+def _draft(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return x509.CertificateBuilder(
+        issuer_name=issuer,
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=now - CLOCK_SLACK,
+        not_valid_after=now + LIFETIME,
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+
+
+def _name(text: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text)])
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _write(stem: Path, certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> None:
+    pem = serialization.Encoding.PEM
+    secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    write_private(stem.with_suffix(".key"), secret)
+    write_private(stem.with_suffix(".pem"), certificate.public_bytes(pem))

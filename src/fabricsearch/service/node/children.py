@@ -1,0 +1,90 @@
+"""Child processes that cannot outlive their node."""
+
+import asyncio
+import contextlib
+import ctypes
+import fcntl
+import logging
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.lifetime import die_with
+
+GRACE_S = 2.0
+log = logging.getLogger(__name__)
+
+
+@contextlib.contextmanager
+def locked(folder: Path, patience_s: float) -> Iterator[int]:
+    """Lock a folder. Yields the descriptor, and a child that is given it holds the lock too."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    give_up = time.monotonic() + patience_s
+    try:
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            if time.monotonic() > give_up:
+                raise InputError(f"{folder} is in use by another process")
+            time.sleep(0.05)
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def spawn(
+    command: Sequence[str],
+    lock: int,
+    *,
+    stdin: bytes = b"",
+    environment: Mapping[str, str] | None = None,
+) -> subprocess.Popen[bytes]:
+    """Start a child that the kernel kills when this thread ends. Call it on the main thread."""
+    tie = partial(die_with, os.getpid())
+    source, sink = os.pipe()
+    os.write(sink, stdin)  # It is far smaller than a pipe's buffer.
+    os.close(sink)
+    try:
+        return subprocess.Popen(command, stdin=source, env=environment, pass_fds=[lock], preexec_fn=tie)
+    finally:
+        os.close(source)
+
+
+async def stop(child: subprocess.Popen[bytes]) -> None:
+    """Ask it to end, and soon insist."""
+    child.terminate()
+    try:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(_ended(child), GRACE_S)
+    finally:
+        child.kill()
+    await _ended(child)
+
+
+async def keep_running(module: str, config: msgspec.Struct, lock: int) -> None:
+    """Run a Python module with `config` on its standard input, again whenever it ends."""
+    pause_s = 0.0
+    while True:
+        began = time.monotonic()
+        child = spawn([sys.executable, "-m", module], lock, stdin=msgspec.json.encode(config))
+        try:
+            await _ended(child)
+        finally:
+            await stop(child)
+        pause_s = 0.0 if time.monotonic() - began > 10 else min(3.0, pause_s + 0.25)
+        log.warning("%s ended with status %d, and will be restarted", module, child.returncode)
+        await asyncio.sleep(pause_s)
+
+
+async def _ended(child: subprocess.Popen[bytes]) -> None:
+    while child.poll() is None:
+        await asyncio.sleep(0.05)

@@ -1,0 +1,218 @@
+"""When a node's etcd member may vote. No I/O: a view goes in, and the next step comes out.
+
+Raft assumes that a disk keeps what it confirmed. A member that has forgotten a write can elect a
+leader that never had it. So a disk that is not proven current is *held*, and has two ways back:
+
+- If the others have a majority, its member is removed and the node joins afresh.
+- If not, it starts only while enough held members with lesser logs stay out. Whatever write it has
+  forgotten, they lack too. So every majority without them includes a member that has the write.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from fabricsearch.service.node.address import Member
+from fabricsearch.service.node.etcd_log import LogEnd
+
+PATIENCE_S = 4.0
+"""How long to wait for a node that is not strictly needed."""
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """The members as of a position in Raft's log. Position 0 is a cluster that has never run."""
+
+    position: int
+    members: tuple[Member, ...]
+
+    def find(self, peer_url: str | None) -> Member | None:
+        return next((each for each in self.members if each.peer_url == peer_url), None)
+
+    @property
+    def voters(self) -> list[Member]:
+        return [each for each in self.members if not each.learner]
+
+    @property
+    def majority(self) -> int:
+        return len(self.voters) // 2 + 1
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """What a node says of itself."""
+
+    cluster: str
+    name: str
+    roster: Roster
+    """The latest that this node has seen."""
+    peer_url: str | None = None
+    """The member whose data it has."""
+    held: bool = True
+    """Its member is stopped, and its disk is not proven current."""
+    log: LogEnd | None = None
+    """Where a held log ends."""
+    serving: bool = False
+    awaiting: str = ""
+    short_of_disk: bool = False
+    wants_defragmenting: bool = False
+    defragmenting: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class View:
+    """All that a node knows when it is not a working member."""
+
+    me: Report
+    peers: Sequence[Report] = ()
+    """From those that answered."""
+    agreed: Roster | None = None
+    """The members, if a majority has just confirmed them."""
+    running: bool = False
+    caught_up: bool = False
+    """Its member has applied all that was committed before it started."""
+    seeded: bool = False
+    """It is one of a new cluster's first nodes, and has never started."""
+    failing: bool = False
+    """Its member keeps ending before it can serve."""
+    retired: bool = False
+    """The operator has removed this node."""
+    waited_s: float = 0.0
+    """Since the last step that was not a wait."""
+
+
+@dataclass(frozen=True)
+class Start:
+    """Start the member on the disk as it is."""
+
+
+@dataclass(frozen=True)
+class Found:
+    """Start the member as one of a new cluster."""
+
+
+@dataclass(frozen=True)
+class Hold:
+    """Stop the member, and forget the proof of its disk."""
+
+
+@dataclass(frozen=True)
+class Remove:
+    """Have the majority remove a member."""
+
+    member: Member
+
+
+@dataclass(frozen=True)
+class Join:
+    """Set the data aside, be added as a learner, and start."""
+
+
+@dataclass(frozen=True)
+class Promote:
+    """Have the majority give this node's learner a vote."""
+
+    member: Member
+
+
+@dataclass(frozen=True)
+class Leave:
+    """Stop the node for good."""
+
+
+@dataclass(frozen=True)
+class Wait:
+    """Do nothing, and tell the operator why."""
+
+    reason: str
+
+
+Step = Start | Found | Hold | Remove | Join | Promote | Leave | Wait
+
+
+def decide(view: View) -> Step:
+    """The next step toward being a working member."""
+    if view.running:
+        return _while_running(view)
+    if not view.me.held:
+        return Hold() if view.failing and view.agreed else Start()
+    if view.agreed:
+        return _rejoin(view, view.agreed)
+    roster = max((each.roster for each in (view.me, *view.peers)), key=lambda each: each.position)
+    if view.seeded and roster.position == 0:
+        missing = _silent(view, roster)
+        return Wait(f"a new cluster needs all of its nodes: start {missing}") if missing else Found()
+    return _without_majority(view, roster)
+
+
+def _while_running(view: View) -> Step:
+    if view.agreed is None:
+        lost = [each.name for each in view.peers if each.held and each.log is None]
+        silent = _silent(view, view.me.roster)
+        return Wait(
+            "no majority of the nodes is working"
+            + (f"; no answer from {silent}" if silent else "")
+            + (f"; no data on {', '.join(lost)}" if lost else "")
+        )
+    member = view.agreed.find(view.me.peer_url)
+    if member is None:
+        return Hold()
+    if member.learner and view.caught_up:
+        return Promote(member)
+    return Wait("catching up with the other nodes")
+
+
+def _rejoin(view: View, agreed: Roster) -> Step:
+    if view.me.short_of_disk:
+        return Wait("this node's disk is full: free some space, and it will rejoin")
+    for member in agreed.members:
+        if member.name == view.me.name:
+            return Remove(member)
+    if view.retired:
+        return Leave()
+    for member in agreed.members:
+        if member.learner:
+            alive = any(each.peer_url == member.peer_url and not each.held for each in view.peers)
+            if alive or view.waited_s < PATIENCE_S:
+                return Wait(f"nodes join one at a time, and {member.name} is first")
+            return Remove(member)
+    return Join()
+
+
+def _without_majority(view: View, roster: Roster) -> Step:
+    me, voters = view.me, roster.voters
+    if _rank(me, voters) is None:
+        return Wait(
+            "this node has no data that it may vote with, and will copy it from a majority of the "
+            "others. If a majority has lost its data, use `fabricsearch cluster restore`"
+        )
+    names = {voter.name for voter in voters}
+    shown = [each for each in view.peers if each.name in names]
+    unseen = len(voters) - 1 - len(shown)
+    spare = len(voters) - roster.majority
+    if unseen > max(0, roster.majority - 2) or (unseen and view.waited_s < PATIENCE_S):
+        return Wait(
+            f"this node cannot prove that its disk is current, and waits to compare logs with "
+            f"{_silent(view, roster)}. If that cannot be, and this disk was never replaced or "
+            f"rolled back, run `fabricsearch cluster trust {me.name}`"
+        )
+    if sum(_stays_out_below(each, me, voters) for each in shown) + unseen >= spare:
+        return Start()
+    return Wait("nodes with newer logs start first, and this one will then copy their data")
+
+
+def _rank(node: Report, voters: Sequence[Member]) -> tuple[LogEnd, str] | None:
+    """A held node's place among the others. None if it has no voter's log, and so cannot start."""
+    is_voter = any(voter.peer_url == node.peer_url for voter in voters)
+    return (node.log, node.name) if is_voter and node.log else None
+
+
+def _stays_out_below(peer: Report, me: Report, voters: Sequence[Member]) -> bool:
+    theirs, mine = _rank(peer, voters), _rank(me, voters)
+    if not peer.held:
+        return all(voter.peer_url != peer.peer_url for voter in voters)
+    return theirs is None or (mine is not None and theirs < mine)
+
+
+def _silent(view: View, roster: Roster) -> str:
+    heard = {each.name for each in (view.me, *view.peers)}
+    return ", ".join(sorted(voter.name for voter in roster.voters if voter.name not in heard))

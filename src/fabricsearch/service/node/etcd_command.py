@@ -1,0 +1,110 @@
+"""The command lines of etcd and its tools."""
+
+import re
+import shutil
+import subprocess
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.address import ETCD, PEER, Address, Member
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.files import sync
+from fabricsearch.store.tls import Tls
+
+OLDEST_VERSION = (3, 4, 23)
+TUNING = {
+    "heartbeat-interval": 100,
+    "election-timeout": 800,
+    "pre-vote": "true",  # A member that comes back does not unseat the leader.
+    "strict-reconfig-check": "false",  # It adds no learner while any other member is down.
+    "snapshot-count": 10_000,  # Entries stay in memory until the next snapshot.
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "1m",
+    "logger": "zap",
+    "log-level": "error",
+}
+ENVIRONMENT = {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true"}
+"""A peer is known by its certificate, whichever of its addresses it calls from.
+
+Nothing is inherited, since a stray ETCD_ or proxy variable would change what etcd does.
+"""
+
+
+def find_program(*names: str) -> str:
+    """The first of `names` that is installed."""
+    for name in names:
+        if path := shutil.which(name):
+            return path
+    raise InputError(
+        f"{names[-1]} is not on PATH: install etcd 3.4.23 or later "
+        "(on Debian, the packages etcd-server and etcd-client)"
+    )
+
+
+def check_installed() -> None:
+    """Refuse to go on without an etcd that is recent enough."""
+    found = re.search(r"(\d+)\.(\d+)\.(\d+)", run_tool([find_program("etcd"), "--version"]))
+    if not found or tuple(map(int, found.groups())) < OLDEST_VERSION:
+        raise InputError(f"{find_program('etcd')} is too old: install etcd 3.4.23 or later")
+
+
+def membership(folder: Path, me: Member, members: Sequence[Member], plan: Plan) -> list[str]:
+    """The flags that say who a member is. etcd ignores all but the folder once it has a log."""
+    return _flags(
+        {
+            "name": me.name,
+            "data-dir": folder,
+            "initial-advertise-peer-urls": me.peer_url,
+            "initial-cluster": ",".join(f"{each.name}={each.peer_url}" for each in members),
+            "initial-cluster-token": plan.cluster,
+        }
+    )
+
+
+def serving(me: Member, listen: Address, plan: Plan, tls: Tls | None, *, new: bool) -> list[str]:
+    """The other flags. Only with `new` can an empty folder become a cluster."""
+    options: dict[str, object] = {
+        "initial-cluster-state": "new" if new else "existing",
+        "listen-peer-urls": listen.url(PEER, plan.tls),
+        "listen-client-urls": listen.url(ETCD, plan.tls),
+        "advertise-client-urls": me.address.url(ETCD, plan.tls),
+        "quota-backend-bytes": plan.quota_bytes,
+    }
+    if tls:
+        secure = {"cert-file": tls.certificate, "key-file": tls.key, "trusted-ca-file": tls.ca}
+        for name, value in (secure | {"client-cert-auth": "true"}).items():
+            options[name] = options[f"peer-{name}"] = value
+    return _flags(options | TUNING)
+
+
+def restore(snapshot: Path, folder: Path, me: Member, members: Sequence[Member], plan: Plan) -> None:
+    """Make a new member's folder from a snapshot, keeping every key's revision."""
+    draft = folder.with_suffix(".new")
+    shutil.rmtree(draft, ignore_errors=True)
+    tool = find_program("etcdutl", "etcdctl")
+    run_tool([tool, "snapshot", "restore", str(snapshot), *membership(draft, me, members, plan)])
+    for path in [*draft.rglob("*"), draft]:
+        sync(path)
+    sync(draft.rename(folder).parent)
+
+
+def save_snapshot(via: Address, tls: Tls | None, path: Path) -> None:
+    """Copy all that a member has applied."""
+    options: dict[str, object] = {"endpoints": via.url(ETCD, bool(tls))}
+    if tls:
+        options |= {"cacert": tls.ca, "cert": tls.certificate, "key": tls.key}
+    run_tool([find_program("etcdctl"), *_flags(options), "snapshot", "save", str(path)])
+
+
+def run_tool(command: Sequence[str]) -> str:
+    """Run one of etcd's tools to its end, and return what it printed."""
+    done = subprocess.run(command, env={}, capture_output=True, text=True, check=False)
+    if done.returncode:
+        last_words = done.stderr.strip().rpartition("\n")[2]
+        raise InputError(f"{command[0]} failed: {last_words}")
+    return done.stdout
+
+
+def _flags(options: Mapping[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in options.items()]

@@ -1,0 +1,137 @@
+"""Create a cluster's folders, and keep them in step with its plan."""
+
+import secrets
+import shlex
+import shutil
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.api.tokens import new_secret
+from fabricsearch.service.node import certificates
+from fabricsearch.service.node.address import Address, etcd_cluster_id, port_count
+from fabricsearch.service.node.bundle import SEED, NodeBundle, Plan, WorkerBundle, founders
+from fabricsearch.service.node.files import sync, write_private
+
+SIZES = (1, 3, 5)
+WORKER_FOLDER = "worker"
+CLIENT_FILE = "client.env"
+
+
+@dataclass(frozen=True, kw_only=True)
+class Settings:
+    """The choices that are made once, when a cluster is created."""
+
+    tls: bool = True
+    local: bool = False
+    servers: int = 4
+    partitions: int = 16
+    quota_mib: int = 8192
+
+
+def check_size(nodes: int) -> None:
+    """Refuse a number of nodes that tolerates no more failures than a smaller one."""
+    if nodes not in SIZES:
+        raise InputError(f"a cluster has 1, 3 or 5 nodes, not {nodes}")
+
+
+def create(
+    folder: Path, addresses: Sequence[Address], settings: Settings, snapshot: Path | None = None
+) -> Plan:
+    """Write a new cluster, with a new identity, that starts empty or from an etcd snapshot."""
+    check_size(len(addresses))
+    _check_addresses(addresses, settings.servers, settings.tls)
+    if folder.exists() and not (folder.is_dir() and next(folder.iterdir(), None) is None):
+        raise InputError(f"{folder} is not an empty folder: a new cluster needs one of its own")
+    cluster = secrets.token_hex(8)
+    nodes = {f"n{number}": address for number, address in enumerate(addresses, 1)}
+    plan = Plan(
+        cluster=cluster,
+        etcd_cluster_id=etcd_cluster_id(founders(cluster, nodes, settings.tls), cluster),
+        nodes=nodes,
+        names_used=len(nodes),
+        admin_token=new_secret(),
+        worker_token=new_secret(),
+        **vars(settings),
+    )
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if plan.tls:
+        certificates.create_authority(folder, cluster)
+        certificates.issue(folder, folder, "operator", ["operator.invalid"])
+    for name in nodes:
+        _write_node(folder, plan, name)
+        seed = folder / name / SEED
+        write_private(seed, b"")
+        if snapshot:
+            sync(shutil.copyfile(snapshot, seed))
+    _publish(folder, plan)
+    return plan
+
+
+def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
+    """The plan with one more node, and that node's name, which was never used before."""
+    if len(plan.nodes) >= max(SIZES):
+        raise InputError(f"a cluster has at most {max(SIZES)} nodes: remove or replace one")
+    _check_addresses([*plan.nodes.values(), address], plan.servers, plan.tls)
+    name = f"n{plan.names_used + 1}"
+    nodes = plan.nodes | {name: address}
+    return msgspec.structs.replace(plan, nodes=nodes, names_used=plan.names_used + 1), name
+
+
+def without_node(plan: Plan, name: str) -> Plan:
+    """The plan with one node fewer."""
+    check_name(plan, name)
+    nodes = {other: address for other, address in plan.nodes.items() if other != name}
+    return msgspec.structs.replace(plan, nodes=nodes)
+
+
+def check_name(plan: Plan, name: str) -> None:
+    """Refuse the name of a node that the cluster does not have."""
+    if name not in plan.nodes:
+        raise InputError(f"there is no node {name!r}: the nodes are {', '.join(plan.nodes)}")
+
+
+def update(folder: Path, plan: Plan) -> None:
+    """Write a changed plan. A new node's folder has no seed, so that node can only join."""
+    for name in plan.nodes:
+        _write_node(folder, plan, name)
+    _publish(folder, plan)
+
+
+def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> None:
+    ports = port_count(servers)
+    for index, address in enumerate(addresses):
+        if not tls and not address.is_loopback:
+            raise InputError(f"{address} is not a loopback address, so the cluster needs TLS")
+        if address.host in ("0.0.0.0", "::"):
+            raise InputError(f"{address}: give the address at which other machines reach the node")
+        for other in addresses[:index]:
+            if other.host == address.host and abs(other.port - address.port) < ports:
+                raise InputError(f"{other} and {address} overlap: each node uses {ports} ports")
+
+
+def _write_node(folder: Path, plan: Plan, name: str) -> None:
+    home = folder / name
+    home.mkdir(mode=0o700, exist_ok=True)
+    if plan.tls:
+        certificates.issue(folder, home, name, sorted({plan.nodes[name].host, "127.0.0.1"}))
+        shutil.copy(folder / "ca.pem", home)
+    NodeBundle(name=name, plan=plan).save(home)
+
+
+def _publish(folder: Path, plan: Plan) -> None:
+    """Write what workers and clients read, and last the plan itself."""
+    urls = plan.server_urls()
+    workers = folder / WORKER_FOLDER
+    workers.mkdir(mode=0o700, exist_ok=True)
+    WorkerBundle(servers=tuple(urls), token=plan.worker_token, tls=plan.tls).save(workers)
+    variables = {"SERVERS": ",".join(urls), "TOKEN": plan.admin_token}
+    if plan.tls:
+        shutil.copy(folder / "ca.pem", workers)
+        variables["CA"] = str(folder.resolve() / "ca.pem")
+    lines = [f"export FABRICSEARCH_{key}={shlex.quote(text)}\n" for key, text in variables.items()]
+    write_private(folder / CLIENT_FILE, "".join(lines).encode())
+    plan.save(folder)

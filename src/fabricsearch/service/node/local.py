@@ -1,0 +1,230 @@
+"""A whole cluster on this machine, in the background: `cluster up` and `cluster down`."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node import children, etcd_command, layout
+from fabricsearch.service.node.address import Address, port_count, server_offsets
+from fabricsearch.service.node.admin import Admin
+from fabricsearch.service.node.bundle import DATA, Plan
+from fabricsearch.service.node.files import write_json
+from fabricsearch.store.base import Unavailable
+
+RUNNING_FILE = "cluster.json"
+PORTS = range(20_000, 32_000)
+"""Below the kernel's range for outgoing connections, so that none takes a stopped node's port."""
+STRAGGLER_S = 30.0
+"""How long to wait for the other nodes once the service answers."""
+STOP_S = 10.0
+
+
+class RunningNode(msgspec.Struct):
+    name: str
+    pid: int
+    data: str
+    servers: list[str]
+
+
+class RunningAgent(msgspec.Struct):
+    pid: int
+    evaluators: int
+
+
+class Running(msgspec.Struct):
+    """cluster.json. Each pid leads a process group that holds all of its node's or agent's."""
+
+    servers: list[str]
+    token: str
+    nodes: list[RunningNode]
+    workers: list[RunningAgent]
+
+    @classmethod
+    def load(cls, folder: Path) -> "Running":
+        try:
+            return msgspec.json.decode((folder / RUNNING_FILE).read_bytes(), type=cls)
+        except FileNotFoundError:
+            return cls([], "", [], [])
+        except msgspec.DecodeError as error:
+            raise InputError(f"{folder / RUNNING_FILE}: {error}") from error
+
+
+def free_addresses(
+    nodes: int, servers: int, port: int | None = None, taken: Iterable[Address] = ()
+) -> list[Address]:
+    """Loopback addresses whose ports are consecutive and free, from `port` if one is given."""
+    each = port_count(servers)
+    reserved = {address.port + offset for address in taken for offset in range(each)}
+    for first in random.SystemRandom().sample(PORTS, 100) if port is None else [port]:
+        addresses = [Address.parse(f"127.0.0.1:{first + each * node}") for node in range(nodes)]
+        ports = range(first, first + each * nodes)
+        if reserved.isdisjoint(ports) and all(map(_is_free, ports)):
+            return addresses
+    raise InputError(f"ports {ports[0]} to {ports[-1]} are not all free: choose another --port")
+
+
+def first_addresses(nodes: int | None, servers: int, port: int | None) -> list[Address]:
+    """Addresses for a new cluster, of three nodes unless told otherwise."""
+    layout.check_size(nodes := 3 if nodes is None else nodes)
+    return free_addresses(nodes, servers, port)
+
+
+def prepare(folder: Path, nodes: int | None, port: int | None, settings: layout.Settings) -> Plan:
+    """The plan in `folder`, which is made if there is none."""
+    etcd_command.check_installed()
+    if not (folder / Plan.FILE).exists():
+        return layout.create(folder, first_addresses(nodes, settings.servers, port), settings)
+    plan = Plan.load(folder)
+    if not plan.local:
+        raise InputError(f"{folder} is for other machines: run `fabricsearch node` on each")
+    if nodes not in (None, len(plan.nodes)):
+        raise InputError(
+            f"the cluster in {folder} has {len(plan.nodes)} nodes, not {nodes}: leave out --nodes, "
+            "or change them with `cluster add` and `cluster remove`"
+        )
+    if port not in (None, first := next(iter(plan.nodes.values())).port):
+        raise InputError(f"the cluster in {folder} was made with --port {first}, and keeps it")
+    return plan
+
+
+def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Running:
+    """Start whatever is not running, and wait until the service answers."""
+    folder = folder.resolve()
+    with children.locked(folder, timeout_s):
+        before = Running.load(folder)
+        nodes = [_node(folder, plan, name, before) for name in plan.nodes]
+        agents = _agents(folder, workers, before)
+        running = Running(plan.server_urls(), plan.admin_token, nodes, agents)
+        write_json(folder / RUNNING_FILE, running)
+    _wait_for_service(folder, running, timeout_s)
+    return running
+
+
+def down(folder: Path) -> None:
+    """Stop every process, and keep the data."""
+    folder = folder.resolve()
+    Plan.load(folder)
+    with children.locked(folder, STOP_S):
+        running = Running.load(folder)
+        _stop(folder, [agent.pid for agent in running.workers] + [n.pid for n in running.nodes])
+
+
+def _node(folder: Path, plan: Plan, name: str, before: Running) -> RunningNode:
+    pid = next((node.pid for node in before.nodes if node.name == name), 0)
+    if not _is_ours(pid, folder):
+        pid = _launch(folder, name, "node", str(folder / name))
+    urls = [plan.nodes[name].url(offset, plan.tls) for offset in server_offsets(plan.servers)]
+    return RunningNode(name, pid, str(folder / name / DATA), urls)
+
+
+def _agents(folder: Path, workers: int | None, before: Running) -> list[RunningAgent]:
+    had = [agent.evaluators for agent in before.workers]
+    if workers is None:
+        workers = sum(had) if before.nodes else len(os.sched_getaffinity(0))
+    shares = [share for share in (workers - workers // 2, workers // 2) if share]
+    pids = [agent.pid for agent in before.workers]
+    if shares != had:
+        _stop(folder, pids)
+        pids = [0] * len(shares)
+    agents = []
+    for number, (pid, share) in enumerate(zip(pids, shares, strict=True), 1):
+        if not _is_ours(pid, folder):
+            bundle = str(folder / layout.WORKER_FOLDER)
+            pid = _launch(folder, f"worker{number}", "worker", bundle, f"--workers={share}")
+        agents.append(RunningAgent(pid, share))
+    return agents
+
+
+def _launch(folder: Path, name: str, *arguments: str) -> int:
+    _log_path(folder, name).parent.mkdir(exist_ok=True)
+    with _log_path(folder, name).open("ab") as log:
+        return subprocess.Popen(
+            [sys.executable, "-m", "fabricsearch", *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        ).pid
+
+
+def _log_path(folder: Path, name: str) -> Path:
+    return folder / "logs" / f"{name}.log"
+
+
+def _wait_for_service(folder: Path, running: Running, timeout_s: float) -> None:
+    give_up = time.monotonic() + timeout_s
+    silent = running.servers
+    while silent := [url for url in silent if not _is_healthy(url)]:
+        answers = len(silent) < len(running.servers)
+        if answers:
+            give_up = min(give_up, time.monotonic() + STRAGGLER_S)
+        for node in running.nodes:
+            if not _is_ours(node.pid, folder):
+                path = _log_path(folder, node.name)
+                last_words = path.read_text(errors="replace").strip().rpartition("\n")[2]
+                raise Unavailable(f"node {node.name} stopped: {last_words} (see {path})")
+        if time.monotonic() > give_up:
+            if answers:
+                return
+            lines = [f"{n.name}: {n.awaiting or n.state}" for n in Admin(folder).status().nodes]
+            raise Unavailable("\n".join(["the nodes are running, but do not serve yet", *lines]))
+        time.sleep(0.1)
+
+
+def _is_healthy(url: str) -> bool:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError), direct.open(f"{url}/healthz", timeout=2):
+        return True
+    return False
+
+
+def _is_free(port: int) -> bool:
+    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        return True
+    return False
+
+
+def _is_ours(pid: int, folder: Path) -> bool:
+    """Whether `pid` is alive and still the process that was started, not one that has its number."""
+    with contextlib.suppress(psutil.Error):
+        return any(Path(word).parent == folder for word in psutil.Process(pid).cmdline())
+    return False
+
+
+def _stop(folder: Path, pids: Sequence[int]) -> None:
+    groups = [pid for pid in pids if _is_ours(pid, folder)]
+    for send, number, patience_s in (
+        (os.kill, signal.SIGTERM, 0.0),
+        (os.killpg, signal.SIGCONT, STOP_S),
+        (os.killpg, signal.SIGKILL, STOP_S),
+    ):
+        for group in groups:
+            with contextlib.suppress(ProcessLookupError):
+                send(group, number)
+        _wait_until(lambda: not _any_alive(groups), patience_s)
+
+
+def _any_alive(groups: Sequence[int]) -> bool:
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.Error, ProcessLookupError):
+            if os.getpgid(process.pid) in groups and process.status() != psutil.STATUS_ZOMBIE:
+                return True
+    return False
+
+
+def _wait_until(holds: Callable[[], bool], patience_s: float) -> None:
+    give_up = time.monotonic() + patience_s
+    while time.monotonic() < give_up and not holds():
+        time.sleep(0.05)

@@ -1,0 +1,229 @@
+"""One node's etcd member: gather a view, ask `decide` for a step, and take it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import subprocess
+import time
+from collections.abc import Sequence
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node import children, etcd_command
+from fabricsearch.service.node.address import Address, Member
+from fabricsearch.service.node.bundle import founders
+from fabricsearch.service.node.decide import (
+    Found,
+    Hold,
+    Join,
+    Leave,
+    Promote,
+    Remove,
+    Report,
+    Roster,
+    Start,
+    Step,
+    View,
+    Wait,
+    decide,
+)
+from fabricsearch.service.node.disk import Disk
+from fabricsearch.service.node.etcd_log import segments
+from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.site import Site
+from fabricsearch.store.base import Unavailable
+
+TICK_S = 0.2
+MARK_S = 0.1
+FAILURES_TO_REJOIN = 3
+log = logging.getLogger(__name__)
+
+
+class MemberKeeper:
+    """Keeps the member running, and lets it vote only on a disk that it may vote with."""
+
+    def __init__(self, site: Site, remote: Remote, lock: int) -> None:
+        self._site, self._remote, self._lock = site, remote, lock
+        self._founders = founders(site.plan.cluster, site.plan.nodes, site.plan.tls)
+        self.disk = Disk(site.data, site.plan.cluster, site.name, Roster(0, self._founders))
+        self.disk.examine()
+        self.has_served = asyncio.Event()
+        self.serving = False
+        self._awaiting = "starting"
+        self._etcd: subprocess.Popen[bytes] | None = None
+        self._failures = 0
+        self._stepped_at = time.monotonic()
+        self._heard_of: set[Address] = set()
+
+    def report(self) -> Report:
+        held = not self.disk.proven and self._etcd is None
+        return Report(
+            cluster=self._site.plan.cluster,
+            name=self._site.name,
+            roster=self.disk.roster,
+            peer_url=self.disk.peer_url,
+            held=held,
+            log=self.disk.log if held else None,
+            serving=self.serving,
+            awaiting=self._awaiting,
+            short_of_disk=self.disk.is_short(),
+        )
+
+    def others(self) -> list[Address]:
+        """Every other node that this one has heard of."""
+        listed = {member.address for member in self.disk.roster.members}
+        known = listed | self._heard_of | {*self._site.plan.nodes.values()}
+        return sorted(known - {self._site.address}, key=str)
+
+    def trust(self) -> None:
+        """The operator's word that a held disk is current."""
+        if self.report().log:
+            log.warning("starting on an unproven disk, as the operator asked")
+            self.disk.vouch()
+
+    async def run(self) -> None:
+        marking = asyncio.create_task(self._keep_mark())
+        try:
+            while True:
+                try:
+                    await self._tick()
+                except (Unavailable, OSError) as error:
+                    self._await(f"trying again after: {error}")
+                await asyncio.sleep(TICK_S * (1 + min(self._failures, 10)))
+        finally:
+            marking.cancel()
+            await self._stop()
+
+    async def _tick(self) -> None:
+        await self._check_process()
+        own = None
+        if self._etcd:
+            own = await self._remote.agreement([self._site.nearest], self._site.name)
+            if segments(self.disk.etcd):
+                self._site.seed.unlink(missing_ok=True)
+        if own and own.roster.find(self.disk.peer_url) in own.roster.voters:
+            await self._serve(own.roster)
+            return
+        self.serving = False
+        view, agreement = await self._look()
+        await self._take(decide(view), agreement)
+
+    async def _check_process(self) -> None:
+        if self._etcd and not self.disk.intact():
+            log.error("the data folder was changed under a running member")
+        elif self._etcd and self._etcd.poll() is not None:
+            log.warning("etcd ended with status %d", self._etcd.returncode)
+            self._failures += 1
+        elif self._etcd or not self.disk.changed():
+            return
+        await self._stop()
+        self.disk.examine()
+
+    async def _serve(self, roster: Roster) -> None:
+        self.disk.remember(roster)
+        if not self.serving:
+            log.info("this node has caught up, and votes")
+            self.serving, self._awaiting, self._failures = True, "", 0
+            self._heard_of.clear()
+            self.has_served.set()
+            await asyncio.to_thread(self.disk.drop_old_data)
+
+    async def _look(self) -> tuple[View, Agreement | None]:
+        failing = self._failures >= FAILURES_TO_REJOIN
+        if self.disk.proven and not self._etcd and not failing:
+            return View(me=self.report()), None
+        peers = await self._remote.reports(self.others())
+        for peer in peers.values():
+            self._heard_of |= {member.address for member in peer.roster.members}
+        working = [address for address, peer in peers.items() if peer.serving]
+        agreement = await self._remote.agreement(working, self._site.name)
+        view = View(
+            me=self.report(),
+            peers=list(peers.values()),
+            agreed=agreement.roster if agreement else None,
+            running=self._etcd is not None,
+            caught_up=bool(self._etcd and agreement) and await self._member_answers(),
+            seeded=self._site.seed.exists() and self.disk.log is None,
+            failing=failing,
+            retired=bool(agreement and agreement.retired),
+            waited_s=time.monotonic() - self._stepped_at,
+        )
+        return view, agreement
+
+    async def _member_answers(self) -> bool:
+        """etcd serves only once it has applied an entry that it proposed after starting."""
+        with contextlib.suppress(Unavailable):
+            await self._remote.status(self._site.nearest)
+            return True
+        return False
+
+    async def _take(self, step: Step, agreement: Agreement | None) -> None:
+        if not isinstance(step, Wait):
+            log.info("step: %s", step)
+            self._stepped_at = time.monotonic()
+        match step, agreement:
+            case Wait(reason), _:
+                self._await(reason)
+            case Start(), _:
+                assert self.disk.peer_url
+                me = Member(self.disk.peer_url)
+                self._start(me, [me], new=False)
+            case Found(), _:
+                await self._found()
+            case Hold(), _:
+                await self._stop()
+                self.disk.doubt()
+                self.disk.examine()
+            case Leave(), _:
+                raise InputError(f"node {self._site.name} was removed from the cluster")
+            case Remove(member), Agreement(via=via):
+                await self._remote.remove(via, member)
+            case Join(), Agreement(via=via):
+                await self._join(via)
+            case Promote(member), Agreement(via=via):
+                await self._remote.promote(via, member)
+
+    async def _found(self) -> None:
+        me = next(member for member in self._founders if member.name == self._site.name)
+        self.disk.begin_life(me.peer_url)
+        if self._site.seed.stat().st_size:
+            arguments = (self._site.seed, self.disk.etcd, me, self._founders, self._site.plan)
+            await asyncio.to_thread(etcd_command.restore, *arguments)
+        self._start(me, self._founders, new=True)
+
+    async def _join(self, via: Address) -> None:
+        site = self._site
+        me = Member.of(site.name, secrets.token_hex(4), site.address, site.plan.tls)
+        site.seed.unlink(missing_ok=True)
+        self.disk.begin_life(me.peer_url)
+        self._start(me, await self._remote.add_learner(via, me), new=False)
+
+    def _start(self, me: Member, members: Sequence[Member], *, new: bool) -> None:
+        site = self._site
+        command = [
+            etcd_command.find_program("etcd"),
+            *etcd_command.membership(self.disk.etcd, me, members, site.plan),
+            *etcd_command.serving(me, site.listen, site.plan, site.tls, new=new),
+        ]
+        self.disk.vouch()
+        self._etcd = children.spawn(command, self._lock, environment=etcd_command.ENVIRONMENT)
+
+    async def _stop(self) -> None:
+        self.serving = False
+        if self._etcd:
+            await children.stop(self._etcd)
+            self._etcd = None
+
+    async def _keep_mark(self) -> None:
+        while True:
+            await asyncio.sleep(MARK_S)
+            if asked := self._etcd:
+                with contextlib.suppress(Unavailable, OSError):
+                    status = await self._remote.status(self._site.nearest)
+                    if self._etcd is asked:
+                        self.disk.advance(status.raft_index)
+
+    def _await(self, reason: str) -> None:
+        if reason != self._awaiting:
+            log.info("waiting: %s", reason)
+            self._awaiting = reason

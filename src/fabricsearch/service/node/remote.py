@@ -1,0 +1,132 @@
+"""Calls to other nodes: to their supervisors, and to etcd about its members."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+
+from fabricsearch.service.node.address import ETCD, SUPERVISOR, Address, Member
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.decide import Report, Roster
+from fabricsearch.store.base import Unavailable
+from fabricsearch.store.etcd_gateway import Answer, Gateway, Reply, Status
+
+ASK_S = 1.0
+CONFIRM_S = 3.0
+"""A linearizable read waits for the member's disk, which may be slow."""
+CHANGE_S = 3.0
+DEFRAGMENT_S = 600.0
+
+
+class _Listed(msgspec.Struct):
+    id: int = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class _Members(Reply):
+    members: list[_Listed]
+
+    def listed(self) -> tuple[Member, ...]:
+        return tuple(Member(each.peer_urls[0], each.id, each.learner) for each in self.members)
+
+
+class _Count(Reply):
+    count: int = 0
+
+
+class Agreement(NamedTuple):
+    """What a majority has just confirmed, and the node through which it did."""
+
+    via: Address
+    roster: Roster
+    retired: bool
+    """Whether the operator has removed the node that asked."""
+
+
+class Remote:
+    """A client of one cluster's nodes, with the certificate in `folder`."""
+
+    def __init__(self, plan: Plan, folder: Path) -> None:
+        self._plan = plan
+        self._gateway = Gateway(plan.etcd_cluster_id, plan.tls_files(folder))
+
+    async def aclose(self) -> None:
+        await self._gateway.close()
+
+    async def reports(self, addresses: Iterable[Address]) -> dict[Address, Report]:
+        """What each supervisor that answers says, if it belongs to this cluster."""
+        found: dict[Address, Report] = {}
+
+        async def ask(address: Address) -> None:
+            with contextlib.suppress(Unavailable):
+                found[address] = await self.supervisor(address, "GET", "report")
+
+        await asyncio.gather(*map(ask, addresses))
+        return found
+
+    async def supervisor(self, address: Address, method: str, path: str) -> Report:
+        """One call to a supervisor. Each answers with its report."""
+        url = f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
+        try:
+            async with asyncio.timeout(ASK_S), self._gateway.session.request(method, url) as reply:
+                return msgspec.json.decode(await reply.read(), type=Report)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unavailable(f"no node of this cluster answers at {address}") from error
+
+    async def etcd(
+        self, via: Address, path: str, request: object, answer: type[Answer], timeout_s: float
+    ) -> Answer:
+        """One call to a node's etcd member."""
+        url = f"{via.url(ETCD, self._plan.tls)}/v3/{path}"
+        return await self._gateway.call(url, request, answer, timeout_s)
+
+    async def status(self, via: Address) -> Status:
+        return await self.etcd(via, "maintenance/status", {}, Status, ASK_S)
+
+    async def confirm(self, via: Address, name: str) -> Agreement:
+        """The members, after a linearizable read through `via`, which shows it to be caught up."""
+        found = await self.etcd(via, "kv/range", {"key": self._retired(name)}, _Count, CONFIRM_S)
+        position = (await self.status(via)).raft_applied_index
+        members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
+        return Agreement(via, Roster(position, members.listed()), found.count > 0)
+
+    async def agreement(self, addresses: Iterable[Address], name: str = "") -> Agreement | None:
+        """The first confirmation through any of `addresses`."""
+        attempts = [asyncio.create_task(self.confirm(via, name)) for via in addresses]
+        try:
+            for attempt in asyncio.as_completed(attempts):
+                with contextlib.suppress(Unavailable):
+                    return await attempt
+            return None
+        finally:
+            for task in attempts:
+                task.cancel()
+            await asyncio.gather(*attempts, return_exceptions=True)
+
+    async def add_learner(self, via: Address, member: Member) -> tuple[Member, ...]:
+        """Add it, and return all the members."""
+        request = {"peerURLs": [member.peer_url], "isLearner": True}
+        return (await self.etcd(via, "cluster/member/add", request, _Members, CHANGE_S)).listed()
+
+    async def promote(self, via: Address, member: Member) -> None:
+        await self.etcd(via, "cluster/member/promote", {"ID": str(member.id)}, Reply, CHANGE_S)
+
+    async def remove(self, via: Address, member: Member) -> None:
+        await self.etcd(via, "cluster/member/remove", {"ID": str(member.id)}, Reply, CHANGE_S)
+
+    async def defragment(self, via: Address) -> None:
+        """Rewrite one member's file without its free pages. The answer names no cluster."""
+        url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/defragment"
+        await self._gateway.post(url, {}, DEFRAGMENT_S)
+
+    async def retire(self, via: Address, name: str) -> None:
+        """Record that a node must not join again."""
+        await self.etcd(via, "kv/put", {"key": self._retired(name)}, Reply, CHANGE_S)
+
+    def _retired(self, name: str) -> bytes:
+        return f"~retired/{self._plan.cluster}/{name}".encode()

@@ -1,0 +1,80 @@
+"""One node on its machine: its folders, its addresses and its servers' configuration."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.address import ETCD, Address, server_offsets
+from fabricsearch.service.node.bundle import DATA, SEED, NodeBundle, Plan
+from fabricsearch.service.node.config import ServerConfig
+from fabricsearch.store.etcd_gateway import EtcdConfig
+from fabricsearch.store.tls import Tls
+
+
+@dataclass(frozen=True, kw_only=True)
+class Site:
+    """A node's bundle, with what its command line added."""
+
+    name: str
+    plan: Plan
+    folder: Path
+    data: Path
+    listen: Address
+
+    @classmethod
+    def load(cls, folder: Path, data: Path | None = None, listen: str | None = None) -> "Site":
+        bundle = NodeBundle.load(folder)
+        address = bundle.plan.nodes[bundle.name]
+        default_host = address.host if address.is_loopback else "0.0.0.0"
+        bound = Address.parse(listen, address.port) if listen else Address(default_host, address.port)
+        if not bundle.plan.tls and not bound.is_loopback:
+            raise InputError(f"this cluster has no TLS, so it cannot listen on {bound.host}")
+        data = (data or folder / DATA).resolve()
+        return cls(name=bundle.name, plan=bundle.plan, folder=folder.resolve(), data=data, listen=bound)
+
+    @property
+    def address(self) -> Address:
+        """Where the others reach it."""
+        return self.plan.nodes[self.name]
+
+    @property
+    def nearest(self) -> Address:
+        """Where it reaches itself, by a host that its certificate names."""
+        if self.listen.host in ("0.0.0.0", "::", "127.0.0.1"):
+            return Address("127.0.0.1", self.listen.port)
+        return self.address
+
+    @property
+    def seed(self) -> Path:
+        return self.folder / SEED
+
+    @property
+    def tls(self) -> Tls | None:
+        return self.plan.tls_files(self.folder)
+
+    def server_configs(self, others: Iterable[Address]) -> list[ServerConfig]:
+        plan = self.plan
+        etcd = EtcdConfig(
+            endpoints=tuple(each.url(ETCD, plan.tls) for each in (self.nearest, *others)),
+            cluster_id=plan.etcd_cluster_id,
+            quota_bytes=plan.quota_bytes,
+            folder=str(self.data),
+            tls=self.tls,
+        )
+        return [
+            ServerConfig(
+                cluster=plan.cluster,
+                name=f"{self.name}-{number}",
+                node=self.name,
+                listen_host=self.listen.host,
+                listen_port=self.listen.port + offset,
+                url=self.address.url(offset, plan.tls),
+                tls=self.tls,
+                etcd=etcd,
+                admin_token=plan.admin_token,
+                worker_token=plan.worker_token,
+                partitions=plan.partitions,
+            )
+            for number, offset in enumerate(server_offsets(plan.servers), 1)
+        ]
