@@ -105,7 +105,9 @@ def status(data: Data, as_json: JsonOption = False) -> None:
         for node in found.nodes:
             state = node.state + ", leader" * node.leader + ", disk full" * node.short_of_disk
             used = f"{node.used_bytes / found.quota_bytes:.1%} full" if node.used_bytes else ""
-            table.add_row(node.name, node.address, state, str(node.position or ""), used, node.awaiting)
+            table.add_row(
+                node.name, node.address, state, str(node.position or ""), used, node.awaiting
+            )
         show(table)
     if not found.available:
         raise Failure("no majority of the nodes is working")
@@ -180,8 +182,12 @@ def restore(
     from fabricsearch.service.node import backup, layout, local
     from fabricsearch.service.node.address import Address
 
-    settings = layout.Settings(tls=bool(hosts), local=not hosts, servers=servers, quota_mib=quota_mib)
-    addresses = list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
+    settings = layout.Settings(
+        tls=bool(hosts), local=not hosts, servers=servers, quota_mib=quota_mib
+    )
+    addresses = (
+        list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
+    )
     _say_how_to_start(data, backup.restore(file, data, addresses, settings))
 
 
@@ -254,7 +260,11 @@ def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None
         say(f"To start {only or 'it'}: fabricsearch cluster up --data {data}")
         return
     for name in [only] if only else plan.nodes:
-        say(f"Copy {data / name} to {plan.nodes[name].host}, and there run: fabricsearch node {name}")
+        say(
+            f"Copy {data / name} to {plan.nodes[name].host}, and run: fabricsearch node {name}"
+        )
     if not only:
-        say(f"Copy {data / WORKER_FOLDER} to each worker, and there run: fabricsearch worker worker")
+        say(
+            f"Copy {data / WORKER_FOLDER} to each worker, and run: fabricsearch worker worker"
+        )
         say(f"Keep {data} private. To use the cluster from this shell: . {data / CLIENT_FILE}")

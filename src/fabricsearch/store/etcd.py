@@ -1,12 +1,10 @@
 """The store over an etcd cluster, with short deadlines and failover between members."""
 
 import asyncio
-import contextlib
 import shutil
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 
-import aiohttp
 import msgspec
 
 from fabricsearch.store.base import (
@@ -21,7 +19,6 @@ from fabricsearch.store.base import (
     check_spans,
 )
 from fabricsearch.store.etcd_gateway import (
-    NEEDS_LEADER,
     Answer,
     EtcdConfig,
     Gateway,

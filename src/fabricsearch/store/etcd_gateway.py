@@ -64,10 +64,15 @@ class Gateway:
         self._cluster_id = cluster_id
         connector = aiohttp.TCPConnector(ssl=tls.client_context() if tls else True, limit=0)
         self.session = aiohttp.ClientSession(
-            connector=connector, timeout=aiohttp.ClientTimeout(), read_bufsize=2**20, headers=_NEEDS_LEADER
+            connector=connector,
+            timeout=aiohttp.ClientTimeout(),
+            read_bufsize=2**20,
+            headers=_NEEDS_LEADER,
         )
 
-    async def call(self, url: str, request: object, answer: type[Answer], timeout_s: float) -> Answer:
+    async def call(
+        self, url: str, request: object, answer: type[Answer], timeout_s: float
+    ) -> Answer:
         """Send `request` once, and take the answer only if it comes from this cluster."""
         body = await self.post(url, request, timeout_s)
         try:

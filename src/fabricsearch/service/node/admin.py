@@ -108,7 +108,9 @@ class Admin:
         left = Roster(0, tuple(member for member in roster.members if member.name != name))
         reports = await remote.reports(member.address for member in left.voters)
         if sum(report.serving for report in reports.values()) < left.majority:
-            raise InputError(f"without {name}, too few nodes would be working: mend the others first")
+            raise InputError(
+                f"without {name}, too few nodes would be working: mend the others first"
+            )
         await remote.retire(via, name)
         for member in roster.members:
             if member.name == name:

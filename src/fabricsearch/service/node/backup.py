@@ -1,4 +1,4 @@
-"""Backups: a zip file that holds an etcd snapshot and what a new cluster must share with the old."""
+"""Backups: a zip file that holds an etcd snapshot and what a new cluster takes over with it."""
 
 import hashlib
 import shutil
@@ -28,7 +28,7 @@ class _Manifest(msgspec.Struct, kw_only=True):
 
 
 def back_up(admin: Admin, out: IO[bytes]) -> None:
-    """Write everything that was saved before this call, and no token or key of the cluster's own."""
+    """Write all that was saved before this call, but not the cluster's own tokens or keys."""
     with tempfile.TemporaryDirectory(dir=admin.folder) as scratch:
         snapshot = Path(scratch, _SNAPSHOT)
         tls = admin.plan.tls_files(admin.folder)

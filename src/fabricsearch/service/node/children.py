@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import ctypes
 import fcntl
 import logging
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -54,7 +52,9 @@ def spawn(
     os.write(sink, stdin)  # It is far smaller than a pipe's buffer.
     os.close(sink)
     try:
-        return subprocess.Popen(command, stdin=source, env=environment, pass_fds=[lock], preexec_fn=tie)
+        return subprocess.Popen(
+            command, stdin=source, env=environment, pass_fds=[lock], preexec_fn=tie
+        )
     finally:
         os.close(source)
 

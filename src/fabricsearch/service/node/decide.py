@@ -140,7 +140,9 @@ def decide(view: View) -> Step:
     roster = max((each.roster for each in (view.me, *view.peers)), key=lambda each: each.position)
     if view.seeded and roster.position == 0:
         missing = _silent(view, roster)
-        return Wait(f"a new cluster needs all of its nodes: start {missing}") if missing else Found()
+        return (
+            Wait(f"a new cluster needs all of its nodes: start {missing}") if missing else Found()
+        )
     return _without_majority(view, roster)
 
 

@@ -144,7 +144,7 @@ class Disk:
         return free_bytes < SHORT_BYTES + (0 if self._ballast.exists() else BALLAST_BYTES)
 
     def mind_ballast(self) -> None:
-        """Hold some space back, and free it when the disk fills, so that etcd lives to serve reads."""
+        """Hold space back, and free it when the disk fills, so that etcd lives to serve reads."""
         if self.is_short():
             self._ballast.unlink(missing_ok=True)
         elif not self._ballast.exists():
@@ -184,5 +184,7 @@ def _marks_folder() -> Path:
     folder = Path(os.environ.get(MARKS_VARIABLE) or f"/dev/shm/fabricsearch-{os.getuid()}")
     folder.mkdir(mode=0o700, exist_ok=True)
     if folder.lstat().st_uid != os.getuid():
-        raise InputError(f"{folder} belongs to another user: set {MARKS_VARIABLE} to a tmpfs folder")
+        raise InputError(
+            f"{folder} belongs to another user: set {MARKS_VARIABLE} to a tmpfs folder"
+        )
     return folder

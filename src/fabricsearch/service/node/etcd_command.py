@@ -78,7 +78,9 @@ def serving(me: Member, listen: Address, plan: Plan, tls: Tls | None, *, new: bo
     return _flags(options | TUNING)
 
 
-def restore(snapshot: Path, folder: Path, me: Member, members: Sequence[Member], plan: Plan) -> None:
+def restore(
+    snapshot: Path, folder: Path, me: Member, members: Sequence[Member], plan: Plan
+) -> None:
     """Make a new member's folder from a snapshot, keeping every key's revision."""
     draft = folder.with_suffix(".new")
     shutil.rmtree(draft, ignore_errors=True)

@@ -58,7 +58,7 @@ def _records(segment: bytes) -> Iterator[tuple[int, bytes]]:
 
 def _leading_numbers(message: bytes) -> tuple[dict[int, int], bytes]:
     """A protobuf message's first integer fields by number, and the bytes field that follows."""
-    numbers = {}
+    numbers: dict[int, int] = {}
     offset = 0
     while offset < len(message):
         tag = message[offset]

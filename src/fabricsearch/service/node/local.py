@@ -197,7 +197,7 @@ def _is_free(port: int) -> bool:
 
 
 def _is_ours(pid: int, folder: Path) -> bool:
-    """Whether `pid` is alive and still the process that was started, not one that has its number."""
+    """Whether `pid` is still the process that was started, and not a later one."""
     with contextlib.suppress(psutil.Error):
         return any(Path(word).parent == folder for word in psutil.Process(pid).cmdline())
     return False

@@ -27,11 +27,15 @@ class Site:
         bundle = NodeBundle.load(folder)
         address = bundle.plan.nodes[bundle.name]
         default_host = address.host if address.is_loopback else "0.0.0.0"
-        bound = Address.parse(listen, address.port) if listen else Address(default_host, address.port)
+        bound = (
+            Address.parse(listen, address.port) if listen else Address(default_host, address.port)
+        )
         if not bundle.plan.tls and not bound.is_loopback:
             raise InputError(f"this cluster has no TLS, so it cannot listen on {bound.host}")
         data = (data or folder / DATA).resolve()
-        return cls(name=bundle.name, plan=bundle.plan, folder=folder.resolve(), data=data, listen=bound)
+        return cls(
+            name=bundle.name, plan=bundle.plan, folder=folder.resolve(), data=data, listen=bound
+        )
 
     @property
     def address(self) -> Address:

@@ -118,7 +118,9 @@ class Upkeep:
     async def _alarm(self, action: str, member_id: int) -> tuple[_Alarm, ...]:
         request = {"action": action, "memberID": str(member_id), "alarm": "NOSPACE"}
         via = self._site.nearest
-        return (await self._remote.etcd(via, "maintenance/alarm", request, _Alarms, CHANGE_S)).alarms
+        return (
+            await self._remote.etcd(via, "maintenance/alarm", request, _Alarms, CHANGE_S)
+        ).alarms
 
     async def _compact(self, revision: int) -> None:
         """Drop deleted values now, without waiting for etcd's own compaction."""
