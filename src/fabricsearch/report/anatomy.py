@@ -122,7 +122,7 @@ def _named_tiers(tier: Integers, level: Integers) -> list[Tier]:
 def _components(arcs: Arcs, included: NDArray[np.bool_]) -> Integers:
     """Number the connected sets of the included nodes from 0, and the other nodes -1."""
     inside = arcs.where(included[arcs.source] & included[arcs.target] & (arcs.source < arcs.target))
-    edges = np.column_stack([inside.source, inside.target]).tolist()
+    edges = zip(inside.source.tolist(), inside.target.tolist(), strict=True)
     membership = np.array(igraph.Graph(len(included), edges).connected_components().membership)
     numbers = np.full(len(included), -1, dtype=np.int64)
     numbers[included] = np.unique(membership[included], return_inverse=True)[1]

@@ -16,7 +16,6 @@ WIDTH = 720
 LABEL_WIDTH = 118
 ROW_HEIGHT = 74
 MARGIN = 36
-GPUS_A_SERVER = 4
 MOST_IN_A_ROW = 24
 UPLINKS_A_SWITCH = 4
 PLANE_COLOURS = 6
@@ -86,20 +85,24 @@ def tier_diagram(anatomy: Anatomy, names: list[str]) -> Diagram:
 
 
 def _place_gpus(anatomy: Anatomy) -> tuple[dict[int, float], list[Server]]:
-    """The first few GPUs of the first two servers and the last two."""
+    """The GPUs at both ends of the servers at both ends of the cluster."""
     size = anatomy.gpus_per_server
-    last = anatomy.gpus // size - 1
-    chosen = sorted({0, min(1, last), max(0, last - 1), last})
+    count = anatomy.gpus // size
+    chosen, slots = _ends(count), _ends(size)
     span = (WIDTH - LABEL_WIDTH) / len(chosen)
-    shown = min(size, GPUS_A_SERVER)
     x, servers = {}, []
-    for place, (server, following) in enumerate(pairwise([*chosen, last + 1])):
+    for place, (server, following) in enumerate(pairwise([*chosen, count])):
         left, right = LABEL_WIDTH + span * place + 10, LABEL_WIDTH + span * (place + 1) - 10
-        for slot in range(shown):
-            x[server * size + slot] = round(left + (right - left) * (slot + 0.5) / shown, 1)
-        name = f"server {server}" + (f": {shown} of {size} GPUs" if shown < size else "")
-        servers.append(Server(round(left), round(right), name, following > server + 1))
+        for index, slot in enumerate(slots):
+            x[server * size + slot] = round(left + (right - left) * (index + 0.5) / len(slots), 1)
+        servers.append(
+            Server(round(left), round(right), f"server {server}", following > server + 1)
+        )
     return x, servers
+
+
+def _ends(count: int) -> list[int]:
+    return sorted({*range(count)[:2], *range(count)[-2:]})
 
 
 def _choose(anatomy: Anatomy, tier: int, x: dict[int, float]) -> list[int]:

@@ -42,7 +42,7 @@ def write_report(overview: Overview, path: Path, workers: int) -> None:
 
 def report_html(overview: Overview, designs: dict[str, str]) -> str:
     """The report, given the HTML of the designs that it holds, by key."""
-    paths = [*pages.asset_paths().values(), pages.STATIC / "report.js"]
+    paths = [*pages.ASSETS, pages.STATIC / "report.js"]
     styles, scripts = (
         [path.read_text(encoding="utf-8") for path in paths if path.suffix == suffix]
         for suffix in (".css", ".js")

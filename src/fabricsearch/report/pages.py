@@ -1,7 +1,6 @@
 """The HTML that report.html and the service's pages share."""
 
 from functools import cache
-from importlib.resources import files
 from pathlib import Path
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
@@ -10,13 +9,18 @@ from msgspec import Struct
 from fabricsearch.report import progress, text
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
+from fabricsearch.report.rivals import family_bests
 from fabricsearch.report.shortlist import shortlist, tie_note
 
 STATIC = Path(__file__).with_name("static")
-_ASSETS = (
-    *("base.css", "explorer.css", "design.css"),
-    *("dom.js", "plot.js", "table.js", "designs.js", "explorer.js"),
-)
+ASSETS = [
+    STATIC / name
+    for name in (
+        *("base.css", "explorer.css", "plot.css", "design.css", "dom.js", "scale.js", "labels.js"),
+        *("panel.js", "plot.js", "table.js", "designs.js", "explorer.js"),
+    )
+]
+"""The style sheets and scripts of a campaign's page."""
 
 
 class Mark(Struct, frozen=True):
@@ -35,6 +39,8 @@ class Mark(Struct, frozen=True):
     on_front: bool
     own: bool
     known_as: str | None
+    label: str | None
+    """What the plot writes beside it."""
     roles: list[str]
 
 
@@ -64,19 +70,18 @@ def templates() -> Environment:
     return environment
 
 
-def asset_paths() -> dict[str, Path]:
-    """The style sheets and scripts, in order. The plotting library comes from its own package."""
-    plotly = Path(str(files("plotly"))) / "package_data" / "plotly.min.js"
-    return {plotly.name: plotly} | {name: STATIC / name for name in _ASSETS}
-
-
 def front_page(overview: Overview) -> FrontPage:
     """What a campaign's page shows, apart from single designs."""
     front = {point.key: point for point in points(overview.front.members)}
     finalists = {finalist.result.key: finalist for finalist in shortlist(overview.front.members)}
-    marks = []
-    for key, point in (front | {point.key: point for point in points(overview.marked)}).items():
-        marks.append(_mark(point, key in front, finalists[key].roles if key in finalists else []))
+    marked = points(overview.marked)
+    labelled = {point.key for point in family_bests(marked) + points(overview.own_wirings())}
+    marks = [
+        _mark(
+            point, key in front, key in labelled, finalists[key].roles if key in finalists else []
+        )
+        for key, point in (front | {point.key: point for point in marked}).items()
+    ]
     cards = [
         (front[key], f.roles, tie_note(front[key], [front[tie] for tie in f.ties]))
         for key, f in finalists.items()
@@ -95,7 +100,7 @@ def front_page(overview: Overview) -> FrontPage:
     return FrontPage(stage, RESOLUTION[stage], running, COLUMNS, marks, parts)
 
 
-def _mark(point: Point, on_front: bool, roles: list[str]) -> Mark:
+def _mark(point: Point, on_front: bool, labelled: bool, roles: list[str]) -> Mark:
     result = point.result
     return Mark(
         key=point.key,
@@ -109,6 +114,7 @@ def _mark(point: Point, on_front: bool, roles: list[str]) -> Mark:
         on_front=on_front,
         own=result.source == "user",
         known_as=result.known_as,
+        label=point.origin if labelled else None,
         roles=roles,
     )
 

@@ -30,10 +30,13 @@ class Point(Struct, frozen=True):
         return self.result.key
 
     @property
+    def origin(self) -> str | None:
+        """Whose wiring it is, if it is not the search's own."""
+        return self.result.known_as or ("yours" if self.result.source == "user" else None)
+
+    @property
     def name(self) -> str:
-        """The start of the key, and whose wiring it is if it is not the search's own."""
-        origin = self.result.known_as or ("yours" if self.result.source == "user" else None)
-        return self.key[:KEY_DIGITS] + (f" ({origin})" if origin else "")
+        return self.key[:KEY_DIGITS] + (f" ({self.origin})" if self.origin else "")
 
     @property
     def error(self) -> float:

@@ -99,7 +99,7 @@ def _places(front: list[Point]) -> dict[str, Place]:
         return [(value - best) / ((worst - best) or 1) for value in values]
 
     places = zip(
-        scaled(lambda p: p.cost),
+        scaled(lambda p: math.log1p(p.cost)),
         scaled(lambda p: -1 / p.step_time_s),
         scaled(lambda p: -p.resilience),
         strict=True,

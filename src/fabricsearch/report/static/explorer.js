@@ -20,13 +20,13 @@ class Explorer {
   }
 
   /** Show a `FrontPage` of pages.py. Filters, sorting, zoom and the open design stay. */
-  async update(page) {
+  update(page) {
     const restaged = this.page?.stage !== page.stage;
     this.page = page;
     for (const [id, html] of Object.entries(page.parts)) fill(byId(id), html);
     const knee = page.marks.find((mark) => mark.roles.includes("knee"));
     if (knee && !page.running && (restaged || !this.picked.length)) this.open([knee.key]);
-    await this.draw();
+    this.draw();
   }
 
   pick(keys) {
@@ -41,8 +41,8 @@ class Explorer {
     if (marks.length) this.designs.show(marks, this.page);
   }
 
-  async draw() {
-    const { marks, columns, stage } = this.page;
+  draw() {
+    const { marks, columns } = this.page;
     const admitted = marks.filter(this.admission());
     const keys = new Set(admitted.map((mark) => mark.key));
     const cards = [...byId("shortlist").querySelectorAll(".finalist")];
@@ -53,12 +53,8 @@ class Explorer {
     const members = (list) => list.filter((mark) => mark.on_front).length.toLocaleString("en");
     byId("shown").value = `${members(admitted)} of ${members(marks)} on the front pass the filters`;
     this.table.show(columns, admitted, this.picked);
-    await this.plot.draw({
-      marks: this.withoutOutliers(admitted),
-      finalists: cards.map((card) => card.dataset.key),
-      picked: this.picked,
-      view: stage + new URLSearchParams(new FormData(this.filters)),
-    });
+    const finalists = cards.map((card) => card.dataset.key);
+    this.plot.show(this.withoutOutliers(admitted), finalists, this.picked);
   }
 
   admission() {

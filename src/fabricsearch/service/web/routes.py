@@ -25,11 +25,13 @@ from fabricsearch.simulate.result import Stage
 
 _STUDY_PROCESSES = 2
 _STUDIES_KEPT = 256
-_OWN_ASSETS = ("app.css", "api.js", "campaigns.js", "campaign.js", "tokens.js", "app.js")
-# The plotting library sets inline styles, and draws into an image to save a picture.
+_STATIC = Path(__file__).with_name("static")
+_ASSETS = {path.name: path for path in pages.ASSETS} | {
+    name: _STATIC / name
+    for name in ("app.css", "api.js", "campaigns.js", "campaign.js", "tokens.js", "app.js")
+}
 _POLICY = (
-    "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src data: blob:; "
-    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 )
 
 
@@ -61,16 +63,10 @@ def add_pages(app: web.Application) -> None:
 
 
 @cache
-def _assets() -> dict[str, Path]:
-    own = Path(__file__).with_name("static")
-    return pages.asset_paths() | {name: own / name for name in _OWN_ASSETS}
-
-
-@cache
 def _document() -> str:
     loaders = [PackageLoader("fabricsearch.service.web"), PackageLoader("fabricsearch.report")]
     templates = pages.templates().overlay(loader=ChoiceLoader(loaders))
-    return templates.get_template("index.html").render(assets=_assets())
+    return templates.get_template("index.html").render(assets=_ASSETS)
 
 
 async def _index(request: web.Request) -> web.Response:
@@ -79,7 +75,7 @@ async def _index(request: web.Request) -> web.Response:
 
 
 async def _asset(request: web.Request) -> web.FileResponse:
-    if path := _assets().get(request.match_info["name"]):
+    if path := _ASSETS.get(request.match_info["name"]):
         return web.FileResponse(path, headers={hdrs.CACHE_CONTROL: "no-cache"})
     raise web.HTTPNotFound
 

@@ -18,7 +18,7 @@ function campaignView(root, signal, id) {
     stage.value = page.stage;
     byId("cancel").hidden = !page.running;
     byId("extend").hidden = page.running;
-    await explorer.update(page);
+    explorer.update(page);
   }
   keepFresh(signal, refresh);
 
@@ -46,6 +46,6 @@ function campaignView(root, signal, id) {
     chosenStage = stage.value;
     const result = await callJson(`${api}/evaluations`, { json: { design, stage: chosenStage } });
     await refresh();
-    await explorer.pick([result.key]);
+    explorer.pick([result.key]);
   });
 }

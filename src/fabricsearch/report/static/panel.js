@@ -1,0 +1,79 @@
+"use strict";
+
+const MARGIN = { left: 58, right: 10, top: 8, bottom: 42 };
+const CUT_OFF_BAND = 52;
+const DIAMOND = "l5 5-5 5-5-5z";
+const STAR = "l2.6 5.9 6.4.6-4.8 4.3 1.4 6.3-5.6-3.3-5.6 3.3 1.4-6.3-4.8-4.3 6.4-.6z";
+
+function shape(tag, attributes, ...children) {
+  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  node.append(...children);
+  return node;
+}
+
+/** Draw one objective against cost, and return the spot of each mark. */
+function drawPanel(svg, { marks, finalists, picked, colour }) {
+  const { objective, title } = svg.dataset;
+  const { width, height } = svg.getBoundingClientRect();
+  const frame = { ...MARGIN, right: width - MARGIN.right, bottom: height - MARGIN.bottom };
+  const costs = marks.map((mark) => mark.cost);
+  const x = fitScale(costs, frame.left, frame.right, {
+    logarithmic: extent(costs)[0] > 0,
+    ticks: Math.max(2, Math.floor(width / 64)),
+  });
+  const y = objectiveScale(objective, marks.map((mark) => mark[objective]), frame);
+  const spots = marks.map((mark) => ({ mark, x: x.at(mark.cost), y: y.at(mark[objective]) }));
+  const having = (test) => spots.filter((spot) => test(spot.mark));
+  const icon = (name, path, rise) => (spot) =>
+    shape("path", { class: name, d: `M${spot.x} ${spot.y - rise}${path}` });
+  const dot = (name, r) => (spot) =>
+    shape("circle", { class: name, cx: spot.x, cy: spot.y, r, fill: colour(spot.mark) });
+  const layers = [
+    axes(x, y, frame, title),
+    having((mark) => mark.known_as).map(icon("textbook", DIAMOND, 5)),
+    having((mark) => mark.on_front).map(dot("member", 4.2)),
+    having((mark) => mark.own).map(icon("own", STAR, 9)),
+    having((mark) => finalists.includes(mark.key)).map(dot("listed", 6)),
+    having((mark) => picked.includes(mark.key)).map(dot("picked", 10.5)),
+    placeLabels(spots, finalists, frame, objective === "step_time_s"),
+  ];
+  svg.replaceChildren(...layers.map((layer) => shape("g", {}, ...layer)));
+  return spots;
+}
+
+/** Resilience below zero means something else, so it gets a band of its own. */
+function objectiveScale(objective, values, { top, bottom }) {
+  if (objective === "step_time_s") {
+    return fitScale(values, bottom, top, { logarithmic: true, ticks: 9 });
+  }
+  const [cut, whole] = [values.filter((value) => value < 0), values.filter((value) => value >= 0)];
+  if (!cut.length || !whole.length) return fitScale(values, bottom, top, { ticks: 8 });
+  const band = bottom - CUT_OFF_BAND;
+  const below = fitScale([...cut, 0], bottom - 3, band + 18, { ticks: 2 });
+  const above = fitScale(whole, band, top, { ticks: 7 });
+  return {
+    at: (value) => (value < 0 ? below : above).at(value),
+    ticks: [...below.ticks.filter((tick) => tick < 0), ...above.ticks.filter((tick) => tick >= 0)],
+    band,
+  };
+}
+
+function axes(x, y, { left, right, top, bottom }, title) {
+  const text = (name, x, y, words, rest) => shape("text", { class: name, x, y, ...rest }, words);
+  const line = (d) => shape("path", { class: "grid", d });
+  const band = y.band && [
+    shape("rect", { class: "band", x: left, y: y.band, width: right - left, height: CUT_OFF_BAND }),
+    text("tick end", right - 6, y.band + 13, "one switch can cut off this share of the GPUs"),
+  ];
+  return [
+    ...x.ticks.map((tick) => line(`M${x.at(tick)} ${top}V${bottom}`)),
+    ...(band || []),
+    ...y.ticks.map((tick) => line(`M${left} ${y.at(tick)}H${right}`)),
+    ...x.ticks.map((tick) => text("tick", x.at(tick), bottom + 16, tickText(tick))),
+    ...y.ticks.map((tick) => text("tick end", left - 6, y.at(tick) + 4, tickText(tick))),
+    shape("path", { class: "axis", d: `M${left} ${top}V${bottom}H${right}` }),
+    text("title", (left + right) / 2, bottom + 36, "Cost"),
+    text("title", -(top + bottom) / 2, 12, title, { transform: "rotate(-90)" }),
+  ];
+}
