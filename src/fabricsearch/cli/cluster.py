@@ -154,7 +154,7 @@ def backup(
     ] = None,
 ) -> None:
     """Copy all that is saved to one file, while the cluster runs."""
-    from fabricsearch.cli.files import atomic_file
+    from fabricsearch.service.files import atomic_file
     from fabricsearch.service.node.backup import back_up, salvage
 
     with _admin(data) as admin, atomic_file(out) as file:

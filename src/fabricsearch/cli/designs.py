@@ -12,9 +12,9 @@ from fabricsearch.cli.arguments import (
     open_campaign,
     open_design,
 )
-from fabricsearch.cli.files import write_atomically
 from fabricsearch.cli.output import JsonOption, note, print_json, show
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
+from fabricsearch.service.files import write_atomically
 
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier

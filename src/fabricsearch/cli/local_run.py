@@ -13,7 +13,6 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client import Client, Remote
-from fabricsearch.cli.files import atomic_file, atomic_path, write_atomically
 from fabricsearch.cli.local_service import local_service
 from fabricsearch.cli.manage import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
@@ -21,6 +20,7 @@ from fabricsearch.cli.progress import LiveProgress
 from fabricsearch.cli.saved import FRONTS, INPUT, RESULTS, STATUS, Saved, write_records
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.records import Status
+from fabricsearch.service.files import atomic_file, atomic_path, write_atomically
 
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
@@ -105,10 +105,11 @@ def _copy_store(earlier: Path, folder: Path) -> None:
     """The service reuses scores only from its own store, so a new run starts on a copy."""
     if not (earlier / STORE).is_file():
         raise InputError(f"{earlier} is not the folder of a run.")
-    with atomic_path(folder / STORE) as partial:
-        partial.unlink(missing_ok=True)
-        with contextlib.closing(sqlite3.connect(earlier / STORE)) as database:
-            database.execute("VACUUM INTO ?", [str(partial)])
+    with (
+        atomic_path(folder / STORE) as partial,
+        contextlib.closing(sqlite3.connect(earlier / STORE)) as database,
+    ):
+        database.execute("VACUUM INTO ?", [str(partial)])
 
 
 def _start(client: Client, campaign: Campaign) -> Remote:

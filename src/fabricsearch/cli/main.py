@@ -9,7 +9,7 @@ from typing import NoReturn
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli import campaign_files, designs, manage, read, run, tokens
+from fabricsearch.cli import campaign_files, cluster, designs, manage, read, run, tokens
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note
 
@@ -23,7 +23,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
-for commands in (campaign_files, run, designs, read, manage):
+for commands in (campaign_files, run, designs, read, manage, cluster):
     app.add_typer(commands.app)
 app.add_typer(tokens.app, name="token")
 

@@ -9,8 +9,8 @@ import typer
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import SourceArgument, StageName, StageOption, open_source
 from fabricsearch.cli.errors import Failure
-from fabricsearch.cli.files import atomic_path
 from fabricsearch.cli.output import JsonOption, print_json, say, show
+from fabricsearch.service.files import atomic_path
 
 if TYPE_CHECKING:
     from fabricsearch.report.records import Front

@@ -11,11 +11,11 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.errors import Failure
-from fabricsearch.cli.files import atomic_file
 from fabricsearch.cli.output import pretty_json
 from fabricsearch.cli.source import Source
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front, Status
+from fabricsearch.service.files import atomic_file
 from fabricsearch.simulate.result import STAGES, Result, Stage
 
 if TYPE_CHECKING:

@@ -24,15 +24,15 @@ async def _work_until_told(config: WorkerConfig) -> None:
         await working
 
 
-def main() -> None:
+def run_agent(config: WorkerConfig) -> None:
     """Work until SIGTERM. A machine that fails the proof exits with status 1."""
     configure_logging(f"worker on {socket.gethostname()}")
     try:
-        uvloop.run(_work_until_told(from_stdin(WorkerConfig)))
+        uvloop.run(_work_until_told(config))
     except ProofFailed as error:
         logging.getLogger(__name__).error(str(error))
         sys.exit(1)
 
 
 if __name__ == "__main__":
-    main()
+    run_agent(from_stdin(WorkerConfig))

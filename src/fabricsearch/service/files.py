@@ -8,37 +8,43 @@ from typing import IO
 
 
 @contextlib.contextmanager
-def atomic_path(path: Path) -> Iterator[Path]:
-    """Where to write a file that takes its name only once all of it is on disk."""
+def atomic_path(path: Path, private: bool = False) -> Iterator[Path]:
+    """Where to write a file that takes its name only once all of it is on disk.
+
+    A private one is never readable by anyone but its owner.
+    """
     if path.exists() and not path.is_file():  # Such as /dev/stdout, which must not be replaced.
         yield path
         return
     path = path.resolve()
     path.parent.mkdir(parents=True, exist_ok=True)
     partial = path.with_name(f".{path.name}.partial")
+    partial.unlink(missing_ok=True)
+    partial.touch(0o600 if private else 0o666, exist_ok=False)
     try:
         yield partial
-        _sync(partial)
+        sync(partial)
         partial.replace(path)
     finally:
         partial.unlink(missing_ok=True)
-    _sync(path.parent)
+    sync(path.parent)
 
 
 @contextlib.contextmanager
-def atomic_file(path: Path) -> Iterator[IO[bytes]]:
+def atomic_file(path: Path, private: bool = False) -> Iterator[IO[bytes]]:
     """The same, opened."""
-    with atomic_path(path) as partial, partial.open("wb") as file:
+    with atomic_path(path, private) as partial, partial.open("wb") as file:
         yield file
 
 
-def write_atomically(path: Path, data: bytes) -> None:
+def write_atomically(path: Path, data: bytes, private: bool = False) -> None:
     """Replace a file's contents in one step."""
-    with atomic_file(path) as file:
+    with atomic_file(path, private) as file:
         file.write(data)
 
 
-def _sync(path: Path) -> None:
+def sync(path: Path) -> None:
+    """Put a file, or a folder's entries, on disk."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
