@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.fine.blocks import Blocks
 from fabricsearch.simulate.fine.paths import Bundles, mix
-from fabricsearch.simulate.routing.network import NONE, Distances, Indices, grouped
+from fabricsearch.simulate.routing.network import NONE, Distances, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports, choose_gpus, gpu_distances, pair_ports
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -72,7 +72,7 @@ class EndRouter:
         count = _gather_flows(
             blocks, kind, kinds, self._leaf, leaves, self._bundle_between, bundles
         )
-        order = grouped(target, leaves, np.arange(count, dtype=np.int32))
+        order = group_by(target[:count], leaves).members
         return Routed(
             _gather_messages(
                 blocks,

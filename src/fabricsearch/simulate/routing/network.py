@@ -20,6 +20,13 @@ NONE = -1
 UNREACHABLE = 32_000
 
 
+class Groups(NamedTuple):
+    """Group g has the members from first[g] to first[g + 1] - 1."""
+
+    first: Indices
+    members: Indices
+
+
 class Network(NamedTuple):
     """Nodes are the leaves, then the other switches, then the GPUs if they forward.
 
@@ -58,8 +65,9 @@ def network_of_edges(leaves: int, nodes: int, node_of: Indices, *edges: Indices)
     Edges with the same ends must come in order of speed.
     """
     tail, head = edges[:2]
-    order = grouped(tail, nodes, grouped(head, nodes, np.arange(len(head), dtype=np.int32)))
-    first = np.searchsorted(tail[order], np.arange(nodes + 1, dtype=np.int32)).astype(np.int32)
+    by_head = group_by(head, nodes).members
+    first, by_tail = group_by(tail[by_head], nodes)
+    order = by_head[by_tail]
     return Network(leaves, node_of, first, *(column[order] for column in edges))
 
 
@@ -71,18 +79,17 @@ def without(network: Network, node: int) -> Network:
 
 
 @kernel
-def grouped(group: Indices, groups: int, items: Indices) -> Indices:
-    """`items` sorted by `group[item]`, which is below `groups`. Equals keep their order."""
-    place = np.zeros(groups + 1, np.int32)
-    for item in items:
-        place[group[item] + 1] += 1
+def group_by(group: Indices, groups: int) -> Groups:
+    """Sort indices by their `group`, which is below `groups`. Equals keep their order."""
+    ends, members = np.zeros(groups + 2, np.int32), np.empty(len(group), np.int32)
+    for item in range(len(group)):
+        ends[group[item] + 2] += 1
     for index in range(groups):
-        place[index + 1] += place[index]
-    ordered = np.empty_like(items)
-    for item in items:
-        ordered[place[group[item]]] = item
-        place[group[item]] += 1
-    return ordered
+        ends[index + 2] += ends[index + 1]
+    for item in range(len(group)):
+        members[ends[group[item] + 1]] = item
+        ends[group[item] + 1] += 1
+    return Groups(ends[:-1], members)
 
 
 def distances(network: Network, failed: int = NONE) -> Distances:

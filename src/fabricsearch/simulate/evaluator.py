@@ -1,0 +1,115 @@
+"""Score designs for one campaign. This is the way into `simulate`."""
+
+from functools import cached_property
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import Candidate, assemble
+from fabricsearch.fabric.baselines import KnownWirings
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.fine.stage import FineStage
+from fabricsearch.simulate.result import SIMULATOR, Result, Stage, WorkloadScore
+from fabricsearch.simulate.routing.fabric import fabric_of
+from fabricsearch.simulate.scores import mean_step_s, over_workloads
+from fabricsearch.simulate.screen.failures import Failure, worst_failures
+from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
+from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.compose import step_time_s
+from fabricsearch.simulate.workload.job import SCATTERED, place_job
+
+_RECHECKED_FAILURES = 3
+_RECHECKED_BAND = 0.01
+"""The fine stage fails the screen's worst switch, and unlike ones within this share of its time."""
+
+
+class Evaluator:
+    """Keep one for each campaign: it holds all that does not depend on the wiring."""
+
+    def __init__(self, campaign: Campaign) -> None:
+        self.campaign = campaign
+        self._loads = Loads(campaign)
+
+    def prepare(self, design: Design) -> Candidate:
+        """Build, check, key and price a design. Raises Unbuildable."""
+        return assemble(design, self.campaign)
+
+    def score(self, candidate: Candidate, stage: Stage) -> Result:
+        """The candidate's result, which depends on its key and the campaign alone."""
+        campaign, (key, graph), bill = self.campaign, candidate.wiring, candidate.bill
+        forwarding, cut_off = connectivity(graph, campaign)
+        fabric = fabric_of(graph, campaign.cluster.gpus_per_server, forwarding)
+        screen, gpus_cut_off = Screen(fabric, campaign.cluster), int(cut_off.max(initial=0))
+        jobs = self._packed
+        failures = [[] for _ in jobs] if gpus_cut_off else worst_failures(screen, jobs)
+        if stage == "screen":
+            scores, error = self._screened(screen, failures), None
+        else:
+            nodes = [_worth_rechecking(found) for found in failures]
+            scores, error = self._fine.times(fabric.network, fabric.ports, key, nodes)
+        step_s = mean_step_s(campaign, scores)
+        resilience, slowdown = -gpus_cut_off / graph.gpus, None
+        if not gpus_cut_off:
+            failure_s = over_workloads(campaign, (s.failure_s or s.packed_s for s in scores))
+            resilience = min(1.0, self._ideal_s / failure_s)
+            slowdown = failure_s / over_workloads(campaign, (s.packed_s for s in scores))
+        return Result(
+            key=key,
+            stage=stage,
+            simulator=SIMULATOR[stage],
+            step_time_s=step_s,
+            step_time_error_s=None if error is None else error * step_s,
+            resilience=resilience,
+            cost=bill.cost,
+            failure_slowdown=slowdown,
+            gpus_cut_off=gpus_cut_off,
+            workloads={w.name: s for w, s in zip(campaign.workloads, scores, strict=True)},
+            switches=bill.switches,
+            links=bill.links,
+            watts=bill.watts,
+            known_as=self._known.family_of(candidate.wiring),
+            design=candidate.design,
+            needs=bill.needs,
+        )
+
+    def _screened(self, screen: Screen, failures: list[list[Failure]]) -> tuple[WorkloadScore, ...]:
+        scattered_s = [job.step_s(screen.pace) for job in self._scattered]
+        return tuple(
+            WorkloadScore(
+                packed_s=job.step_s(screen.pace),
+                scattered_s=scattered_s[index] if scattered_s else None,
+                failure_s=failures[index][0].step_s if failures[index] else None,
+            )
+            for index, job in enumerate(self._packed)
+        )
+
+    def _jobs(self, shuffle: int | None) -> list[ScreenedJob]:
+        cluster, workloads = self.campaign.cluster, self.campaign.workloads
+        return [self._loads.screened(place_job(w, cluster, shuffle)) for w in workloads]
+
+    @cached_property
+    def _packed(self) -> list[ScreenedJob]:
+        return self._jobs(None)
+
+    @cached_property
+    def _scattered(self) -> list[ScreenedJob]:
+        return self._jobs(SCATTERED) if self.campaign.cluster.scattered_share else []
+
+    @cached_property
+    def _ideal_s(self) -> float:
+        return over_workloads(self.campaign, (step_time_s(job.job) for job in self._packed))
+
+    @cached_property
+    def _fine(self) -> FineStage:
+        return FineStage(self.campaign)
+
+    @cached_property
+    def _known(self) -> KnownWirings:
+        return KnownWirings(self.campaign)
+
+
+def _worth_rechecking(failures: list[Failure]) -> list[int]:
+    return [
+        failure.node
+        for failure in failures[:_RECHECKED_FAILURES]
+        if failure.step_s >= failures[0].step_s * (1 - _RECHECKED_BAND)
+    ]

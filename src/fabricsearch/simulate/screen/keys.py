@@ -1,0 +1,61 @@
+"""Group equal things by 64-bit keys, whose collisions are too rare to matter."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.jit import kernel
+from fabricsearch.simulate.routing.network import Indices
+
+Keys = NDArray[np.int64]
+
+
+@kernel
+def mix(key: int, value: int) -> int:
+    """A key for `value` appended to `key`. Only for kernels, whose integers wrap around."""
+    key = (key + 0x2545F4914F6CDD1D) * 0x5851F42D4C957F2D + value
+    key = (key ^ (key >> 32 & 0xFFFFFFFF)) * 0x369DEA0F31A53F85
+    return key ^ (key >> 29 & 0x7FFFFFFFF)
+
+
+@kernel
+def empty_table(entries: int) -> Indices:
+    """Slots for open addressing: a power of two of them, at most half of which will fill."""
+    slots = 2
+    while slots < 2 * entries:
+        slots *= 2
+    return np.zeros(slots, np.int32)
+
+
+@kernel
+def number_keys(keys: Keys) -> tuple[Indices, Indices]:
+    """Number the distinct keys as they appear: each key's number, and each number's first key."""
+    table = empty_table(len(keys))
+    number, example = np.empty(len(keys), np.int32), np.empty(len(keys), np.int32)
+    count = 0
+    for index in range(len(keys)):
+        slot = mix(0, keys[index]) & (len(table) - 1)
+        while table[slot] and keys[example[table[slot] - 1]] != keys[index]:
+            slot = (slot + 1) & (len(table) - 1)
+        if not table[slot]:
+            example[count] = index
+            count += 1
+            table[slot] = count
+        number[index] = table[slot] - 1
+    return number, example[:count]
+
+
+@kernel
+def row_keys(rows: Indices) -> Keys:
+    """A key for each row of a table."""
+    keys = np.empty(len(rows), np.int64)
+    for row in range(len(rows)):
+        key = 0
+        for column in range(rows.shape[1]):
+            key = mix(key, rows[row, column])
+        keys[row] = key
+    return keys
+
+
+def packed(high: Indices, middle: Indices, low: Indices) -> Keys:
+    """Keys that sort as the triples do. Each part is below 2^21, as nodes and speeds are."""
+    return high.astype(np.int64) << 42 | middle.astype(np.int64) << 21 | low
