@@ -82,7 +82,7 @@ def test_failed_results_count_but_users_and_reused_ones_do_not():
 
 
 def test_a_tiny_space_is_saved_whole_and_ends_as_exhausted():
-    world = World(small_campaign(gpus=16, ports=8, nic_ports=1, max_tiers=1))
+    world = World(small_campaign(gpus=8, server=2, ports=5, nic_ports=1, max_tiers=1))
     explorer = Explorer(world.campaign, 100_000)
     world.run(explorer, workers=8)
     every_key = set()
