@@ -1,7 +1,5 @@
 """A campaign's progress, and how far its front can be trusted, in words."""
 
-import time
-
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.records import Front, Status
@@ -25,19 +23,20 @@ def progress_line(status: Status) -> str:
         f"{status.saved['screen']:,} of {status.budget:,} screened, "
         f"{status.saved['fine']:,} re-checked"
     )
-    return text.printable(f"{status.state}: {counts}{_timing(status, time.time())}")
+    return f"{status.state}: {counts}{_timing(status)}"
 
 
-def _timing(status: Status, now: float) -> str:
+def _timing(status: Status) -> str:
     if status.finished_at:
         return f", in {text.duration(status.finished_at - status.submitted_at)}"
-    screened = status.saved["screen"]
-    if status.state != "running" or not screened:
+    left = status.budget - status.saved["screen"]
+    if status.state != "running":
         return ""
-    if screened >= status.budget:
-        return ", finishing the re-checks"
-    left_s = max(0, now - status.submitted_at) * (status.budget - screened) / screened
-    return f", about {text.duration(left_s)} left"
+    if left <= 0:
+        return f", {status.rechecks_pending:,} to go"
+    if not status.screens_per_s:
+        return ""
+    return f", about {text.duration(left / status.screens_per_s)} left"
 
 
 def stage_note(front: Front) -> str:
@@ -62,13 +61,18 @@ def status_notes(status: Status) -> list[str]:
         f"Failed to score: {status.failed:,}. Proposals of a known wiring: {status.duplicates:,}. "
         f"Computed again after a fault: {status.repeated:,}."
     )
+    if status.disagreements:
+        repeats = text.count(status.disagreements, "repeat")
+        notes.append(f"ALARM: {repeats} disagreed with the saved score, so a worker is faulty.")
+    if status.archived:
+        notes.append("It is archived: only its input and its fronts are kept here.")
     return notes
 
 
 def trust_section(status: Status) -> Section:
     """Whether to trust the front or search longer, and the families that were tried."""
     title = "Trust it, or search longer?"
-    trust = getattr(status, "search", None)
+    trust = status.search
     if trust is None or not trust.evaluations:
         return Section(title, status_notes(status))
     exhausted = status.stopped_because == "exhausted"
