@@ -17,6 +17,8 @@ hardware:
     - {name: optic-400, gbps: 400, max_m: 500, price: 1300, price_per_m: 1, watts: 18}
 workloads:
   - name: moe-256
+    token_bytes: 1.5
+    ep_overlap: 0.7
     model:
       layers: 61
       hidden: 7168

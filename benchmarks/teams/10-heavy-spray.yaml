@@ -22,6 +22,8 @@ hardware:
     - {name: optic-800, gbps: 800, max_m: 500, price: 2400, price_per_m: 1, watts: 30}
 workloads:
   - name: moe-256
+    token_bytes: 1.5
+    ep_overlap: 0.7
     model:
       layers: 61
       hidden: 7168

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.hardware import Cluster, Hardware
-from fabricsearch.campaign.workload import Model, Workload
+from fabricsearch.campaign.workload import MAX_PASSES, Model, Workload
 
 
 def check_cluster(cluster: Cluster) -> Iterator[Problem]:
@@ -49,6 +49,8 @@ def _ranks(workload: Workload, cluster: Cluster) -> Iterator[Problem]:
         yield Problem(("parallel", "tp"), text)
     if sorted(workload.parallel.order) != ["dp", "pp", "tp"]:
         yield Problem(("parallel", "order"), "must name each of tp, dp and pp once")
+    elif tp > 1 and workload.parallel.order[0] != "tp":
+        yield Problem(("parallel", "order"), "must start with tp, which stays inside a server")
     if ep > 1 and (not experts or experts % ep):
         yield Problem(("parallel", "ep"), f"{ep} must divide the model's experts ({experts})")
     if leftover:
@@ -72,8 +74,19 @@ def _schedule(workload: Workload) -> Iterator[Problem]:
     if workload.global_batch < least_batch:
         text = f"{workload.global_batch} must be at least dp x micro_batch ({least_batch})"
         yield Problem(("global_batch",), text)
-    if parallel.pp > layers:
-        yield Problem(("parallel", "pp"), f"{parallel.pp} is more than the {layers} layers")
+    chunks = parallel.pp * parallel.virtual_stages
+    if parallel.virtual_stages > 1 and parallel.pp == 1:
+        yield Problem(("parallel", "virtual_stages"), "needs a pipeline; raise pp, or leave it out")
+    if chunks > layers + 2:  # The embedding and the output layer may each fill a chunk.
+        text = f"pp x virtual_stages = {chunks} chunks is too many for {layers} layers; lower one"
+        yield Problem(("parallel", "pp"), text)
+    passes = workload.micro_batches * max(chunks, workload.model.moe_layers)
+    if passes > MAX_PASSES:
+        text = (
+            f"a step has {passes:,} passes (micro-batches x chunks, or x expert layers), and the "
+            f"limit is {MAX_PASSES:,}; lower it, or raise micro_batch"
+        )
+        yield Problem(("global_batch",), text)
 
 
 def _experts(model: Model) -> Iterator[Problem]:
