@@ -1,0 +1,110 @@
+"""Evaluators that invent a wiring for each design, and scores for each wiring."""
+
+import asyncio
+import hashlib
+from collections import Counter, deque
+
+import msgspec
+
+from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored
+from fabricsearch.simulate.result import SIMULATOR, Result
+
+
+def _digest(data):
+    return hashlib.md5(data).digest()
+
+
+class Physics:
+    """What every design comes to. Few enough wirings make designs share keys."""
+
+    def __init__(self, wirings=600, awkward_share=0.03, screen_s=0.04):
+        self.wirings = wirings
+        self.awkward_share = awkward_share
+        self.screen_s = screen_s
+        self.computations = Counter()
+
+    def key_of(self, design):
+        number = int.from_bytes(_digest(msgspec.json.encode(design))) % self.wirings
+        return _digest(b"%d" % number).hex()
+
+    def kind_of(self, key):
+        kinds = ["unbuildable", "over a limit", "fatal to build", "fatal to score", "slow"]
+        index = int(int(key[:4], 16) / 2**16 / self.awkward_share) if self.awkward_share else 9
+        return kinds[index] if index < len(kinds) else "plain"
+
+    def seconds_for(self, key, stage):
+        return self.screen_s * (40 if self.kind_of(key) == "slow" else 3 if stage == "fine" else 1)
+
+    def result(self, key, stage, design, campaign_json):
+        """Coarse scores, so that there are ties. Each campaign has its own."""
+        numbers = _digest(key.encode() + campaign_json)
+        return Result(
+            key=key,
+            stage=stage,
+            simulator=SIMULATOR[stage],
+            step_time_s=1 + numbers[0] % 8 + (numbers[3] % 2 / 4 if stage == "fine" else 0),
+            resilience=numbers[1] % 4 / 4,
+            cost=1000 * (1 + numbers[2] % 8),
+            design=design,
+        )
+
+
+class Pool:
+    """Has the real pool's interface. `trouble` is the chance that a step is pre-empted."""
+
+    def __init__(self, physics, random, processes, on_event):
+        self.processes, self.capacity = processes, 2 * processes
+        self.trouble = 0.0
+        self.awake = asyncio.Event()
+        self.awake.set()
+        self.used_s = Counter()
+        self._physics, self._random, self._on_event = physics, random, on_event
+        self._tasks = {}
+        self._steps = deque()
+        self._ready = asyncio.Semaphore(0)
+
+    def key(self, task, campaign_json, design):
+        self._tasks[task] = [campaign_json, design]
+        self._steps.append((task, self._tasks[task], None))
+        self._ready.release()
+
+    def score(self, task, stage):
+        self._steps.appendleft((task, self._tasks[task], stage))
+        self._ready.release()
+
+    def drop(self, task):
+        self._tasks.pop(task, None)
+
+    async def run(self):
+        async with asyncio.TaskGroup() as group:
+            for _ in range(self.processes):
+                group.create_task(self._evaluate())
+
+    async def _evaluate(self):
+        while await self._ready.acquire():
+            task, held, stage = self._steps.popleft()
+            if self._tasks.get(task) is not held:
+                continue
+            key = self._physics.key_of(held[1])
+            seconds = self._physics.seconds_for(key, stage) if stage else self._physics.screen_s / 10
+            await asyncio.sleep(seconds)
+            await self.awake.wait()
+            self.used_s[held[0]] += seconds
+            if self._tasks.get(task) is held:
+                event = self._event(task, seconds, key, stage, *held)
+                if not isinstance(event, Keyed):
+                    del self._tasks[task]
+                self._on_event(event)
+
+    def _event(self, task, seconds, key, stage, campaign_json, design):
+        kind = self._physics.kind_of(key)
+        if self._random.random() < self.trouble:
+            return Interrupted(task, seconds)
+        if kind == ("over a limit" if stage else "unbuildable"):
+            return Refused(task, seconds, "max_cost", "it costs too much")
+        if kind == ("fatal to score" if stage else "fatal to build"):
+            return Crashed(task, seconds, "it killed its evaluator")
+        if stage is None:
+            return Keyed(task, seconds, key)
+        self._physics.computations[campaign_json, stage, key] += 1
+        return Scored(task, seconds, self._physics.result(key, stage, design, campaign_json))

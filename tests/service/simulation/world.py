@@ -1,0 +1,249 @@
+"""Real servers, breeders and worker agents, joined by a network and a store that misbehave."""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+from functools import cache
+from pathlib import Path
+from random import Random
+from unittest import mock
+
+import msgspec
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.service.assembly import running
+from fabricsearch.service.breeder.machine import Breeder
+from fabricsearch.service.protocol import VERSION, Hello, ServerFrame, Stored, Submit, WorkerFrame
+from fabricsearch.service.settings import Settings
+from fabricsearch.service.worker.agent import Agent
+from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.store.base import Unavailable
+from tests.service.simulation.loop import now
+from tests.service.simulation.pool import Physics, Pool
+from tests.service.simulation.store import MemoryStore, StoreLink
+
+
+@cache
+def _example():
+    return load_campaign(Path(__file__).parents[3] / "examples" / "256.yaml")
+
+
+def campaign_named(name, evaluations, seed=1):
+    search = {"evaluations": evaluations, "seed": seed, "start_from_known": False}
+    example = _example()
+    return example.model_copy(update={"name": name, "search": example.search.model_copy(update=search)})
+
+
+class Process:
+    """Something that can be paused and killed."""
+
+    def __init__(self, awake):
+        self.awake = awake
+        self.task = None
+        self.links = []
+
+    @property
+    def alive(self):
+        return not (self.task.done() or self.task.cancelling())
+
+    def kill(self):
+        self.task.cancel()
+        self.hang_up()
+
+    def hang_up(self):
+        while self.links:
+            self.links.pop().set()
+
+
+class World:
+    """Everything random in it comes from the seed. `trouble` is the chance of a message's mishap."""
+
+    def __init__(self, seed, partitions=4, physics=None):
+        self.random = Random(seed)
+        self.physics = physics or Physics()
+        self.store = MemoryStore()
+        self.cluster = "simulated"
+        self.servers = {}
+        self.workers = []
+        self.acknowledged = []
+        """Each Stored that answered a submission: campaign, stage, key and position."""
+        self.trouble = 0.0
+        self.partitions = partitions
+        self._submitted = {}
+        self._runs = itertools.count()
+        self._trace = hashlib.sha256()
+        self.group = None
+
+    @contextlib.asynccontextmanager
+    async def running(self, servers=3, workers=2, evaluators=2):
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(lambda _, context: self.store.problems.append(context))
+        with mock.patch("secrets.token_hex", lambda size: self.random.randbytes(size).hex()):
+            async with asyncio.TaskGroup() as self.group:
+                for number in range(servers):
+                    self.start_server(f"server-{number}")
+                for _ in range(workers):
+                    self.start_worker(evaluators)
+                await asyncio.sleep(1)
+                yield self
+                for process in [*self.servers.values(), *self.workers]:
+                    process.awake.set()
+                    process.kill()
+        assert not self.store.problems
+
+    def fingerprint(self):
+        """Of every frame so far, and of when it was sent."""
+        return self._trace.hexdigest()
+
+    def set_trouble(self, chance):
+        self.trouble = chance
+        for server in self.servers.values():
+            server.store.trouble = chance
+        for worker in self.workers:
+            worker.pool.trouble = chance
+
+    def start_server(self, name):
+        awake = asyncio.Event()
+        awake.set()
+        process = self.servers[name] = Process(awake)
+        process.store, process.server = StoreLink(self.store, self.random, awake), None
+        process.store.trouble = self.trouble
+        process.breeders = []
+        process.task = self.group.create_task(self._serve(name, process))
+        return process
+
+    def start_worker(self, evaluators=2, simulators=SIMULATOR):
+        pool = Pool(self.physics, self.random, evaluators, lambda event: agent.evaluated(event))
+        agent = Agent(pool, ["server-0", "server-1"], self.random.getrandbits(62))
+        hello = Hello(VERSION, f"worker-{next(self._runs)}", simulators, evaluators)
+        process = Process(pool.awake)
+        process.pool = pool
+
+        async def work():
+            async with asyncio.TaskGroup() as group:
+                group.create_task(pool.run())
+                await agent.run(lambda url: self._converse(process, agent, hello, url))
+
+        process.task = self.group.create_task(work())
+        self.workers.append(process)
+        return process
+
+    async def call(self, request):
+        """Make a request of one server after another, as a client does, until one answers."""
+        while True:
+            process = self.random.choice(list(self.servers.values()))
+            if process.alive and process.server:
+                with contextlib.suppress(Unavailable, TimeoutError):
+                    async with asyncio.timeout(20):
+                        return await request(process.server.campaigns)
+            await asyncio.sleep(0.1)
+
+    async def submit(self, campaign, team="team"):
+        return (await self.call(lambda api: api.submit(team, campaign, campaign.name))).id
+
+    async def status(self, campaign):
+        return await self.call(lambda api: api.status(None, campaign))
+
+    async def until(self, condition, within_s=120):
+        deadline = now() + within_s
+        while not condition():
+            assert now() < deadline, "it did not happen in time"
+            await asyncio.sleep(0.05)
+
+    async def finished(self, campaign, within_s=120):
+        await self.until(lambda: self.store.states[campaign] != "running", within_s)
+        return await self.status(campaign)
+
+    async def _serve(self, name, process):
+        settings = Settings(cluster=self.cluster, name=name, url=name, partitions=self.partitions)
+        breeders = contextlib.asynccontextmanager(self._breeder)
+        async with running(process.store, settings, lambda s: breeders(process, s)) as server:
+            process.server, process.cluster = server, settings.cluster
+            await asyncio.Event().wait()
+
+    async def _breeder(self, process, start):
+        breeder, alive = None, [True]
+        process.breeders.append(alive)
+
+        async def step(step):
+            nonlocal breeder
+            await asyncio.sleep(self.random.uniform(0, 0.004))
+            if not alive:
+                raise BreederKilled
+            if breeder is None:
+                campaign = Campaign.model_validate_json(start.campaign_json)
+                breeder = Breeder(start, Explorer(campaign, step.budget))
+            return breeder.step(step)
+
+        yield step
+
+    async def _converse(self, worker, agent, hello, url):
+        server = self.servers.get(url)
+        if not (server and server.alive and server.server):
+            return
+        closed = asyncio.Event()
+        worker.links.append(closed)
+        server.links.append(closed)
+        hub = server.server.hub
+        with hub.connected(hello) as connection, agent.connected(url) as outbox:
+
+            async def carry(outbox, frame_of, deliver, sender, receiver):
+                while True:
+                    frame = frame_of(await outbox.take())
+                    await sender.awake.wait()
+                    self._witness(frame)
+                    for delay_s, data in self._mishaps(frame):
+                        self.group.create_task(arrive(delay_s, data, type(frame), deliver, receiver))
+
+            async def arrive(delay_s, data, kind, deliver, receiver):
+                await asyncio.sleep(delay_s)
+                await receiver.awake.wait()
+                if not closed.is_set():
+                    deliver(msgspec.json.decode(data, type=kind))
+
+            up = (lambda m: ServerFrame(agent.cluster, m), lambda f: hub.receive(connection, f))
+            down = (lambda m: WorkerFrame(server.cluster, m), lambda f: agent.receive(url, f))
+            tasks = [
+                self.group.create_task(carry(outbox, *up, worker, server)),
+                self.group.create_task(carry(connection.outbox, *down, server, worker)),
+            ]
+            try:
+                await closed.wait()
+            finally:
+                closed.set()
+                for task in tasks:
+                    task.cancel()
+
+    def _mishaps(self, frame):
+        """When each piece of the frame arrives: some never, some late and some twice."""
+        random = self.random
+        hit = [message for message in frame.messages if random.random() < self.trouble]
+        rest = [message for message in frame.messages if not any(message is m for m in hit)]
+        deliveries = [(random.uniform(0.001, 0.002) if self.trouble else 0.001, rest)]
+        for message in hit:
+            for _ in range(random.choice([0, 1, 2])):
+                deliveries.append((random.choice([0.002, 0.05, random.uniform(0, 8)]), [message]))
+        return [(s, msgspec.json.encode(type(frame)(frame.cluster, m))) for s, m in deliveries]
+
+    def _witness(self, frame):
+        self._trace.update(b"%r %b" % (now(), msgspec.json.encode(frame)))
+        for message in frame.messages:
+            if isinstance(message, Submit):
+                self._submitted[message.attempt] = (message.campaign, message.stage, message.key)
+            elif isinstance(message, Stored) and message.attempt in self._submitted:
+                campaign, stage, key = self._submitted[message.attempt]
+                self.acknowledged.append((campaign, stage, key, message.position))
+                saved = self.store.results[campaign]
+                if not any(_is(r, stage, key, message.position) for r in reversed(saved)):
+                    self.store.problems.append(f"{key} was acknowledged, but is not saved")
+
+
+def _is(result, stage, key, position):
+    return result["key"] == key and result["stage"] == stage and result["position"] == position
+
+
+class BreederKilled(Exception):
+    """A breeder's process has gone."""
