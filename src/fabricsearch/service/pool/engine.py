@@ -4,8 +4,8 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Job, Step
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.proof import proof_digest
-from fabricsearch.simulate.result import PROOF, Result, Stage
+from fabricsearch.simulate.proof import prove as prove
+from fabricsearch.simulate.result import Result, Stage
 
 _CPU_LIMITS_S: dict[Step, float] = {"key": 120, "screen": 120, "fine": 900}
 _USUAL_SIZE = 2 * 16_384
@@ -15,12 +15,6 @@ _CACHED_CAMPAIGNS = 64
 
 _evaluators: dict[bytes, Evaluator] = {}
 """By their campaigns' JSON, the least recently used first."""
-
-
-def prove() -> None:
-    """Load every kernel, and raise unless known wirings get their known scores."""
-    if (digest := proof_digest()) != PROOF:
-        raise ValueError(f"the scores' digest is {digest}, not {PROOF}")
 
 
 def cpu_limit_s(job: Job) -> float:
