@@ -43,6 +43,8 @@ class Job(NamedTuple):
     """Of each pass in the schedule."""
     all_to_alls: NDArray[np.int64]
     """In each pass."""
+    last_all_to_alls: Floats
+    """For each stage, those that the overlapped share of the all-reduce may run beside."""
     send_forward: Traffic
     send_backward: Traffic
     all_to_all: Traffic
@@ -73,11 +75,14 @@ def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) 
 
     rounds_s = sum((r.steps * local_s(r.traffic) for r in rounds), np.zeros(parallel.pp))
     way = schedule.backward.astype(np.int64), schedule.chunk
+    all_to_alls = np.stack([costs.forward_all_to_alls, costs.backward_all_to_alls])[way]
+    last = np.arange(len(all_to_alls)) >= schedule.first_gradients[schedule.stage]
     return Job(
         workload,
         schedule,
         np.stack([costs.forward_s, costs.backward_s])[way],
-        np.stack([costs.forward_all_to_alls, costs.backward_all_to_alls])[way],
+        all_to_alls,
+        np.bincount(schedule.stage, all_to_alls * last),
         forward,
         backward,
         all_to_all,
