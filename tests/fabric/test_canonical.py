@@ -63,6 +63,16 @@ def test_regular_graphs_that_refinement_cannot_split_survive_renaming():
         assert_survives_renaming(hung_from_one_gpu(edges, 24, speeds), rng, 2)
 
 
+def test_every_graph_of_up_to_seven_switches_has_one_key_of_its_own():
+    rng, graphs = np.random.default_rng(6), nx.graph_atlas_g()[1:]
+    keys = set()
+    for shape in graphs:
+        graph = hung_from_one_gpu(list(shape.edges), len(shape))
+        assert_survives_renaming(graph, rng, 1)
+        keys.add(wiring_of(graph).key)
+    assert len(keys) == len(graphs)
+
+
 def test_a_chain_longer_than_refinement_follows_survives_renaming():
     chain = hung_from_one_gpu(list(nx.path_graph(200).edges), 200)
     assert_survives_renaming(chain, np.random.default_rng(4), 5)

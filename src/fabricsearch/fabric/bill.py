@@ -29,7 +29,7 @@ def price(needs: Needs, catalogue: Catalogue, limits: Limits) -> Bill | None:
         if (cable := catalogue.cable_for_all(band.gbps, band.shortest, band.longest)) is None:
             return None
         parts.append((cable, band.cables))
-        cost += cable.cost_per_step * band.total_length
+        cost += cable.cost_per_step * (band.shortest * band.cables + band.extra_length)
     cost += sum(part.cost * count for part, count in parts)
     bill = Bill(
         cost=from_units(cost, MONEY_UNITS),

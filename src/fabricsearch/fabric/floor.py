@@ -103,7 +103,7 @@ def stock_steps(run_mm: Integers) -> Integers:
 def _median_and_span(group: Integers, values: Integers) -> tuple[Integers, Integers]:
     least = values.min()
     width = int(values.max() - least) + 1
-    ordered = np.sort(group * width + (values - least))
+    ordered = np.sort(group * np.int64(width) + (values - least), kind="stable")
     groups = np.arange(int(ordered[-1]) // width + 2)
     bounds = np.searchsorted(ordered, groups * width)
     first, last = bounds[:-1], bounds[1:] - 1

@@ -51,8 +51,15 @@ def graph_of_links(gpus: int, ends: Integers, other_ends: Integers, gbps: Intege
 
 
 def count_distinct(values: Integers) -> tuple[Integers, Integers]:
-    """The distinct values in order, and how often each occurs."""
-    return np.unique(values, return_counts=True)
+    """The distinct values in order, and how often each occurs.
+
+    A fabric's arrays are long runs in order, on which the stable sort beats `np.unique` many times.
+    """
+    ordered = np.sort(values, kind="stable")
+    bound = np.ones(len(values) + 1, np.bool_)
+    np.not_equal(ordered[1:], ordered[:-1], out=bound[1:-1])
+    bounds = np.flatnonzero(bound)
+    return ordered[bounds[:-1]], np.diff(bounds)
 
 
 def gpu_rows(graph: Graph) -> int:

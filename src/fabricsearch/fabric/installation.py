@@ -145,8 +145,7 @@ def _device_orders(kind: Kind, parts: Counter[Part]) -> list[_Order]:
 
 def _cable_orders(graph: Graph, steps: Integers, catalogue: Catalogue) -> list[_Order]:
     cables: Counter[tuple[Part, int]] = Counter()
-    for gbps, length, quantity in tally_lengths(graph, steps):
-        part = catalogue.cable_for(gbps, length)
+    for _, length, quantity, part in tally_lengths(graph, steps, catalogue):
         cables[part, length if part.cost_per_step else 0] += quantity
     return [_Order("cable", part, quantity, length) for (part, length), quantity in cables.items()]
 

@@ -1,19 +1,29 @@
 """What a wiring needs from a catalogue, summed up in a few dozen numbers."""
 
 from bisect import bisect_left
+from collections.abc import Iterator
 from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.catalogue import Catalogue, Ports
+from fabricsearch.fabric.catalogue import Catalogue, Part, Ports
 from fabricsearch.fabric.floor import STEPS_PER_M
-from fabricsearch.fabric.graph import Graph, Integers, count_distinct
+from fabricsearch.fabric.graph import Graph, Integers
 
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
 Devices = tuple[tuple[Ports, int], ...]
 """Each distinct set of ports, and how many devices have it."""
+
+
+class Length(NamedTuple):
+    """The cables of one speed that are `steps` half metres long, and the cheapest model."""
+
+    gbps: int
+    steps: int
+    cables: int
+    part: Part
 
 
 class Band(NamedTuple):
@@ -23,7 +33,8 @@ class Band(NamedTuple):
     shortest: int
     longest: int
     cables: int
-    total_length: int
+    extra_length: int
+    """Their total length beyond the shortest, which packs smaller than the whole."""
 
 
 class Needs(NamedTuple):
@@ -49,7 +60,7 @@ class PortCounts(NamedTuple):
 
 def count_ports(graph: Graph, catalogue: Catalogue) -> PortCounts:
     """The ports in use on every node. Raises Unbuildable for a speed that no cable has."""
-    speeds = np.flatnonzero(np.bincount(graph.gbps)).tolist()
+    speeds = _speeds(graph)
     for gbps in speeds:
         catalogue.cable_for(gbps, 0)
     counts = np.zeros((len(speeds), graph.gpus + graph.switches), np.int32)
@@ -70,14 +81,21 @@ def tally_devices(ports: PortCounts, start: int, stop: int) -> Devices:
     return tuple((distinct.of(index), size) for index, size in enumerate(sizes))
 
 
-def tally_lengths(graph: Graph, steps: Integers) -> list[tuple[int, int, int]]:
-    """(gbps, half metres, cables) for each speed and length, in order."""
-    packed, cables = count_distinct(
-        np.repeat(graph.gbps.astype(np.int64) << 40 | steps, graph.links)
-    )
-    return list(
-        zip((packed >> 40).tolist(), (packed % 2**40).tolist(), cables.tolist(), strict=True)
-    )
+def tally_lengths(graph: Graph, steps: Integers, catalogue: Catalogue) -> Iterator[Length]:
+    """The cables of each speed and length, in order. Raises Unbuildable if one does not reach."""
+    for gbps in _speeds(graph):
+        at_speed = graph.gbps == gbps
+        lengths = steps * at_speed
+        catalogue.cable_for(gbps, int(lengths.max()))
+        cables = np.bincount(lengths, graph.links * at_speed).astype(np.int64)
+        used = np.flatnonzero(cables)
+        for length, count in zip(used.tolist(), cables[used].tolist(), strict=True):
+            yield Length(gbps, length, count, catalogue.cable_for(gbps, length))
+
+
+def _speeds(graph: Graph) -> list[int]:
+    changes = graph.gbps[1:][graph.gbps[1:] != graph.gbps[:-1]]
+    return np.flatnonzero(np.bincount(np.append(changes, graph.gbps[0]))).tolist()
 
 
 def cable_bands(graph: Graph, steps: Integers, catalogue: Catalogue) -> tuple[Band, ...]:
@@ -87,13 +105,12 @@ def cable_bands(graph: Graph, steps: Integers, catalogue: Catalogue) -> tuple[Ba
         for gbps, cables in catalogue.cables.items()
     }
 
-    def band_of(length: tuple[int, int, int]) -> object:
-        gbps, steps, _ = length
-        return gbps, catalogue.cable_for(gbps, steps), bisect_left(reaches[gbps], steps)
+    def band_of(length: Length) -> object:
+        return length.gbps, length.part, bisect_left(reaches[length.gbps], length.steps)
 
     bands = []
-    for _, group in groupby(tally_lengths(graph, steps), band_of):
-        speeds, lengths, cables = zip(*group, strict=True)
-        total = sum(length * count for length, count in zip(lengths, cables, strict=True))
-        bands.append(Band(speeds[0], lengths[0], lengths[-1], sum(cables), total))
+    for _, group in groupby(tally_lengths(graph, steps, catalogue), band_of):
+        speeds, lengths, cables, _ = zip(*group, strict=True)
+        extra = sum((steps - lengths[0]) * n for steps, n in zip(lengths, cables, strict=True))
+        bands.append(Band(speeds[0], lengths[0], lengths[-1], sum(cables), extra))
     return tuple(bands)
