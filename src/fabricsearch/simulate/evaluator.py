@@ -2,15 +2,21 @@
 
 from functools import cached_property
 
+import numpy as np
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.damage import is_routable, with_links_down
+from fabricsearch.simulate.explanation import Explanation, LinksDown, Stress
 from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.result import SIMULATOR, Result, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.scores import mean_step_s, over_workloads
+from fabricsearch.simulate.screen.explain import explain_job, routing_needs
 from fabricsearch.simulate.screen.failures import Failure, worst_failures
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
@@ -20,6 +26,8 @@ from fabricsearch.simulate.workload.job import SCATTERED, place_job
 _RECHECKED_FAILURES = 3
 _RECHECKED_BAND = 0.01
 """The fine stage fails the screen's worst switch, and unlike ones within this share of its time."""
+_STRESS_SHARES = 0.01, 0.05
+_STRESS_DRAWS = 3
 
 
 class Evaluator:
@@ -36,11 +44,8 @@ class Evaluator:
     def score(self, candidate: Candidate, stage: Stage) -> Result:
         """The candidate's result, which depends on its key and the campaign alone."""
         campaign, (key, graph), bill = self.campaign, candidate.wiring, candidate.bill
-        forwarding, cut_off = connectivity(graph, campaign)
-        fabric = fabric_of(graph, campaign.cluster.gpus_per_server, forwarding)
-        screen, gpus_cut_off = Screen(fabric, campaign.cluster), int(cut_off.max(initial=0))
-        jobs = self._packed
-        failures = [[] for _ in jobs] if gpus_cut_off else worst_failures(screen, jobs)
+        screen, cut_off, failures = self._study(graph)
+        fabric, gpus_cut_off = screen.fabric, int(cut_off.max())
         if stage == "screen":
             scores, error = self._screened(screen, failures), None
         else:
@@ -71,6 +76,61 @@ class Evaluator:
             needs=bill.needs,
         )
 
+    def explain(self, candidate: Candidate) -> Explanation:
+        """The breakdown of the candidate's screen scores."""
+        screen, cut_off, failures = self._study(candidate.wiring.graph)
+        workloads = {
+            job.job.workload.name: explain_job(screen, job, found, cut_off)
+            for job, found in zip(self._packed, failures, strict=True)
+        }
+        return Explanation(workloads, routing_needs(screen, self._packed + self._scattered))
+
+    def stress(self, candidate: Candidate) -> Stress:
+        """Screen it under other scattered placements, the other routing, and with links down."""
+        (key, graph), other = candidate.wiring, self._with_other_routing
+        forwarding = connectivity(graph, self.campaign).forwarding
+        screen = self._screen(graph, forwarding)
+        ours, theirs = self.score(candidate, "screen"), other.score(candidate, "screen")
+        assert ours.step_time_s and ours.resilience and theirs.step_time_s and theirs.resilience
+        random = np.random.default_rng(int(key, 16))
+
+        def damaged_s(share: float) -> float | None:
+            damaged = with_links_down(graph, share, random)
+            if not is_routable(damaged, self.campaign.cluster.gpus_per_server, forwarding):
+                return None
+            return self._mean_s(self._screen(damaged, forwarding), self._packed)
+
+        return Stress(
+            step_time_s=ours.step_time_s,
+            resilience=ours.resilience,
+            packed_s=self._mean_s(screen, self._packed),
+            scattered_s=[self._mean_s(screen, jobs) for jobs in self._stress_placements],
+            other_routing=other.campaign.routing,
+            other_routing_step_time_s=theirs.step_time_s,
+            other_routing_resilience=theirs.resilience,
+            links_down=[
+                LinksDown(share, [damaged_s(share) for _ in range(_STRESS_DRAWS)])
+                for share in _STRESS_SHARES
+            ],
+        )
+
+    def _study(self, graph: Graph) -> tuple[Screen, Integers, list[list[Failure]]]:
+        """The screen, the GPUs that each switch cuts off, and if none, each job's failures."""
+        forwarding, cut_off = connectivity(graph, self.campaign)
+        screen, jobs = self._screen(graph, forwarding), self._packed
+        return (
+            screen,
+            cut_off,
+            [[] for _ in jobs] if cut_off.any() else worst_failures(screen, jobs),
+        )
+
+    def _screen(self, graph: Graph, forwarding: bool) -> Screen:
+        cluster = self.campaign.cluster
+        return Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
+
+    def _mean_s(self, screen: Screen, jobs: list[ScreenedJob]) -> float:
+        return over_workloads(self.campaign, (job.step_s(screen.pace) for job in jobs))
+
     def _screened(self, screen: Screen, failures: list[list[Failure]]) -> tuple[WorkloadScore, ...]:
         scattered_s = [job.step_s(screen.pace) for job in self._scattered]
         return tuple(
@@ -93,6 +153,15 @@ class Evaluator:
     @cached_property
     def _scattered(self) -> list[ScreenedJob]:
         return self._jobs(SCATTERED) if self.campaign.cluster.scattered_share else []
+
+    @cached_property
+    def _stress_placements(self) -> list[list[ScreenedJob]]:
+        return [self._jobs(SCATTERED + other) for other in range(1 + _STRESS_DRAWS)]
+
+    @cached_property
+    def _with_other_routing(self) -> "Evaluator":
+        routing = "spray" if self.campaign.routing == "ecmp" else "ecmp"
+        return Evaluator(self.campaign.model_copy(update={"routing": routing}))
 
     @cached_property
     def _ideal_s(self) -> float:

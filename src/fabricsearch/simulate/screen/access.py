@@ -29,6 +29,14 @@ class Demand(NamedTuple):
     """Two columns: the sum of the flows' sizes, and of their squares."""
 
 
+class Routes(NamedTuple):
+    """Links on the longest route, and whether any takes a scale-up hop or a farther port pair."""
+
+    longest: int
+    relayed: bool
+    indirect: bool
+
+
 class Access(NamedTuple):
     """Loads, or changes to them."""
 
@@ -37,8 +45,7 @@ class Access(NamedTuple):
     """A row for each of `servers`: out of each port, out of each GPU's scale-up link, into each
     scale-up link, and into each port."""
     demand: Demand
-    longest: int
-    """Links on the longest route."""
+    routes: Routes
 
 
 class Wired(NamedTuple):
@@ -79,15 +86,14 @@ def access_loads(
     plan = _Plan(np.zeros((2, width)), np.zeros((places * places, 2)))
     demands = min(len(after) ** 2, len(alike.members) * places * places)
     sums = _new_sums(len(servers.class_of), width, demands)
-    longest = 0
+    routes = Routes(0, False, False)
     for group in range(len(alike.first) - 1):
         members = alike.members[alike.first[group] : alike.first[group + 1]]
         example = pairs.exchanges.members[pairs.exchanges.first[members[0]]]
         plan.loads.fill(0.0)
         plan.sizes.fill(0.0)
         for side in range(1 + difference):
-            length = _route(wired, before if side else after, example, 1.0 - 2 * side, plan)
-            longest = max(longest, length)
+            routes = _route(wired, before if side else after, example, 1.0 - 2 * side, plan, routes)
         _add_demands(servers, pairs, members, plan.sizes, len(after), sums)
         _add_loads(pattern, pairs.exchanges, members, plan.loads, sums)
     touched, demands = sums.used[0], sums.used[1]
@@ -95,7 +101,7 @@ def access_loads(
     for row in range(demands):
         source[row], target[row] = divmod(sums.key[row], len(after))
     demand = Demand(source, target, sums.sizes[:demands])
-    return Access(sums.servers[:touched], sums.loads[:touched], demand, longest)
+    return Access(sums.servers[:touched], sums.loads[:touched], demand, routes)
 
 
 @kernel
@@ -112,8 +118,10 @@ def _new_sums(servers: int, width: int, demands: int) -> _Sums:
 
 
 @kernel
-def _route(wired: Wired, distance: Distances, exchange: int, sign: float, plan: _Plan) -> int:
-    """Add `sign` times one exchange to a plan. Returns the links on its longest route."""
+def _route(
+    wired: Wired, distance: Distances, exchange: int, sign: float, plan: _Plan, routes: Routes
+) -> Routes:
+    """Add `sign` times one exchange to a plan. Returns `routes` with the exchange's."""
     ports, servers, pattern, _ = wired
     gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
     scale_out, scale_in, port_in = gpus * count, gpus * (count + 1), gpus * (count + 2)
@@ -123,7 +131,7 @@ def _route(wired: Wired, distance: Distances, exchange: int, sign: float, plan: 
         pattern.motif[exchange],
     )
     pair, shares = gpu_distances(ports, distance, source, target), np.empty((count, count))
-    longest = 0
+    longest, relayed, indirect = routes
     for message in range(pattern.first[motif], pattern.first[motif + 1]):
         sender, receiver = pattern.sender[message], pattern.receiver[message]
         size = pattern.size[message]
@@ -153,7 +161,9 @@ def _route(wired: Wired, distance: Distances, exchange: int, sign: float, plan: 
                         ports.leaf[source * gpus + out, i], ports.leaf[target * gpus + into, j]
                     ]
                     longest = max(longest, links + 2 + (out != sender) + (into != receiver))
-    return longest
+                    indirect |= links > pair.length[out, into]
+        relayed |= out != sender or into != receiver
+    return Routes(longest, relayed, indirect)
 
 
 @kernel

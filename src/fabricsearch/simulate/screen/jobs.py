@@ -55,17 +55,18 @@ class ScreenedJob(NamedTuple):
         """Each one once."""
         return list(dict.fromkeys(transfer.load for transfer in self.transfers))
 
-    def phase_times(self, pace_of: Callable[[Load], Pace]) -> PhaseTimes:
+    def phase_times(self, pace_of: Callable[[Load], Pace]) -> dict[str, Floats]:
         """Every stage is charged the pace of the slowest, for its own bytes."""
-        times_s = {phase: np.zeros(self.job.workload.parallel.pp) for phase in PhaseTimes._fields}
+        stages = self.job.workload.parallel.pp
+        times_s: dict[str, Floats] = {phase: np.zeros(stages) for phase in PhaseTimes._fields}
         for phase, load, gigabits, latency_s in self.transfers:
             pace = pace_of(load)
             times_s[phase] += pace.load * gigabits + pace.links * latency_s
-        return PhaseTimes(**times_s)
+        return times_s
 
     def step_s(self, pace_of: Callable[[Load], Pace]) -> float:
         """The step's time. It never falls when a pace's load or links rise."""
-        return step_time_s(self.job, *self.phase_times(pace_of))
+        return step_time_s(self.job, **self.phase_times(pace_of))
 
 
 class Loads:

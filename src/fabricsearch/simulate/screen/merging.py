@@ -8,6 +8,7 @@ node for each colour is therefore exact. It turns a Clos network into a small tr
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.routing.network import Indices, Network, network_of_edges
@@ -20,6 +21,11 @@ class Merged(NamedTuple):
     network: Network
     cell_of: Indices
     sizes: Indices
+
+    def edges_for(self, whole: Network) -> NDArray[np.intp]:
+        """The edge here that each edge of the whole network is part of."""
+        wanted = packed(self.cell_of[whole.tail], self.cell_of[whole.head], whole.gbps)
+        return np.searchsorted(packed(*self.network[3:6]), wanted)
 
 
 def merge_alike(network: Network, apart: Indices) -> Merged:

@@ -83,7 +83,7 @@ class Phase:
             self.moments, self.server_loads = core.forwarders.joined(self._routed, offered.loads)
         self._tally = combined(self._tallied(_every(self.moments), self.moments, 1.0))
         self._access_load = self._busiest(_every(self.server_loads), self.server_loads)
-        self.healthy = Pace(self._peak(self._tally, self._access_load), access.longest)
+        self.healthy = Pace(self._peak(self._tally, self._access_load), access.routes.longest)
 
     def bound(self, growth: float) -> Pace:
         """The most that it can take if loads between switches grow by at most this factor."""
@@ -113,7 +113,7 @@ class Phase:
             moments, loads = moments + old, loads + self.server_loads[servers]
         tallies = self._tally, self._tallied(edges, old, -1.0), self._tallied(edges, moments, 1.0)
         load = self._peak(combined(*tallies), max(self._access_load, self._busiest(servers, loads)))
-        return Pace(max(load, self.healthy.load), max(change.longest, self.healthy.links))
+        return Pace(max(load, self.healthy.load), max(change.routes.longest, self.healthy.links))
 
     def _tallied(self, edges: Indices, moments: Floats, sign: float) -> Tally:
         core = self.core

@@ -17,7 +17,7 @@ class Screen:
     """The healthy phases of a fabric. The nodes `apart` are merged with no others."""
 
     def __init__(self, fabric: Fabric, cluster: Cluster, apart: Indices = _NO_NODES) -> None:
-        self.fabric, self._cluster = fabric, cluster
+        self.fabric, self.cluster = fabric, cluster
         network, ports = fabric.network, fabric.ports
         if ports.forwarding:
             apart = np.arange(len(network.first) - 1, dtype=np.int32)
@@ -33,7 +33,7 @@ class Screen:
                 self._offered[load] = offer(
                     load.pattern, self.fabric.ports, self._servers, self.core
                 )
-            self._phases[load] = Phase(self._offered[load], self.core, self._cluster, load.flows)
+            self._phases[load] = Phase(self._offered[load], self.core, self.cluster, load.flows)
         return self._phases[load]
 
     def pace(self, load: Load) -> Pace:
@@ -45,6 +45,6 @@ class Screen:
         merged = self.core.merged
         if (merged.sizes[merged.cell_of[nodes]] == 1).all():
             return self
-        screen = Screen(self.fabric, self._cluster, nodes)
+        screen = Screen(self.fabric, self.cluster, nodes)
         screen._offered = self._offered
         return screen

@@ -1,0 +1,24 @@
+"""Wirings with some of their links down."""
+
+import numpy as np
+
+from fabricsearch.fabric.graph import Graph, gpu_rows
+from fabricsearch.fabric.reach import unreachable_gpus
+
+
+def with_links_down(graph: Graph, share: float, random: np.random.Generator) -> Graph:
+    """The graph without a share of its links, drawn at random, and at least one."""
+    row_of_link = np.repeat(np.arange(len(graph.links)), graph.links)
+    down = random.choice(row_of_link, max(1, round(share * len(row_of_link))), replace=False)
+    links = graph.links - np.bincount(down, minlength=len(graph.links)).astype(np.int32)
+    live = links > 0
+    return graph._replace(
+        a=graph.a[live], b=graph.b[live], gbps=graph.gbps[live], links=links[live]
+    )
+
+
+def is_routable(graph: Graph, gpus_per_server: int, forwarding: bool) -> bool:
+    """Whether every server still has a link, and reaches every other."""
+    linked = np.unique(graph.a[: gpu_rows(graph)] // gpus_per_server)
+    whole = len(linked) * gpus_per_server == graph.gpus
+    return whole and unreachable_gpus(graph, gpus_per_server, forwarding) is None

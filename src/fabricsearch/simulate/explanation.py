@@ -1,0 +1,100 @@
+"""Why a wiring scores as it does, by the screen. Servers import this, so it loads no kernel.
+
+Nodes are numbered as in the wiring's graph: the GPUs, then the switches.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from fabricsearch.campaign.model import Routing
+
+PhaseName = Literal["all_reduce", "send_forward", "send_backward", "all_to_all"]
+Resource = Literal["switch link", "GPU link", "host link", "scale-up link"]
+
+
+class Bottleneck(Struct, frozen=True):
+    """What limits a phase: the busiest resource, or if flows collide the busiest switch link."""
+
+    phase: PhaseName
+    phase_s: float
+    """The phase's time on the slowest stage: the whole all-reduce, one send, or one all-to-all."""
+    kind: Resource
+    ends: tuple[int, ...]
+    """A link's two nodes in the direction of the load, or the GPU of a host or scale-up link."""
+    gbps: int
+    equals: int
+    """Resources of its kind that are as busy, itself included."""
+    collisions: float
+    """How many times longer the phase takes because hashed flows collide. 1 if they are sprayed."""
+
+
+class SwitchFailure(Struct, frozen=True):
+    """One switch down. `slowdown` is failed over healthy time, or None if GPUs are cut off."""
+
+    switch: int
+    slowdown: float | None
+    gpus_cut_off: int = 0
+
+
+class StepParts(Struct, frozen=True):
+    """A step's time in parts that add up to it. Communication counts what the fabric exposes."""
+
+    compute_s: float
+    """On the busiest stage."""
+    bubble_s: float
+    """The pipeline's bubble, and traffic within servers."""
+    expert_s: float
+    pipeline_s: float
+    data_s: float
+
+
+class WorkloadExplanation(Struct, frozen=True):
+    """One workload, on packed servers."""
+
+    step_s: float
+    parts: StepParts
+    bottlenecks: list[Bottleneck]
+    worst_failures: list[SwitchFailure]
+    """Unlike ones, the worst first."""
+
+
+class RoutingNeeds(Struct, frozen=True):
+    """What the scores assume of the routing, with every switch up and in either placement."""
+
+    scale_up_hops: bool
+    """Some traffic between servers is relayed by another GPU of one of them."""
+    non_minimal_paths: bool
+    """Some pair of ports is used although the two GPUs have a nearer pair."""
+    gpu_forwarding: bool
+    longest_route: int
+    """In links, scale-up hops included."""
+
+
+class Explanation(Struct, frozen=True):
+    """The breakdown of a wiring's screen scores."""
+
+    workloads: dict[str, WorkloadExplanation]
+    routing: RoutingNeeds
+
+
+class LinksDown(Struct, frozen=True):
+    """A share of all links down at random, on packed servers."""
+
+    share: float
+    step_times_s: list[float | None]
+    """For each draw; None if some GPUs could no longer reach each other."""
+
+
+class Stress(Struct, frozen=True):
+    """Screen step times, over all workloads, under conditions that the search did not see."""
+
+    step_time_s: float
+    resilience: float
+    packed_s: float
+    scattered_s: list[float]
+    """The placement that scores use, then others."""
+    other_routing: Routing
+    other_routing_step_time_s: float
+    other_routing_resilience: float
+    links_down: list[LinksDown]
