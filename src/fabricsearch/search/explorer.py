@@ -9,10 +9,11 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.search.evidence import Trust
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.task import Task
-from fabricsearch.search.trust import Trust, TrustTracker
+from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import Result
 
 LEAST_IN_FLIGHT = 64

@@ -1,11 +1,9 @@
-"""Evidence for whether to trust a front or to search longer."""
+"""Gather the evidence for whether to trust a front or to search longer."""
 
 from collections import Counter, deque
 from collections.abc import Iterable
-from typing import Literal
 
-from msgspec import Struct
-
+from fabricsearch.search.evidence import Family, Trust
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import LiveFront
 from fabricsearch.search.match import CLOSE_MATCH, matched_share
@@ -14,39 +12,6 @@ from fabricsearch.simulate.result import Result
 SETTLED_SHARE = 0.98
 SETTLED_EVALUATIONS = 10_000
 """With fewer, a front that stands still has more likely stalled than settled."""
-
-
-class Family(Struct, frozen=True):
-    """How often a structural family was screened, and how many of it are on the screen's front."""
-
-    name: str
-    tried: int
-    on_front: int
-
-
-class Trust(Struct, frozen=True, kw_only=True):
-    """How the screen's front moved over the last quarter of the evaluations so far."""
-
-    evaluations: int
-    front_size: int
-    new_members: int
-    """Members that were found in the last quarter."""
-    matched_share: float
-    """The share of today's front that the front of the first three quarters already matched."""
-    closely_matched_share: float
-    """The same within 0.1% of step time, rather than 0.5%."""
-    verdict: Literal["settled", "moving", "too_short"]
-    families: list[Family]
-    """Those with the most members on the front first."""
-
-    def advice(self) -> str:
-        """The verdict as a sentence."""
-        moved = f"The last quarter of the search improved {1 - self.matched_share:.1%} of the front"
-        return {
-            "settled": f"{moved}: it has settled.",
-            "moving": f"{moved}: it is still moving, so extend the search.",
-            "too_short": f"{moved}, but {self.evaluations:,} evaluations are too few to tell.",
-        }[self.verdict]
 
 
 class TrustTracker:
