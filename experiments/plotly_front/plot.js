@@ -5,16 +5,17 @@ const GRID = "#e8ecf0";
 const TEXTBOOK = "#d9822b";
 const OWN = "#c2185b";
 const CUT_OFF = "#9aa5b1";
-const RESILIENCE_COLOURS = [[0, "#c9e58a"], [0.45, "#3fb6a8"], [0.8, "#2166ac"], [1, "#1a2570"]];
+const COLOUR_SCALE = [[0, "#c9e58a"], [0.45, "#3fb6a8"], [0.8, "#2166ac"], [1, "#1a2570"]];
 
 /** Two panels: step time against cost, and resilience against cost. */
 class FrontPlot {
   constructor(place, onPick) {
     Object.assign(this, { place, onPick });
+    place.replaceChildren();
+    place.style.display = "block";
   }
 
-  /** A change of `view` resets the user's zoom; new marks alone do not. */
-  async draw({ marks, finalists, picked, view }) {
+  async show(marks, finalists, picked) {
     const traces = ["step_time_s", "resilience"].flatMap((objective, panel) =>
       plotSeries(marks, finalists, picked).map(({ members, ...style }) => ({
         type: "scatter",
@@ -32,7 +33,7 @@ class FrontPlot {
         ...style,
       })),
     );
-    await Plotly.react(this.place, traces, plotLayout(marks, view), {
+    await Plotly.react(this.place, traces, plotLayout(marks), {
       responsive: true,
       displaylogo: false,
       modeBarButtons: [["resetScale2d", "toImage"]],
@@ -120,7 +121,7 @@ function familyLabels(marks) {
   }));
 }
 
-function plotLayout(marks, view) {
+function plotLayout(marks) {
   const axis = (text, rest) => ({
     title: { text, standoff: 8 },
     gridcolor: GRID,
@@ -129,7 +130,7 @@ function plotLayout(marks, view) {
     ...rest,
   });
   return {
-    uirevision: view,
+    height: 500,
     font: { family: getComputedStyle(document.body).fontFamily, size: 12, color: INK },
     margin: { l: 56, r: 0, t: 36, b: 44 },
     hovermode: "closest",
@@ -140,7 +141,7 @@ function plotLayout(marks, view) {
     xaxis2: axis("Cost", { domain: [0.65, 1], tickformat: "~s", matches: "x", anchor: "y2" }),
     yaxis2: axis("Resilience (higher is better)", { anchor: "x2" }),
     coloraxis: {
-      colorscale: RESILIENCE_COLOURS,
+      colorscale: COLOUR_SCALE,
       colorbar: { title: { text: "Resilience", side: "right" }, thickness: 10, outlinewidth: 0 },
     },
     annotations: familyLabels(marks),

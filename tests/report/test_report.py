@@ -1,0 +1,123 @@
+"""report.html, in a real browser with no network."""
+
+import csv
+from decimal import Decimal
+
+import msgspec
+import pytest
+from playwright.sync_api import expect
+
+from fabricsearch.fabric.baselines import baselines
+from fabricsearch.report.offline import report_html, write_report
+from fabricsearch.report.overview import Overview
+from fabricsearch.search.front import front_of
+from fabricsearch.simulate.evaluator import Evaluator
+from tests.report import samples
+from tests.report.browser import chromium, needs_chromium, tab
+
+pytestmark = needs_chromium
+
+CAMPAIGN = samples.campaign(samples.AWKWARD)
+STATUS = samples.status(name=CAMPAIGN.name)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with chromium() as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser):
+    with tab(browser, offline=True) as page:
+        yield page
+
+
+@pytest.fixture
+def show(page, tmp_path):
+    """Opens the report of some members, without their designs."""
+
+    def show(members, marked=()):
+        html = report_html(Overview(CAMPAIGN, STATUS, samples.front(members), list(marked)), {})
+        (tmp_path / "report.html").write_text(html, encoding="utf-8")
+        page.goto((tmp_path / "report.html").as_uri())
+
+    return show
+
+
+def listed(page):
+    return page.locator("#table tbody tr").evaluate_all("rows => rows.map(r => r.dataset.key)")
+
+
+def test_from_a_real_front_to_its_bill(page, tmp_path):
+    evaluator = Evaluator(CAMPAIGN)
+    results = [evaluator.score(b.candidate, "screen") for b in baselines(CAMPAIGN)]
+    dearest = max(results, key=lambda result: result.cost)
+    own = msgspec.structs.replace(dearest, source="user", known_as=None)
+    marked = [own if result is dearest else result for result in results]
+    front = samples.front(front_of(marked), stage="screen")
+    write_report(Overview(CAMPAIGN, STATUS, front, marked), tmp_path / "report.html", workers=1)
+    requests = []
+    page.on("request", lambda request: requests.append(request.url))
+    page.goto((tmp_path / "report.html").as_uri())
+
+    assert page.locator("h1").inner_text() == CAMPAIGN.name
+    assert "Screen scores" in page.locator("#heading").inner_text()
+    assert f"What beats {own.key[:8]} (yours)" in page.locator("#benchmarks").inner_text()
+    page.locator(".finalist [data-show]").first.click()
+    for heading in ("Where the time goes", "Bottlenecks", "Worst failures", "Routing", "stress"):
+        expect(page.locator(".design h3", has_text=heading)).to_have_count(1)
+    assert samples.AWKWARD in page.locator(".design table").first.inner_text()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Bill of materials").click()
+    bill = csv.DictReader(download.value.path().read_text(encoding="utf-8").splitlines())
+    assert sum(Decimal(line["total"]) for line in bill) == Decimal(str(front.members[0].cost))
+
+    page.locator(".finalist [data-compare]").last.click()
+    expect(page.locator(".design .diagram")).to_have_count(2)
+    assert "Difference" in page.locator("#comparison").inner_text()
+    assert requests == [(tmp_path / "report.html").as_uri()]
+
+
+def test_filters_and_sorting(page, show):
+    members = samples.random_members(3)
+    show(members)
+    page.get_by_label("Budget").fill("$0.6k")
+    page.get_by_label("Least resilience").fill("0.8")
+    page.get_by_role("button", name="Step time").click()
+    kept = [member for member in members if member.cost <= 600 and member.resilience >= 0.8]
+    assert 1 < len(kept) < 15
+    assert listed(page) == [m.key for m in sorted(kept, key=lambda member: member.step_time_s)]
+    expect(page.locator("#plot .member")).to_have_count(2 * len(kept))
+
+    page.get_by_label("Longest step").fill("0.1")
+    assert listed(page) == []
+    page.get_by_label("Longest step").fill("soon")
+    assert page.locator("#filters input:invalid").count() == 1
+
+
+def test_the_plot_describes_opens_and_zooms(page, show):
+    members = [samples.result(n, 100 * n, 2 - n / 10, n / 10) for n in range(1, 6)]
+    show(members, [samples.result(9, 600, 1.9, -0.1, known_as="hpn")])
+    dots = page.locator("#plot svg").first.locator(".member")
+    expect(page.locator("#plot .label.family")).to_have_text("hpn")
+    second, third = dots.nth(1).bounding_box(), dots.nth(2).bounding_box()
+    page.mouse.move(second["x"] - 20, second["y"] - 20)
+    page.mouse.down()
+    page.mouse.move(third["x"] + 20, third["y"] + 20)
+    page.mouse.up()
+    expect(dots).to_have_count(2)
+
+    dots.last.hover(force=True)
+    expect(page.locator("#tip")).to_contain_text("00000003")
+    dots.last.click(force=True)
+    expect(page.locator(".design")).to_contain_text("fabricsearch explain . 00000003")
+    page.get_by_role("button", name="Zoom out").click()
+    expect(dots).to_have_count(5)
+
+
+@pytest.mark.parametrize("size", [0, 1, 3])
+def test_empty_fronts_and_constant_objectives(page, show, size):
+    show([samples.result(number, 0, 1.0, 1.0) for number in range(size)])
+    assert len(listed(page)) == page.locator(".finalist").count() == size
+    expect(page.locator("#plot .member")).to_have_count(2 * size)

@@ -1,0 +1,58 @@
+import pytest
+from rich.console import Console
+
+from fabricsearch.report import terminal
+from fabricsearch.report.overview import Overview
+from fabricsearch.report.point import points
+from fabricsearch.report.progress import progress_line
+from fabricsearch.search.trust import trust_of
+from tests.report import samples
+
+
+def shown(view, width=160):
+    console = Console(width=width, color_system=None)
+    with console.capture() as capture:
+        console.print(view)
+    return capture.get()
+
+
+def test_names_are_only_text():
+    status = samples.status(name=samples.AWKWARD + "\x1b[2J\u202e", team="[/b]")
+    overview = Overview(samples.campaign(), status, samples.front([]), [])
+    for view in (
+        terminal.status_view(status),
+        terminal.statuses_view([status]),
+        terminal.shortlist_view(overview),
+    ):
+        assert samples.AWKWARD + r"\x1b[2J\u202e" in shown(view, 300)
+
+
+@pytest.mark.parametrize("width", [80, 160])
+def test_a_front_keeps_every_key_and_score_whole(width):
+    members = samples.random_members(1)
+    lines = shown(terminal.front_view(samples.front(members, failed=2)), width).splitlines()
+    assert "2 could not be scored" in " ".join(" ".join(lines).split())
+    for point in points(members):
+        name, _, *scores = point.cells()[:5]
+        assert any(all(cell in line for cell in (name, *scores)) for line in lines)
+
+
+@pytest.mark.parametrize(
+    ("fields", "ending"),
+    [
+        ({"state": "running", "budget": 1000, "screens_per_s": 10}, "about 1 min 30 s left"),
+        ({"state": "running", "budget": 1000}, "100 of 1,000 screened, 10 re-checked"),
+        ({"state": "running", "rechecks_pending": 7}, "10 re-checked, 7 to go"),
+        ({"submitted_at": 100, "finished_at": 4000}, "in 1 h 5 min"),
+    ],
+)
+def test_progress(fields, ending):
+    assert progress_line(samples.status(**fields)).endswith(ending)
+
+
+def test_a_status_says_whether_to_search_on_and_raises_alarms():
+    trust = trust_of(samples.result(n, 100 - n, 1.0, 0.5, stage="screen") for n in range(40))
+    text = shown(terminal.status_view(samples.status(search=trust, disagreements=1)), 400)
+    assert trust.advice() in text
+    assert trust.families[0].name in text
+    assert "ALARM: 1 repeat disagreed" in text
