@@ -157,8 +157,7 @@ def backup(
     from fabricsearch.service.files import atomic_file
     from fabricsearch.service.node.backup import back_up, salvage
 
-    with _admin(data) as admin, atomic_file(out) as file:
-        os.fchmod(file.fileno(), 0o600)
+    with _admin(data) as admin, atomic_file(out, private=True) as file:
         if from_disk:
             salvage(admin.plan, from_disk, file)
         else:
@@ -260,11 +259,7 @@ def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None
         say(f"To start {only or 'it'}: fabricsearch cluster up --data {data}")
         return
     for name in [only] if only else plan.nodes:
-        say(
-            f"Copy {data / name} to {plan.nodes[name].host}, and run: fabricsearch node {name}"
-        )
+        say(f"Copy {data / name} to {plan.nodes[name].host}, and run: fabricsearch node {name}")
     if not only:
-        say(
-            f"Copy {data / WORKER_FOLDER} to each worker, and run: fabricsearch worker worker"
-        )
+        say(f"Copy {data / WORKER_FOLDER} to each worker, and run: fabricsearch worker worker")
         say(f"Keep {data} private. To use the cluster from this shell: . {data / CLIENT_FILE}")

@@ -114,8 +114,9 @@ class EtcdStore:
 
     async def usage(self) -> Usage:
         status = await self._call("maintenance/status", {}, Status, repeatable=True)
-        free_bytes = shutil.disk_usage(self._config.folder).free
-        return Usage(status.db_size_in_use, self._config.quota_bytes, free_bytes)
+        quota_bytes = self._config.quota_bytes
+        used_bytes = quota_bytes if status.out_of_space else status.db_size_in_use
+        return Usage(used_bytes, quota_bytes, shutil.disk_usage(self._config.folder).free)
 
     async def close(self) -> None:
         await self._gateway.close()

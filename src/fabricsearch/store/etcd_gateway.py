@@ -52,6 +52,12 @@ class Status(Reply, rename="camel"):
     db_size_in_use: int = 0
     raft_index: int = 0
     raft_applied_index: int = 0
+    errors: tuple[str, ...] = ()
+
+    @property
+    def out_of_space(self) -> bool:
+        """Whether any member's alarm stands, so that writes are refused."""
+        return any("NOSPACE" in error for error in self.errors)
 
 
 Answer = TypeVar("Answer", bound=Reply)

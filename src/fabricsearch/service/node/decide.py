@@ -29,6 +29,10 @@ class Roster(msgspec.Struct, frozen=True):
     def find(self, peer_url: str | None) -> Member | None:
         return next((each for each in self.members if each.peer_url == peer_url), None)
 
+    def supersedes(self, other: "Roster") -> bool:
+        differs = self.members != other.members or not other.position
+        return differs and self.position >= other.position
+
     @property
     def voters(self) -> list[Member]:
         return [each for each in self.members if not each.learner]

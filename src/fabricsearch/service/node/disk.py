@@ -9,9 +9,10 @@ from typing import Literal
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.files import sync
 from fabricsearch.service.node.decide import Roster
 from fabricsearch.service.node.etcd_log import LogEnd, read_log_end, segments
-from fabricsearch.service.node.files import sync, write_json, write_private
+from fabricsearch.service.node.files import write_json, write_private
 
 MARKS_VARIABLE = "FABRICSEARCH_MARKS"
 """Names another memory-backed folder for marks. Emptying it has the effect of a reboot."""
@@ -131,9 +132,7 @@ class Disk:
 
     def remember(self, roster: Roster) -> None:
         """Keep the latest members, to know whom to wait for after a restart."""
-        is_news = roster.members != self.roster.members or not self.roster.position
-        if is_news and roster.position >= self.roster.position:
-            self._save(msgspec.structs.replace(self._record, roster=roster))
+        self._save(msgspec.structs.replace(self._record, roster=roster))
 
     def is_short(self) -> bool:
         """Whether the disk is nearly full, not counting what the ballast gave back."""

@@ -120,7 +120,9 @@ class MemberKeeper:
         self.disk.examine()
 
     async def _serve(self, roster: Roster) -> None:
-        self.disk.remember(roster)
+        if roster.supersedes(self.disk.roster):
+            await self._remote.settle(self._site.nearest)
+            self.disk.remember(roster)
         if not self.serving:
             log.info("this node has caught up, and votes")
             self.serving, self._awaiting, self._failures = True, "", 0

@@ -119,6 +119,14 @@ class Remote:
     async def remove(self, via: Address, member: Member) -> None:
         await self.etcd(via, "cluster/member/remove", {"ID": str(member.id)}, Reply, CHANGE_S)
 
+    async def settle(self, via: Address) -> None:
+        """Commit an entry that changes nothing.
+
+        etcd notes on disk that a change of members has committed only along with a later entry.
+        Until then, a restart puts it back among the earlier members.
+        """
+        await self.etcd(via, "kv/deleterange", {"key": b"~"}, Reply, CHANGE_S)
+
     async def defragment(self, via: Address) -> None:
         """Rewrite one member's file without its free pages. The answer names no cluster."""
         url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/defragment"

@@ -34,10 +34,9 @@ class _Alarms(Reply):
 
 def is_wasteful(status: Status, quota_bytes: int) -> bool:
     """Whether the file is mostly free pages, or would be roomy again without them."""
-    used, waste = status.db_size_in_use, status.db_size - status.db_size_in_use
-    return waste > max(WASTE_BYTES, used) or used < 0.95 * ROOMY_SHARE * quota_bytes <= (
-        0.95 * status.db_size
-    )
+    used, size = status.db_size_in_use, status.db_size
+    roomy = ROOMY_SHARE * quota_bytes
+    return size - used > max(WASTE_BYTES, used) or (size >= roomy and used < 0.95 * roomy)
 
 
 def has_turn(me: Report, peers: Sequence[Report]) -> bool:
@@ -96,9 +95,8 @@ class Upkeep:
     async def _mind_alarms(self, status: Status, disk_full: bool, crowded: bool) -> None:
         """etcd refuses writes while any member's alarm stands, even one that has since left."""
         own = status.header.member_id
-        raised = {
-            alarm.member_id for alarm in (await self._alarm("GET", 0)) if alarm.alarm == "NOSPACE"
-        }
+        alarms = await self._alarm("GET", 0) if status.out_of_space else ()
+        raised = {alarm.member_id for alarm in alarms if alarm.alarm == "NOSPACE"}
         if disk_full and own not in raised:
             log.error("the disk is nearly full: writes are refused until there is room")
             await self._alarm("ACTIVATE", own)

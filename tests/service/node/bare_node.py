@@ -1,0 +1,18 @@
+"""Run the node in the folder given, without its servers."""
+
+import sys
+from pathlib import Path
+
+from fabricsearch.service.logs import configure_logging
+from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.supervisor import run_node
+
+
+class Serverless(Site):
+    def server_configs(self, others):
+        return []
+
+
+if __name__ == "__main__":
+    configure_logging("node")
+    run_node(Serverless.load(Path(sys.argv[1])))

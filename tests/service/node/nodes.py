@@ -1,0 +1,139 @@
+"""Real supervisors and etcd members on loopback, with faults to inject."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from fabricsearch.service.node import layout
+from fabricsearch.service.node.admin import Admin
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.disk import MARKS_VARIABLE
+from fabricsearch.service.node.local import free_addresses
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.site import Site
+from fabricsearch.store.base import Transaction, prefix
+from fabricsearch.store.etcd import EtcdStore
+from tests.store.etcd_cluster import patiently
+
+
+async def until(holds):
+    """Wait for a condition, which may be a coroutine, and return its value."""
+    async with asyncio.timeout(120):
+        while True:
+            found = holds()
+            if found := await found if asyncio.iscoroutine(found) else found:
+                return found
+            await asyncio.sleep(0.05)
+
+
+class Nodes:
+    """A cluster whose servers are left out, so that tests talk to the store themselves."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.processes = {}
+        self.saved = {}
+
+    @classmethod
+    def create(cls, folder, count, **settings):
+        settings = layout.Settings(**{"tls": False, "servers": 1} | settings)
+        layout.create(folder, free_addresses(count, 1), settings)
+        return cls(folder)
+
+    @property
+    def plan(self):
+        return Plan.load(self.folder)
+
+    def data(self, name):
+        return self.folder / name / "data"
+
+    def log(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def start(self, *names):
+        for name in names or self.plan.nodes:
+            with (self.folder / f"{name}.log").open("wb") as log:
+                self.processes[name] = subprocess.Popen(
+                    [sys.executable, "-m", "tests.service.node.bare_node", self.folder / name],
+                    env=os.environ | {MARKS_VARIABLE: str(self.folder / f"{name}.memory")},
+                    cwd=Path(__file__).parents[3],
+                    stderr=log,
+                    start_new_session=True,
+                )
+
+    def signal(self, number, *names):
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.processes[name].pid, number)
+
+    def kill(self, *names):
+        names = names or [*self.processes]
+        self.signal(signal.SIGKILL, *names)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def cut_power(self, *names):
+        """Kill them, and lose what they kept in memory."""
+        names = names or [*self.processes]
+        self.kill(*names)
+        for name in names:
+            shutil.rmtree(self.folder / f"{name}.memory", ignore_errors=True)
+
+    def copy_disk(self, name):
+        skipped = shutil.ignore_patterns("ballast", "*.tmp")
+        shutil.copytree(self.data(name), self.folder / f"{name}.copy", ignore=skipped)
+
+    def roll_back(self, name):
+        """Write the copy over the very same files."""
+        shutil.copytree(self.folder / f"{name}.copy", self.data(name), dirs_exist_ok=True)
+
+    async def report(self, name):
+        address = self.plan.nodes[name]
+        async with contextlib.aclosing(Remote(self.plan, self.folder)) as remote:
+            return (await remote.reports([address])).get(address)
+
+    async def reaches(self, name, holds):
+        async def reached():
+            report = await self.report(name)
+            return report if report and holds(report) else None
+
+        return await until(reached)
+
+    async def serving(self, *names):
+        for name in names or self.plan.nodes:
+            await self.reaches(name, lambda report: report.serving)
+
+    async def admin(self, method, *arguments):
+        return await patiently(lambda: asyncio.to_thread(method, Admin(self.folder), *arguments))
+
+    @contextlib.asynccontextmanager
+    async def store(self, *names):
+        names = names or [*self.processes]
+        others = [self.plan.nodes[name] for name in names[1:]]
+        store = EtcdStore(Site.load(self.folder / names[0]).server_configs(others)[0].etcd)
+        try:
+            yield store
+        finally:
+            await store.close()
+
+    async def save(self, count=20):
+        """Write new keys, and note the revision at which each was acknowledged."""
+        async with self.store() as store:
+            for _ in range(count):
+                key = b"t/%05d" % len(self.saved)
+                write = Transaction(puts=[(key, key)])
+                self.saved[key] = await patiently(lambda write=write: store.commit(write))
+
+    async def check(self):
+        """Every node serves, and has every acknowledged write."""
+        await self.serving(*self.processes)
+        for name in self.processes:
+            async with self.store(name) as store:
+                (entries,) = (await patiently(lambda: store.read(prefix(b"t/")))).spans
+            assert [entry.key for entry in entries] == [*self.saved]
+            assert all(entry.revision >= self.saved[entry.key] for entry in entries)

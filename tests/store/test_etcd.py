@@ -1,0 +1,121 @@
+"""The etcd store when members fail, or are not who they should be."""
+
+import contextlib
+import signal
+import ssl
+
+import aiohttp
+import msgspec
+import pytest
+
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.store import etcd
+from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
+from fabricsearch.store.etcd import EtcdStore
+from tests.store.etcd_cluster import EtcdCluster, patiently
+
+
+@pytest.fixture
+def start(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield lambda *args, **settings: stack.enter_context(
+            contextlib.closing(EtcdCluster(tmp_path / "cluster", *args, **settings))
+        )
+
+
+async def put(store, key, value=b"1"):
+    return await patiently(lambda: store.commit(Transaction(puts=[(key, value)])))
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+async def test_writes_go_on_when_the_leader_that_they_went_to_fails(start, fault):
+    cluster = start(3, tls=False)
+    async with contextlib.aclosing(Remote(cluster.plan, cluster.folder)) as remote:
+        statuses = [await patiently(lambda m=m: remote.status(m.address)) for m in cluster.members]
+    leader = [status.header.member_id for status in statuses].index(statuses[-1].leader)
+    endpoints = cluster.config.endpoints
+    cluster.config = msgspec.structs.replace(
+        cluster.config, endpoints=endpoints[leader:] + endpoints[:leader]
+    )
+    async with cluster.store() as store:
+        await put(store, b"k/before")
+        cluster.processes[leader].send_signal(fault)
+        await put(store, b"k/after")
+        snapshot = await patiently(lambda: store.read(prefix(b"k/")))
+    assert [entry.key for entry in snapshot.spans[0]] == [b"k/after", b"k/before"]
+
+
+async def test_without_a_majority_nothing_is_read_or_written(start):
+    cluster = start(3, tls=False)
+    async with cluster.store() as store:
+        await put(store, b"a")
+        for process in cluster.processes[1:]:
+            process.kill()
+            process.wait()
+        with pytest.raises(Unavailable, match="no majority"):
+            await store.read(Span(b"a"))
+        with pytest.raises(Unavailable, match="no majority"):
+            await store.commit(Transaction(puts=[(b"b", b"1")]))
+        cluster.processes[1] = cluster.start(cluster.members[1])
+        assert (await patiently(lambda: store.read(Span(b"a")))).spans[0][0].value == b"1"
+
+
+async def test_a_commit_with_no_answer_is_never_sent_again(start):
+    cluster = start(tls=False)
+    cluster.config = msgspec.structs.replace(cluster.config, endpoints=cluster.config.endpoints * 2)
+    async with cluster.store() as store:
+        before = await put(store, b"a")
+        cluster.processes[0].send_signal(signal.SIGSTOP)
+        with pytest.raises(Unavailable):
+            await store.commit(Transaction(puts=[(b"b", b"1")]))
+        cluster.processes[0].send_signal(signal.SIGCONT)
+        await patiently(lambda: store.commit(Transaction([Guard(b"c", None)], [(b"c", b"1")])))
+        assert (await patiently(store.read)).revision <= before + 2
+
+
+async def test_strangers_are_refused_both_ways(start, monkeypatch):
+    cluster = start()
+    async with cluster.store() as store:
+        await put(store, b"a")
+    monkeypatch.setattr(etcd, "PATIENCE_S", 0.0)
+    monkeypatch.setattr(etcd, "SHORTEST_DEADLINE_S", 5.0)
+    restored = EtcdStore(msgspec.structs.replace(cluster.config, cluster_id=7))
+    with pytest.raises(Unavailable, match="another cluster"):
+        await restored.read(Span(b"a"))
+    await restored.close()
+    as_worker = ssl.create_default_context(cafile=cluster.folder / "worker/ca.pem")
+    async with aiohttp.ClientSession() as session:
+        with pytest.raises(aiohttp.ClientConnectionError):
+            await session.post(f"{cluster.config.endpoints[0]}/v3/kv/range", ssl=as_worker)
+
+
+async def test_a_full_store_still_reads_and_deletes(start):
+    async with start(tls=False, quota_mib=2).store() as store:
+        for number in range(100):
+            try:
+                await store.commit(Transaction(puts=[(b"k/%d" % number, bytes(300_000))]))
+            except StoreFull:
+                break
+            except Unavailable:
+                continue
+        else:
+            pytest.fail("the store never filled")
+        assert (await patiently(lambda: store.read(prefix(b"k/")))).spans[0]
+        assert await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"k/")])))
+
+
+def test_the_deadline_is_short_at_first_and_makes_room_for_a_slow_disk(monkeypatch):
+    now = 100.0
+    monkeypatch.setattr(etcd.time, "monotonic", lambda: now)
+    deadline, waits = etcd._Deadline(), []
+    while deadline.seconds() < 2.0:
+        waits.append(deadline.seconds())
+        deadline.missed(now)
+        now += waits[-1]
+    assert waits[:4] == [0.5] * 4
+    assert sum(waits) < 8
+    deadline.answered(1.0)
+    assert deadline.seconds() == 4.0
+    for _ in range(30):
+        deadline.answered(0.01)
+    assert deadline.seconds() == 0.5
