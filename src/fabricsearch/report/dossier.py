@@ -4,17 +4,21 @@ from msgspec import Struct
 
 from fabricsearch.report.diagram import Diagram
 from fabricsearch.report.document import Section
+from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.result import Result
 
 
 class Dossier(Struct, frozen=True, kw_only=True):
-    """`study` makes one."""
+    """The fields with defaults are empty if the design was built but not simulated."""
 
     key: str
     description: Section
     diagram: Diagram
-    findings: list[Section]
-    """What simulating it showed. Empty if it was only built."""
     bill: Section
     bom_csv: str
-    result: Result | None
+    result: Result | None = None
+    """Its screen scores."""
+    explanation: Explanation | None = None
+    stress: Stress | None = None
+    findings: list[Section] = []
+    """The explanation and the stress tests in words. The breakdown of the step comes first."""

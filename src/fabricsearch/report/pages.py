@@ -6,7 +6,7 @@ from pathlib import Path
 from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec import Struct
 
-from fabricsearch.report import progress, text
+from fabricsearch.report import findings, progress, text
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
 from fabricsearch.report.rivals import family_bests
@@ -66,7 +66,7 @@ def templates() -> Environment:
         lstrip_blocks=True,
         finalize=lambda value: text.printable(value) if type(value) is str else value,
     )
-    environment.globals.update(text=text, progress=progress)
+    environment.globals.update(text=text, findings=findings, progress=progress)
     return environment
 
 

@@ -48,12 +48,6 @@ class Point(Struct, frozen=True):
         """Whether every GPU stays connected, whichever switch fails."""
         return not self.result.gpus_cut_off
 
-    @property
-    def worst_failure(self) -> str:
-        if self.result.failure_slowdown is None:
-            return f"{text.count(self.result.gpus_cut_off or 0, 'GPU')} cut off"
-        return f"{text.percent(self.result.failure_slowdown - 1)} slower"
-
     def cells(self) -> list[str]:
         """Its row under `COLUMNS`."""
         return [
@@ -62,8 +56,22 @@ class Point(Struct, frozen=True):
             text.money(self.cost),
             text.seconds(self.step_time_s),
             f"{self.resilience:.3f}",
-            self.worst_failure,
+            text.harm(self.result.failure_slowdown, self.result.gpus_cut_off or 0),
             text.power(self.watts),
+        ]
+
+    def difference(self, base: "Point") -> list[str]:
+        """A row under `COLUMNS` that says how it differs from another."""
+        step = "tie" if self.as_fast_as(base) else text.change(self.step_time_s, base.step_time_s)
+        cost, power = text.change(self.cost, base.cost), text.change(self.watts, base.watts)
+        return [
+            "Difference",
+            "",
+            cost,
+            step,
+            f"{self.resilience - base.resilience:+.3f}",
+            "",
+            power,
         ]
 
     def noise(self, other: "Point") -> float:

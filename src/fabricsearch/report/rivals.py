@@ -33,12 +33,7 @@ def rivals_section(point: Point, front: list[Point]) -> Section:
     """The wiring, and under it those that beat it, from the cheapest to the fastest."""
     better = beating(point, front)
     rows = [[*point.cells(), "", ""]] + [
-        [
-            *rival.cells(),
-            text.change(rival.cost, point.cost),
-            "tie" if rival.as_fast_as(point) else text.change(rival.step_time_s, point.step_time_s),
-        ]
-        for rival in _best_for_their_price(better)
+        [*rival.cells(), *rival.difference(point)[2:4]] for rival in _best_for_their_price(better)
     ]
     table = Table([*COLUMNS, "Cost change", "Time change"], rows, words=(0, 1))
     return Section(f"What beats {point.name}", [verdict(point, better)], table)

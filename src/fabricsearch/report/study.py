@@ -1,13 +1,16 @@
 """Build and simulate one design, for its dossier. This takes seconds at 16,384 GPUs."""
 
-from collections import Counter
 from decimal import Decimal
+from functools import lru_cache
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import Installation, Line, install
-from fabricsearch.report import text
+from fabricsearch.report import findings, text
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
 from fabricsearch.report.diagram import tier_diagram
@@ -15,27 +18,58 @@ from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.order import bom_csv
 
+if TYPE_CHECKING:
+    from fabricsearch.simulate.evaluator import Evaluator
+
 _KINDS = {"switch": "Switch", "nic": "NIC", "cable": "Cable", "power": "Power"}
 
 
 def sketch(campaign: Campaign, design: Design) -> Dossier:
     """The description, the diagram and the bill, which need no simulation."""
     candidate = assemble(design, campaign)
+    return _sketch(campaign, candidate, install(candidate, campaign))
+
+
+def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
+    """The sketch, and what simulating the design shows."""
+    evaluator = _evaluator(campaign.model_dump_json())
+    candidate = evaluator.prepare(design)
     installation = install(candidate, campaign)
+    names = [device.name for device in installation.devices]
+    explanation = evaluator.explain(candidate)
+    stressed = evaluator.stress(candidate) if stress else None
+    return replace(
+        _sketch(campaign, candidate, installation),
+        result=evaluator.score(candidate, "screen"),
+        explanation=explanation,
+        stress=stressed,
+        findings=[
+            findings.breakdown_section(explanation),
+            findings.bottleneck_section(explanation, names),
+            findings.failure_section(explanation, names),
+            findings.routing_section(explanation.routing, campaign.routing),
+            *([findings.stress_section(stressed)] if stressed else []),
+        ],
+    )
+
+
+@lru_cache(maxsize=2)
+def _evaluator(campaign_json: str) -> "Evaluator":
+    """An evaluator keeps the campaign's traffic. Loading its kernels is left until it is needed."""
+    from fabricsearch.simulate.evaluator import Evaluator
+
+    return Evaluator(Campaign.model_validate_json(campaign_json))
+
+
+def _sketch(campaign: Campaign, candidate: Candidate, installation: Installation) -> Dossier:
     anatomy = dissect(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     return Dossier(
         key=candidate.wiring.key,
         description=Section("The wiring", describe(anatomy)),
         diagram=tier_diagram(anatomy, [device.name for device in installation.devices]),
-        findings=[],
         bill=_bill_section(candidate, installation),
         bom_csv=bom_csv(installation.lines),
-        result=None,
     )
-
-
-def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
-    return sketch(campaign, design)
 
 
 def _bill_section(candidate: Candidate, installation: Installation) -> Section:
@@ -45,8 +79,8 @@ def _bill_section(candidate: Candidate, installation: Installation) -> Section:
         parts.setdefault((line.kind, line.name), []).append(line)
     cost = sum((line.total for line in installation.lines), Decimal(0))
     rows = [_bill_row(lines, cost) for lines in parts.values()]
-    racks = Counter(device.rack for device in installation.devices if device.tier)
-    own_racks = len(racks.keys() - {d.rack for d in installation.devices if not d.tier})
+    racks = {device.rack for device in installation.devices if device.tier}
+    own_racks = len(racks - {d.rack for d in installation.devices if not d.tier})
     bill, cables = candidate.bill, installation.cables
     return Section(
         "Bill of materials",

@@ -10,7 +10,7 @@ from rich.text import Text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.overview import Overview, benchmark_sections
-from fabricsearch.report.point import COLUMNS, points
+from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.report.progress import progress_line, stage_note, trust_section
 from fabricsearch.report.records import Front, Status
 from fabricsearch.report.rivals import rivals_section
@@ -52,12 +52,29 @@ def statuses_view(statuses: Iterable[Status]) -> RenderableType:
 
 def dossier_view(dossier: Dossier) -> RenderableType:
     """One design."""
-    return sections_view([dossier.description, *dossier.findings, dossier.bill])
+    return sections_view([_scores(dossier), *_sections(dossier)])
 
 
 def comparison_view(first: Dossier, second: Dossier) -> RenderableType:
-    """Two designs."""
-    return Group(dossier_view(first), dossier_view(second))
+    """Two designs' scores and their difference, then each section side by side."""
+    grid = rich.table.Table.grid(padding=(1, 4), expand=True)
+    grid.add_column(ratio=1)
+    grid.add_column(ratio=1)
+    grid.add_row(*(Text(d.key[:KEY_DIGITS], style="bold underline") for d in (first, second)))
+    for pair in zip(_sections(first), _sections(second), strict=True):
+        grid.add_row(*(sections_view([section]) for section in pair))
+    return Group(sections_view([_scores(first, second)]), "", grid)
+
+
+def _sections(dossier: Dossier) -> list[Section]:
+    return [dossier.description, *dossier.findings, dossier.bill]
+
+
+def _scores(*dossiers: Dossier) -> Section:
+    scored = [point for d in dossiers if d.result for point in points([d.result])]
+    difference = scored[1].difference(scored[0]) if len(scored) == 2 else None
+    table = Table(COLUMNS, [point.cells() for point in scored], (0, 1), difference)
+    return Section("Screen scores", [], table)
 
 
 def sections_view(sections: Iterable[Section]) -> RenderableType:

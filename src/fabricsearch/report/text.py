@@ -41,7 +41,9 @@ def money(amount: float) -> str:
 
 def seconds(time_s: float) -> str:
     """A simulated time, to four figures."""
-    return f"{time_s:,.0f} s" if time_s >= 1000 else f"{time_s:#.4g} s" if time_s else "0 s"
+    if not 0 < time_s < 0.1:
+        return f"{time_s:#.4g} s" if 0 < time_s < 999 else f"{time_s:,.0f} s"
+    return f"{time_s * 1000:#.4g} ms" if time_s >= 1e-4 else f"{time_s * 1000:.4f} ms"
 
 
 def power(watts: float) -> str:
@@ -69,6 +71,13 @@ def change(value: float, reference: float) -> str:
     if not reference:
         return MISSING
     return ("+" if value > reference else "") + percent(value / reference - 1)
+
+
+def harm(slowdown: float | None, gpus_cut_off: int) -> str:
+    """What a failure does."""
+    if slowdown is None:
+        return f"{count(gpus_cut_off, 'GPU')} cut off"
+    return f"{percent(slowdown - 1)} slower"
 
 
 def count(number: int, noun: str, plural: str = "") -> str:

@@ -12,6 +12,7 @@ from fabricsearch.report import pages
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportFormat
 from fabricsearch.report.point import KEY_DIGITS
+from fabricsearch.report.study import study
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.shapes import StageQuery
@@ -69,8 +70,6 @@ async def _design(call: Call, stage: Stage) -> Design:
 
 
 def _study(campaign: Campaign, design: Design) -> str:
-    from fabricsearch.report.study import study  # Only the child process loads the simulator.
-
     return pages.render("design.html", dossier=study(campaign, design, stress=True), offline=False)
 
 

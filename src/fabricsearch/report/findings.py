@@ -1,0 +1,159 @@
+"""Put the simulator's account of one wiring into words and tables."""
+
+from statistics import fmean
+
+import msgspec
+
+from fabricsearch.report import text
+from fabricsearch.report.document import Section, Table
+from fabricsearch.simulate.explanation import (
+    Bottleneck,
+    Explanation,
+    LinksDown,
+    PhaseName,
+    RoutingNeeds,
+    StepParts,
+    Stress,
+)
+
+FAILURES_SHOWN = 3
+STEP_PARTS = ("Compute", "Bubble", "Expert traffic", "Pipeline traffic", "Gradient traffic")
+"""The fields of `StepParts`, in order."""
+
+_PHASES: dict[PhaseName, str] = {
+    "all_reduce": "all-reduce",
+    "send_forward": "forward send",
+    "send_backward": "backward send",
+    "all_to_all": "all-to-all",
+}
+_ROUTING = {"ecmp": "ECMP", "spray": "spraying"}
+
+
+def breakdown_section(explanation: Explanation) -> Section:
+    """The parts of each workload's step."""
+    workloads = explanation.workloads.values()
+    times_s = zip(*(msgspec.structs.astuple(w.parts) for w in workloads), strict=True)
+    rows = [
+        [part, *map(text.seconds, part_s)] for part, part_s in zip(STEP_PARTS, times_s, strict=True)
+    ]
+    total = ["Step", *(text.seconds(workload.step_s) for workload in workloads)]
+    return Section(
+        "Where the time goes",
+        [
+            "By the screen, on packed servers. Traffic counts only where computation does not hide "
+            "it. The bubble includes traffic within servers."
+        ],
+        Table(["Part", *explanation.workloads], rows, total=total),
+    )
+
+
+def step_shares(parts: StepParts) -> list[float]:
+    """Each part's share of the step."""
+    times_s = msgspec.structs.astuple(parts)
+    return [time_s / sum(times_s) for time_s in times_s]
+
+
+def bottleneck_section(explanation: Explanation, names: list[str]) -> Section:
+    """What limits each phase of traffic."""
+    rows = [
+        [
+            f"{name}: {_PHASES[limit.phase]}",
+            _resource(limit, names),
+            text.seconds(limit.phase_s),
+            f"{limit.collisions:.2f}x",
+        ]
+        for name, workload in explanation.workloads.items()
+        for limit in workload.bottlenecks
+    ]
+    sentence = "The busiest link in each phase, and how much longer hash collisions make it take."
+    return Section(
+        "Bottlenecks",
+        [sentence if rows else "No traffic leaves a server."],
+        Table(["Phase", "Busiest link", "Time", "Collisions"], rows, words=(0, 1)),
+    )
+
+
+def _resource(limit: Bottleneck, names: list[str]) -> str:
+    ends = " to ".join(names[node] for node in limit.ends)
+    kind = "" if len(limit.ends) == 2 else f" {limit.kind}"
+    others = f", and {limit.equals - 1:,} more" if limit.equals > 1 else ""
+    return f"{ends}{kind} ({limit.gbps}G){others}"
+
+
+def failure_section(explanation: Explanation, names: list[str]) -> Section:
+    """The switches whose loss hurts most."""
+    rows: dict[tuple[str, ...], None] = {}
+    for name, workload in explanation.workloads.items():
+        for failure in workload.worst_failures[:FAILURES_SHOWN]:
+            harmed = "all" if failure.slowdown is None else name
+            rows[
+                names[failure.switch], harmed, text.harm(failure.slowdown, failure.gpus_cut_off)
+            ] = None
+    return Section(
+        "Worst failures",
+        ["Every single switch is failed, and traffic routed around it. Like cases are shown once."],
+        Table(["Switch down", "Workload", "Effect"], list(map(list, rows)), words=(0, 1)),
+    )
+
+
+def routing_section(needs: RoutingNeeds, routing: str) -> Section:
+    """What the switches and the collective library must do for the scores to hold."""
+    sentences = [
+        f"The scores assume {_ROUTING[routing]} over shortest paths between the two ports. "
+        f"The longest route has {text.count(needs.longest_route, 'link')}."
+    ]
+    if needs.non_minimal_paths:
+        sentences.append(
+            "Hosts must use all their ports, even where one pair is nearer than another."
+        )
+    if needs.scale_up_hops:
+        sentences.append(
+            "Some traffic between servers takes a scale-up hop to another GPU's NIC, so the "
+            "collective library must relay it, as NCCL's PXN does."
+        )
+    if needs.gpu_forwarding:
+        sentences.append("GPUs must forward other GPUs' traffic between their own NIC ports.")
+    sentences.append(
+        "When a switch fails, routes must go around it, and a GPU with no port left must send "
+        "through another GPU of its server."
+    )
+    return Section("Routing that it needs", sentences)
+
+
+def stress_section(stress: Stress) -> Section:
+    """Step times under conditions that the search did not see."""
+    packed_s, other = stress.packed_s, _ROUTING[stress.other_routing]
+    rows = [_stress_row("Packed servers, all links up", [packed_s], packed_s)]
+    if stress.scattered_s:
+        case = text.count(len(stress.scattered_s), "scattered placement")
+        rows.append(_stress_row(case, stress.scattered_s, packed_s))
+    rows += [_links_down_row(down, packed_s) for down in stress.links_down]
+    switched_s = stress.other_routing_step_time_s
+    return Section(
+        "Under stress",
+        [
+            f"By the screen. With {other} instead, its step time would go from "
+            f"{text.seconds(stress.step_time_s)} to {text.seconds(switched_s)} "
+            f"({text.change(switched_s, stress.step_time_s)}), and its resilience from "
+            f"{stress.resilience:.3f} to {stress.other_routing_resilience:.3f}."
+        ],
+        Table(["Case", "Mean step", "Worst step", "Worst change"], rows),
+    )
+
+
+def _links_down_row(down: LinksDown, packed_s: float) -> list[str]:
+    times_s = [time_s for time_s in down.step_times_s if time_s is not None]
+    case = f"{down.share:.0%} of links down, {text.count(len(down.step_times_s), 'draw')}"
+    if cut := len(down.step_times_s) - len(times_s):
+        return [case, text.MISSING, text.MISSING, f"GPUs cut off in {cut}"]
+    return _stress_row(case, times_s, packed_s)
+
+
+def _stress_row(case: str, times_s: list[float], packed_s: float) -> list[str]:
+    worst_s = max(times_s)
+    return [
+        case,
+        text.seconds(fmean(times_s)),
+        text.seconds(worst_s),
+        text.change(worst_s, packed_s),
+    ]
