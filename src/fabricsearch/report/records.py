@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from fabricsearch.search.trust import Trust
+from fabricsearch.search.evidence import Trust
 from fabricsearch.simulate.result import Result, Stage
 
 State = Literal["queued", "running", "done", "cancelled", "failed"]

@@ -10,7 +10,9 @@ def naive_front(results):
     beaten = {
         point
         for point in set(points)
-        if any(o != point and all(a <= b for a, b in zip(o, point, strict=True)) for o in set(points))
+        if any(
+            o != point and all(a <= b for a, b in zip(o, point, strict=True)) for o in set(points)
+        )
     }
     members = [r for r, point in zip(scored, points, strict=True) if point not in beaten]
     return sorted(members, key=lambda r: (r["cost"], r["step_time_s"], r["key"]))
@@ -52,7 +54,9 @@ async def check_results(world, campaign):
 async def check_lookup(world, campaign):
     if saved := world.store.results[campaign]:
         wanted = world.random.choice(saved)
-        found = await world.call(lambda api: api.lookup(None, campaign, wanted["stage"], wanted["key"]))
+        found = await world.call(
+            lambda api: api.lookup(None, campaign, wanted["stage"], wanted["key"])
+        )
         assert json.loads(found) == wanted
 
 

@@ -86,7 +86,9 @@ class Pool:
             if self._tasks.get(task) is not held:
                 continue
             key = self._physics.key_of(held[1])
-            seconds = self._physics.seconds_for(key, stage) if stage else self._physics.screen_s / 10
+            seconds = (
+                self._physics.seconds_for(key, stage) if stage else self._physics.screen_s / 10
+            )
             await asyncio.sleep(seconds)
             await self.awake.wait()
             self.used_s[held[0]] += seconds

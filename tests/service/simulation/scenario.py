@@ -87,7 +87,9 @@ async def _extend(world, campaign, budget, cancel_first):
 async def _evaluate(world, campaign, stage):
     design = CableList(csv=f"list {world.random.randrange(6)}\n" * world.random.choice([1, 2000]))
     with contextlib.suppress(Unbuildable):
-        result = json.loads(await world.call(lambda api: api.evaluate(None, campaign, design, stage)))
+        result = json.loads(
+            await world.call(lambda api: api.evaluate(None, campaign, design, stage))
+        )
         assert result in world.store.results[campaign]
         assert result["outcome"] == "failed" or result["key"] == world.physics.key_of(design)
 

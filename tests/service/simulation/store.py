@@ -61,7 +61,9 @@ class MemoryStore:
                 self.results[campaign].append(result | {"position": entry.revision})
                 if campaign not in self.states:
                     continue
-                if not exists or (self.states[campaign] != "running" and result["source"] != "user"):
+                if not exists or (
+                    self.states[campaign] != "running" and result["source"] != "user"
+                ):
                     self.problems.append(f"{campaign} took a result after it had ended")
 
 

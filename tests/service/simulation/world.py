@@ -34,7 +34,9 @@ def _example():
 def campaign_named(name, evaluations, seed=1):
     search = {"evaluations": evaluations, "seed": seed, "start_from_known": False}
     example = _example()
-    return example.model_copy(update={"name": name, "search": example.search.model_copy(update=search)})
+    return example.model_copy(
+        update={"name": name, "search": example.search.model_copy(update=search)}
+    )
 
 
 class Process:
@@ -196,7 +198,9 @@ class World:
                     await sender.awake.wait()
                     self._witness(frame)
                     for delay_s, data in self._mishaps(frame):
-                        self.group.create_task(arrive(delay_s, data, type(frame), deliver, receiver))
+                        self.group.create_task(
+                            arrive(delay_s, data, type(frame), deliver, receiver)
+                        )
 
             async def arrive(delay_s, data, kind, deliver, receiver):
                 await asyncio.sleep(delay_s)

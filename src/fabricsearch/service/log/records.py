@@ -6,7 +6,7 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from fabricsearch.search.trust import Trust
+from fabricsearch.search.evidence import Trust
 from fabricsearch.service.errors import Damaged
 from fabricsearch.simulate.result import Stage
 from fabricsearch.store.base import Entry
