@@ -12,6 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.graph import Wiring, gpu_rows
 from fabricsearch.fabric.shape import tier_sizes
+from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.textbook import FAMILIES, Build, textbook_builds
 
 _NEEDS = {
@@ -102,8 +103,9 @@ class KnownWirings:
 
 def _fitting(builds: Iterable[Build], campaign: Campaign) -> Iterator[Baseline]:
     tried: set[Genome] = set()
+    bounds = Bounds(campaign)
     for build in builds:
-        if build.genome not in tried:
+        if build.genome not in tried and not bounds.broken_limit(build.genome.tiers):
             tried.add(build.genome)
             try:
                 yield Baseline(build.family, build.name, assemble(build.genome, campaign))
