@@ -21,8 +21,8 @@ from fabricsearch.report.shortlist import shortlist
 from fabricsearch.report.study import sketch, study
 
 MOST_DESIGNS = 400
-SKETCHED_GPUS_A_WORKER = 200_000
-"""Sketching takes time in proportion to the GPUs, so this bounds the wait to a few seconds."""
+SKETCHED_LINKS_A_WORKER = 500_000
+"""Sketching takes time in proportion to the links, so this bounds the wait to a few seconds."""
 
 
 class _Job(NamedTuple):
@@ -66,11 +66,12 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
     studied += [point.result for point in points(overview.own_wirings())]
     jobs = {result.key: _Job(campaign, result.design, simulated=True) for result in studied}
     marked = points(overview.marked)
-    fastest_first = sorted(points(members), key=lambda point: point.step_time_s)
-    most = min(MOST_DESIGNS, len(jobs) + workers * SKETCHED_GPUS_A_WORKER // campaign.cluster.gpus)
-    for point in [*family_bests(marked), *fastest_first, *marked]:
-        if len(jobs) < most:
-            jobs.setdefault(point.key, _Job(campaign, point.result.design, simulated=False))
+    survivors_first = sorted(points(members), key=lambda point: not point.survives)
+    links_left = workers * SKETCHED_LINKS_A_WORKER
+    for point in [*family_bests(marked), *survivors_first, *marked]:
+        if point.key not in jobs and len(jobs) < MOST_DESIGNS and links_left > 0:
+            links_left -= point.result.links or 0
+            jobs[point.key] = _Job(campaign, point.result.design, simulated=False)
     return jobs
 
 

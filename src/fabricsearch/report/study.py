@@ -2,7 +2,6 @@
 
 from decimal import Decimal
 from functools import lru_cache
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -17,9 +16,7 @@ from fabricsearch.report.diagram import tier_diagram
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.order import bom_csv
-
-if TYPE_CHECKING:
-    from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.evaluator import Evaluator
 
 _KINDS = {"switch": "Switch", "nic": "NIC", "cable": "Cable", "power": "Power"}
 
@@ -54,10 +51,8 @@ def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
 
 
 @lru_cache(maxsize=2)
-def _evaluator(campaign_json: str) -> "Evaluator":
-    """An evaluator keeps the campaign's traffic. Loading its kernels is left until it is needed."""
-    from fabricsearch.simulate.evaluator import Evaluator
-
+def _evaluator(campaign_json: str) -> Evaluator:
+    """An evaluator keeps the campaign's traffic, so the next design starts sooner."""
     return Evaluator(Campaign.model_validate_json(campaign_json))
 
 

@@ -1,4 +1,4 @@
-"""One design's part of a page, and its exports."""
+"""One design's part of a page, and its exports. Only child processes import what builds it."""
 
 from collections import OrderedDict
 from collections.abc import AsyncIterator
@@ -9,10 +9,8 @@ from aiohttp import hdrs, web
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report import pages
-from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportFormat
 from fabricsearch.report.point import KEY_DIGITS
-from fabricsearch.report.study import study
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.shapes import StageQuery
@@ -70,10 +68,14 @@ async def _design(call: Call, stage: Stage) -> Design:
 
 
 def _study(campaign: Campaign, design: Design) -> str:
+    from fabricsearch.report.study import study
+
     return pages.render("design.html", dossier=study(campaign, design, stress=True), offline=False)
 
 
 def _export(campaign: Campaign, design: Design, format: ExportFormat) -> tuple[str, bytes]:
+    from fabricsearch.report.exports.formats import export
+
     return export(campaign, design, format).packed()
 
 
