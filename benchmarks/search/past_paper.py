@@ -1,0 +1,98 @@
+"""The re-checked wirings that beat each textbook family's best builds on all three objectives.
+
+fabricsearch run examples/16k.yaml --out DIR
+python -m benchmarks.search.past_paper examples/16k.yaml DIR/results.jsonl
+"""
+
+import argparse
+from pathlib import Path
+from statistics import geometric_mean
+
+import msgspec
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.search.front import front_of
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.result import Result
+
+FAMILIES = ("zcube", "hpn", "rail-only", "rail-optimized")
+
+
+def beats(ours: Result, theirs: Result) -> bool:
+    """Cheaper, and no worse in the other two objectives."""
+    return (
+        ours.cost < theirs.cost
+        and ours.step_time_s <= theirs.step_time_s
+        and ours.resilience >= theirs.resilience
+    )
+
+
+class Comparer:
+    """Compares two wirings under conditions that the search never saw."""
+
+    def __init__(self, path: Path) -> None:
+        campaign = load_campaign(path)
+        other = "spray" if campaign.routing == "ecmp" else "ecmp"
+        self._evaluator = Evaluator(campaign)
+        self._rerouted = Evaluator(campaign.model_copy(update={"routing": other}))
+
+    def scattered_ratio(self, ours: Result, theirs: Result) -> float:
+        """Our screened step time over theirs, under fresh scattered placements alone."""
+        ours_s, theirs_s = (
+            geometric_mean(
+                self._evaluator.stress(self._evaluator.prepare(r.design)).scattered_s[1:]
+            )
+            for r in (ours, theirs)
+        )
+        return ours_s / theirs_s
+
+    def rerouted(self, result: Result) -> Result:
+        """The fine result under the other routing mode."""
+        return self._rerouted.score(self._rerouted.prepare(result.design), "fine")
+
+
+def _scores(result: Result) -> str:
+    return f"{result.cost / 1e6:.1f}M, {result.step_time_s:.3f} s, {result.resilience:.3f}"
+
+
+def _change(ours: Result, theirs: Result) -> str:
+    time = ours.step_time_s / theirs.step_time_s - 1
+    return f"{time:+.1%} time, {ours.resilience - theirs.resilience:+.3f} resilience"
+
+
+def main() -> None:
+    """For each build on its family's own front, print the cheapest wiring that beats it."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campaign", type=Path)
+    parser.add_argument("results", type=Path)
+    parser.add_argument("--builds", type=int, default=3, help="of each family, fastest first")
+    options = parser.parse_args()
+    results = msgspec.json.Decoder(Result).decode_lines(options.results.read_bytes())
+    fine = [result for result in results if result.stage == "fine"]
+    found = [member for member in front_of(fine) if not member.known_as]
+    comparer, winners = Comparer(options.campaign), {}
+    print(
+        "| Build | Its scores | Beaten by | Cheapest | Cost | Scored | Scattered | Other routing |"
+    )
+    print("| --- " * 8 + "|")
+    for family in FAMILIES:
+        builds = front_of(result for result in fine if result.known_as == family)
+        for build in sorted(builds, key=lambda result: result.step_time_s)[: options.builds]:
+            better = [member for member in found if beats(member, build)]
+            row = [family, _scores(build), str(len(better))]
+            if better:
+                best = winners[better[0].key] = better[0]
+                row += [
+                    f"{best.key[:8]}: {_scores(best)}",
+                    f"{best.cost / build.cost - 1:+.1%}",
+                    _change(best, build),
+                    f"{comparer.scattered_ratio(best, build) - 1:+.1%} time",
+                    _change(comparer.rerouted(best), comparer.rerouted(build)),
+                ]
+            print("| " + " | ".join(row) + " |", flush=True)
+    for key, winner in winners.items():
+        print(f"\n{key[:8]}: {msgspec.json.encode(winner.design).decode()}")
+
+
+if __name__ == "__main__":
+    main()
