@@ -7,65 +7,76 @@ import numpy as np
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.fine.plan import COMPUTE, START, Plan
 from fabricsearch.simulate.fine.sharing import (
+    EXACT,
+    Contention,
     Loads,
     Memory,
-    Watched,
-    is_exact,
     make_exact,
     recall,
     start_sharing,
+    toggled,
 )
+from fabricsearch.simulate.workload.costs import Floats
 
 TOGETHER = 1e-10
 """Events closer than this share of the time so far are handled as one."""
-CHECK_SPACING = 2e-5
-"""After n checks, rates may go unchecked for n times this share of the step."""
+CHECKING = 1e8
+"""Usages that checks may read at the start of a step, and again in the course of it."""
 
 
-def simulate(plan: Plan, loads: Loads, least_s: float, spacing: float = CHECK_SPACING) -> float:
+def simulate(plan: Plan, loads: Loads, least_s: float, checking: float = CHECKING) -> float:
     """The time at which the last task ends. `least_s` is the step's time with no fabric."""
-    return _run(plan, loads, *start_sharing(loads), least_s, spacing)
+    return _run(plan, loads.latency_s, *start_sharing(loads), least_s, checking)
 
 
 @kernel
 def _run(
-    plan: Plan, loads: Loads, watched: Watched, memory: Memory, least_s: float, spacing: float
+    plan: Plan,
+    latency_s: Floats,
+    contention: Contention,
+    memory: Memory,
+    least_s: float,
+    checking: float,
 ) -> float:
-    """Rates are found again whenever a transfer starts or ends.
+    """Paces are found again whenever a transfer starts or ends.
 
-    A transfer's steps are alike, so they run as one stretch: all their bytes, at the rate of the
+    A transfer's steps are alike, so they run as one stretch: all their bytes, at the pace of the
     moment, and then all their latencies. `timers` holds the end of every task that is not sending.
+    Time earns the credit for checking paces, so paces that will last long are always checked.
     """
     transfer_of, size, steps, first_follower, followers = plan
-    active, sending = np.empty(len(loads.latency_s), np.int32), 0
-    task_of, steps_left = np.empty(len(active), np.int64), np.empty(len(active))
-    half_ready = np.zeros(len(size), np.bool_)
+    active, sending = np.empty(len(latency_s), np.int32), 0
+    task_of, left_s = np.empty(len(active), np.int64), np.empty(len(active))
+    half_ready, paces = np.zeros(len(size), np.bool_), memory.paces
     timers = [(0.0, START)]
-    now_s, unchecked_s, checks, slot, rates = 0.0, 0.0, 0, 0, memory.rates
-    changed = True
+    key = recalled = np.uint64(0)
+    now_s, credit, slot = 0.0, checking, 0
     while timers or sending:
-        if changed:
-            slot, changed = recall(loads, watched, memory, active[:sending]), False
+        if key != recalled:
+            slot, recalled = recall(contention, memory, active[:sending], key), key
         next_s = timers[0][0] if timers else np.inf
         for place in range(sending):
-            next_s = min(next_s, now_s + steps_left[active[place]] / rates[slot, active[place]])
-        if not is_exact(memory, slot):
-            unchecked_s += next_s - now_s
-            if unchecked_s >= checks * spacing * max(least_s, now_s):
-                make_exact(loads, watched, memory, slot, active[:sending])
-                unchecked_s, checks = 0.0, checks + 1
-                continue
+            next_s = min(next_s, now_s + left_s[active[place]] / paces[slot, active[place]])
+        earned = checking * (next_s - now_s) / max(least_s, next_s)
+        if memory.watched[slot] != EXACT and credit + earned > 0:
+            credit -= make_exact(contention, active[:sending], paces[slot])
+            memory.watched[slot] = EXACT
+            continue
 
         until_s = next_s * (1 + TOGETHER)
         for place in range(sending - 1, -1, -1):
             transfer = active[place]
-            if steps_left[transfer] > rates[slot, transfer] * (until_s - now_s):
-                steps_left[transfer] -= rates[slot, transfer] * (next_s - now_s)
+            if left_s[transfer] > paces[slot, transfer] * (until_s - now_s):
+                left_s[transfer] -= paces[slot, transfer] * (next_s - now_s)
             else:
                 task = task_of[transfer]
-                heapq.heappush(timers, (next_s + steps[task] * loads.latency_s[transfer], task))
-                active[place], sending, changed = active[sending - 1], sending - 1, True
-        now_s = next_s
+                heapq.heappush(timers, (next_s + steps[task] * latency_s[transfer], task))
+                active[place], sending, key = (
+                    active[sending - 1],
+                    sending - 1,
+                    toggled(key, transfer),
+                )
+        now_s, credit = next_s, credit + earned
 
         while timers and timers[0][0] <= until_s:
             ended = heapq.heappop(timers)[1]
@@ -77,6 +88,7 @@ def _run(
                     heapq.heappush(timers, (now_s + size[task], task))
                 else:
                     transfer = transfer_of[task]
-                    task_of[transfer], steps_left[transfer] = task, size[task] * steps[task]
-                    active[sending], sending, changed = transfer, sending + 1, True
+                    task_of[transfer] = task
+                    left_s[transfer] = size[task] * steps[task] * contention.alone_s[transfer]
+                    active[sending], sending, key = transfer, sending + 1, toggled(key, transfer)
     return now_s

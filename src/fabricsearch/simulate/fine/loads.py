@@ -17,7 +17,6 @@ from fabricsearch.simulate.fine.paths import (
     Bundles,
     hash_flows,
     mix,
-    physical_links,
     shortest_paths,
     spray_flows,
 )
@@ -45,7 +44,7 @@ class RoutedFabric:
     ) -> None:
         distance = distances(network, failed)
         self.ends = EndRouter(ports, distance)
-        self.paths = shortest_paths(physical_links(network), distance)
+        self.paths = shortest_paths(network, distance)
         self.hop_latency_s = cluster.hop_latency_us / 1e6
         within = [cluster.scale_up_gbps] * 2 + [cluster.host_gbps] * 2
         gpu_gbps = np.hstack([np.tile(within, (len(ports.gbps), 1)), ports.gbps.repeat(2, axis=1)])

@@ -7,11 +7,11 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inline_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Indices, Network
+from fabricsearch.simulate.screen.keys import number_keys
 from fabricsearch.simulate.workload.costs import Floats
 
-_MOST_CACHED = 1 << 22
-_POOL = 1 << 22
-# A set of next links in the pool starts with its size, its total speed, and its fastest link's
+_WAVE = 512
+# A set of links in the pool starts with its size, its total speed, and its fastest link's
 # speed (0 if all are alike).
 _SIZE, _TOTAL_GBPS, _TOP_GBPS, _HEADER = range(4)
 
@@ -25,20 +25,17 @@ class Links(NamedTuple):
 
 
 class Paths(NamedTuple):
-    """Shortest paths, with a cache of the links that lead from a node toward a leaf."""
+    """Shortest paths: the links that lead from each node toward each leaf."""
 
     links: Links
     distance: Distances
-    cached: NDArray[np.int64]
-    """Entry (leaf x nodes + node) mod its length holds that number << 22 | a place in `pool`."""
+    onward: Indices
+    """Indexed by leaf and node: where that set of links starts in `pool`."""
     pool: Indices
-    """Sets of links. pool[0] is where the next one goes."""
-    latest: Indices
-    """For each node, the last set stored for it. Most leaves lie the same way, and share it."""
 
 
 class Bundles(NamedTuple):
-    """`flows[i]` flows between two leaves each carry `share[i]` of a message. Sorted by target."""
+    """`flows[i]` flows between two different leaves each carry `share[i]` of a message. Sorted by target."""
 
     source: Indices
     target: Indices
@@ -46,19 +43,13 @@ class Bundles(NamedTuple):
     share: Floats
 
 
-def physical_links(network: Network) -> Links:
-    """One link for each of an edge's parallel links, since ECMP tells them apart."""
+def shortest_paths(network: Network, distance: Distances) -> Paths:
+    """Each of an edge's parallel links counts on its own, since ECMP tells them apart."""
     before = np.concatenate([np.zeros(1, np.int32), np.cumsum(network.links, dtype=np.int32)])
     head, gbps = np.repeat(network.head, network.links), np.repeat(network.gbps, network.links)
-    return Links(before[network.first], head, gbps)
-
-
-def shortest_paths(links: Links, distance: Distances) -> Paths:
-    """Paths with an empty cache."""
-    pool = np.zeros(_POOL, np.int32)
-    pool[0] = 1
-    cached = np.zeros(min(_MOST_CACHED, 1 << distance.size.bit_length()), np.int64)
-    return Paths(links, distance, cached, pool, np.zeros(distance.shape[1], np.int32))
+    links = Links(before[network.first], head, gbps)
+    onward = np.empty(distance.shape, np.int32)
+    return Paths(links, distance, onward, _onward_sets(links, distance.T.copy(), onward))
 
 
 @inline_kernel
@@ -76,30 +67,55 @@ def hash_flows(paths: Paths, bundles: Bundles, seed: int, salt: int, messages: F
 
     Each switch hashes on its own, so a failure moves only flows whose choices it changes.
     """
-    head, gbps, cached, pool = paths.links.head, paths.links.gbps, paths.cached, paths.pool
     sources, targets, flows, shares = bundles
-    nodes, mask = paths.distance.shape[1], len(cached) - 1
-    salted = mix(mix(np.uint64(0), seed), salt)
+    nodes, leaves = np.empty(_WAVE, np.int32), np.empty(_WAVE, np.int32)
+    names, sizes = np.empty(_WAVE, np.uint64), np.empty(_WAVE)
+    salted, count = mix(mix(np.uint64(0), seed), salt), 0
     for bundle in range(len(flows)):
-        target, share = targets[bundle], shares[bundle]
-        ends = mix(mix(salted, target * nodes + sources[bundle]), int(share * 2**40))
+        source, target, share = sources[bundle], targets[bundle], shares[bundle]
+        ends = mix(mix(salted, target << 32 | source), int(share * 2**40))
         for flow in range(flows[bundle]):
-            node = sources[bundle]
-            while node != target:
-                pair = target * nodes + node
-                at = cached[pair & mask] ^ pair << 22
-                if not 0 < at < _POOL:
-                    at = _next_links(paths, target, node)
-                bits = mix(ends, flow * nodes + node)
-                while True:
-                    draw = np.int64(bits >> np.uint64(32))
-                    link = pool[at + _HEADER + (draw * pool[at + _SIZE] >> 32)]
-                    top_gbps = pool[at + _TOP_GBPS]
-                    if not top_gbps or (np.int64(bits) & 0xFFFFFFFF) * top_gbps >> 32 < gbps[link]:
-                        break
-                    bits = mix(bits, 0)
-                messages[link] += share
-                node = head[link]
+            nodes[count], leaves[count], sizes[count] = source, target, share
+            names[count] = ends + np.uint64(flow << 32)
+            count += 1
+            while count == _WAVE:
+                count = _hop(paths, nodes, leaves, names, sizes, count, messages)
+    while count:
+        count = _hop(paths, nodes, leaves, names, sizes, count, messages)
+
+
+@kernel
+def _hop(
+    paths: Paths,
+    nodes: Indices,
+    leaves: Indices,
+    names: NDArray[np.uint64],
+    sizes: Floats,
+    count: int,
+    messages: Floats,
+) -> int:
+    """Move the first `count` flows one link on, and keep those that have yet to reach their leaf.
+
+    Many flows at a time let the processor overlap their look-ups. Unsigned indices spare numba
+    its test for negative ones.
+    """
+    head, gbps, onward, pool = paths.links.head, paths.links.gbps, paths.onward, paths.pool
+    kept = 0
+    for flow in range(count):
+        node, leaf, name, size = nodes[flow], leaves[flow], names[flow], sizes[flow]
+        at = onward[np.uint32(leaf), np.uint32(node)]
+        bits, choices = mix(name, node), pool[np.uint64(at + _SIZE)]
+        top_gbps = pool[np.uint64(at + _TOP_GBPS)]
+        while True:
+            choice = np.int64(bits >> np.uint64(32)) * choices >> 32
+            link = np.uint32(pool[np.uint64(at + _HEADER + choice)])
+            if not top_gbps or (np.int64(bits) & 0xFFFFFFFF) * top_gbps >> 32 < gbps[link]:
+                break
+            bits = mix(bits, 0)
+        messages[link] += size
+        nodes[kept], leaves[kept], names[kept], sizes[kept] = head[link], leaf, name, size
+        kept += head[link] != leaf
+    return kept
 
 
 @kernel
@@ -126,10 +142,7 @@ def spray_flows(paths: Paths, bundles: Bundles, messages: Floats) -> None:
         for length in range(farthest, 0, -1):
             node, nearer = first_at_length[length], first_at_length[length - 1]
             while node != NONE:
-                at = paths.cached[target * nodes + node & len(paths.cached) - 1]
-                at ^= target * nodes + node << 22
-                if not 0 < at < _POOL:
-                    at = _next_links(paths, target, node)
+                at = paths.onward[target, node]
                 each_gbps = held[node] / pool[at + _TOTAL_GBPS]
                 for choice in range(at + _HEADER, at + _HEADER + pool[at + _SIZE]):
                     link = pool[choice]
@@ -143,32 +156,35 @@ def spray_flows(paths: Paths, bundles: Bundles, messages: Floats) -> None:
 
 
 @kernel
-def _next_links(paths: Paths, target: int, node: int) -> int:
-    """Find and cache the links from `node` that lead one step nearer to `target`."""
-    first, head, gbps = paths.links
-    pool, distance = paths.pool, paths.distance
-    if pool[0] + _HEADER + first[node + 1] - first[node] > _POOL:
-        paths.cached.fill(0)
-        paths.latest.fill(0)
-        pool[0] = 1
-    at, size, nearer = int(pool[0]), 0, distance[target, node] - 1
-    for link in range(first[node], first[node + 1]):
-        pool[at + _HEADER + size] = link
-        size += distance[target, head[link]] == nearer
-    latest = paths.latest[node]
-    same = latest != 0 and pool[latest + _SIZE] == size
-    for choice in range(_HEADER, _HEADER + size if same else 0):
-        same &= pool[latest + choice] == pool[at + choice]
-    if same:
-        at = latest
-    else:
-        total_gbps = top_gbps = 0
-        for choice in range(at + _HEADER, at + _HEADER + size):
-            total_gbps += gbps[pool[choice]]
-            top_gbps = max(top_gbps, gbps[pool[choice]])
-        pool[at + _SIZE], pool[at + _TOTAL_GBPS] = size, total_gbps
-        pool[at + _TOP_GBPS] = 0 if total_gbps == size * top_gbps else top_gbps
-        pool[0], paths.latest[node] = at + _HEADER + size, at
-    pair = target * distance.shape[1] + node
-    paths.cached[pair & len(paths.cached) - 1] = pair << 22 | at
-    return at
+def _onward_sets(links: Links, length: Distances, onward: Indices) -> Indices:
+    """Fill `onward` and return its pool. `length` is indexed by node and leaf.
+
+    From one node most leaves lie the same way, and a hash of the way finds those that do.
+    """
+    first, head, gbps = links
+    pool, way = [np.int32(0)], np.empty(length.shape[1], np.int64)
+    for node in range(len(length)):
+        nearer = length[node] - np.int16(1)
+        way.fill(0)
+        for link in range(first[node], first[node + 1]):
+            if link == first[node] or head[link] != head[link - 1]:
+                mark, beyond = np.int64(mix(np.uint64(0), link)), length[head[link]]
+                for leaf in range(len(way)):
+                    way[leaf] += mark * (beyond[leaf] == nearer[leaf])
+        number, example = number_keys(way)
+        start = np.empty(len(example), np.int32)
+        for index, leaf in enumerate(example):
+            start[index], total_gbps, top_gbps = len(pool), 0, 0
+            for _ in range(_HEADER):
+                pool.append(np.int32(0))
+            for link in range(first[node], first[node + 1]):
+                if length[head[link], leaf] == nearer[leaf]:
+                    pool.append(np.int32(link))
+                    total_gbps, top_gbps = total_gbps + gbps[link], max(top_gbps, gbps[link])
+            size = len(pool) - start[index] - _HEADER
+            pool[start[index] + _SIZE] = np.int32(size)
+            pool[start[index] + _TOTAL_GBPS] = np.int32(total_gbps)
+            pool[start[index] + _TOP_GBPS] = np.int32(top_gbps * (total_gbps != size * top_gbps))
+        for leaf in range(len(way)):
+            onward[leaf, node] = start[number[leaf]]
+    return np.array(pool)

@@ -1,8 +1,9 @@
 """Max-min rates of the transfers under way.
 
 A transfer ends with its slowest message, so all its messages are paced at one rate, and it is one
-variable of the solver. Of the fabric's 100,000 resources only a few dozen ever bind. Rates are
-solved over the watched ones, and checked against them all; any that is overloaded is then watched.
+variable of the solver. Its pace is that rate over the rate that it has alone. Of the fabric's
+100,000 resources only a few dozen ever bind, so paces are solved over the watched ones and checked
+against the rest. Any that proves overloaded is watched from then on.
 """
 
 from typing import NamedTuple
@@ -13,157 +14,184 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.fine.paths import mix
 from fabricsearch.simulate.maxmin import Uses, max_min_rates
-from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 OVERLOAD = 1.002
-"""A resource is watched once the rates would load it this much."""
-_MOST_WATCHED = 2048
-_REMEMBERED_RATES = 1 << 18
-_EXACT = -1
+"""A resource is watched once the paces would load it this much."""
+EXACT = -1
+_MOST_WATCHED = 1024
+_MOST_USAGES = 1 << 23
+_REMEMBERED_PACES = 1 << 18
 
 
 class Loads(NamedTuple):
     """What one step of each transfer asks of the fabric, under one hash seed."""
 
     busy_s: Uses
-    """How long it occupies each resource. A transfer's resources ascend."""
+    """How long it occupies each resource."""
     resources: int
     message_bytes: Floats
     latency_s: Floats
 
 
-class Watched(NamedTuple):
-    """Transfer t occupies watched resource `place[t, i]` for `busy_s[t, i]`, for i < uses[t]."""
+class Contention(NamedTuple):
+    """The resources that transfers running together could overload."""
 
-    resource: Indices
-    """resource[0] counts those that follow it."""
-    uses: Indices
-    place: Indices
-    busy_s: Floats
-    load: Floats
-    """Room for `check`: 0 for every resource."""
+    alone_s: Floats
+    """A step of each transfer, with the fabric to itself."""
+    weight: Floats
+    """Every message weighs the same, so this is the pace at which each moves a byte a second."""
+    usage: NDArray[np.float32]
+    """At pace 1, indexed by transfer and contended resource."""
+    span: Indices
+    """For each transfer, a range of columns outside which its usage is 0."""
+    load: NDArray[np.float32]
+    """Room for a sum of rows."""
+    watched: Indices
+    """watched[0] counts the columns that follow it."""
 
 
 class Memory(NamedTuple):
-    """Rates of recent sets of transfers, in the slot given by a set's hash."""
+    """Paces of recent sets of transfers, in the slot given by a set's hash."""
 
     key: NDArray[np.uint64]
     watched: Indices
-    """How many resources were watched when they were solved, or _EXACT once checked."""
-    rates: Floats
-    """Steps a second, indexed by slot and transfer."""
+    """How many resources were watched when they were solved, or EXACT once checked."""
+    paces: Floats
+    """Indexed by slot and transfer."""
 
 
-def start_sharing(loads: Loads) -> tuple[Watched, Memory]:
-    """Each transfer's own bottleneck is watched from the start, so alone it is always exact."""
+def start_sharing(loads: Loads) -> tuple[Contention, Memory]:
+    """If the table of usages would pass 32 MB, it keeps only the busiest resources."""
     transfers = len(loads.latency_s)
-    room = transfers + _MOST_WATCHED
-    watched = Watched(
-        np.zeros(room + 1, np.int32),
-        np.zeros(transfers, np.int32),
-        np.empty((transfers, room), np.int32),
-        np.empty((transfers, room)),
-        np.zeros(loads.resources),
+    alone_s, together = np.zeros(transfers), np.zeros(loads.resources)
+    _measure(loads.busy_s, alone_s, together)
+    contended, most = np.flatnonzero(together > OVERLOAD), _MOST_USAGES // transfers
+    if len(contended) > most:
+        contended = np.sort(np.argsort(-together, kind="stable")[:most])
+    column = np.full(loads.resources, NONE, np.int32)
+    column[contended] = np.arange(len(contended))
+    contention = Contention(
+        alone_s,
+        alone_s / loads.message_bytes,
+        np.zeros((transfers, len(contended)), np.float32),
+        np.empty((transfers, 2), np.int32),
+        np.empty(len(contended), np.float32),
+        np.zeros(1 + _MOST_WATCHED, np.int32),
     )
-    _watch_bottlenecks(loads.busy_s, watched)
-    slots = _REMEMBERED_RATES // transfers
-    keys, solved = np.zeros(slots, np.uint64), np.zeros(slots, np.int32)
-    return watched, Memory(keys, solved, np.empty((slots, transfers)))
+    _tabulate(loads.busy_s, column, contention)
+    slots = _REMEMBERED_PACES // transfers
+    keys, solved = np.zeros(slots, np.uint64), np.full(slots, EXACT, np.int32)
+    return contention, Memory(keys, solved, np.empty((slots, transfers)))
 
 
 @kernel
-def recall(loads: Loads, watched: Watched, memory: Memory, active: Indices) -> int:
-    """The slot of `memory` that holds the rates of these transfers, solved now if need be."""
-    key = np.uint64(0)
-    for transfer in active:
-        key ^= mix(np.uint64(0), transfer)
+def recall(contention: Contention, memory: Memory, active: Indices, key: np.uint64) -> int:
+    """The slot that holds the paces of the transfers whose hash is `key`, solved if need be."""
     slot = int(np.int64(key % np.uint64(len(memory.key))))
     solved = memory.watched[slot]
-    if memory.key[slot] != key or (solved != _EXACT and solved != watched.resource[0]):
-        _solve(loads, watched, active, memory.rates[slot])
+    if memory.key[slot] != key or (solved != EXACT and solved != contention.watched[0]):
+        _solve(contention, active, memory.paces[slot])
         memory.key[slot] = key
-        memory.watched[slot] = _EXACT if len(active) < 2 else watched.resource[0]
+        memory.watched[slot] = EXACT if len(active) < 2 else contention.watched[0]
     return slot
 
 
 @kernel
-def is_exact(memory: Memory, slot: int) -> bool:
-    """Are the slot's rates known to overload nothing?"""
-    return bool(memory.watched[slot] == _EXACT)
+def toggled(key: np.uint64, transfer: int) -> np.uint64:
+    """The hash of a set of transfers, with one more or one less. The empty set's is 0."""
+    return key ^ mix(np.uint64(0), transfer)
 
 
 @kernel
-def make_exact(loads: Loads, watched: Watched, memory: Memory, slot: int, active: Indices) -> None:
-    """Watch more resources until the rates overload none. They are then max-min over them all."""
-    while _watch_overloaded(loads.busy_s, watched, active, memory.rates[slot]):
-        _solve(loads, watched, active, memory.rates[slot])
-    memory.watched[slot] = _EXACT
+def make_exact(contention: Contention, active: Indices, paces: Floats) -> int:
+    """Watch more resources until the paces overload none, and so are max-min over them all.
+
+    Returns the number of usages read.
+    """
+    watched, work = contention.watched, 0
+    while True:
+        for transfer in active:
+            work += contention.span[transfer, 1] - contention.span[transfer, 0]
+        column = _most_overloaded(contention, active, paces)
+        if column == NONE or watched[0] == _MOST_WATCHED:
+            return work + len(contention.load)
+        watched[0] += 1
+        watched[watched[0]] = column
+        _solve(contention, active, paces)
 
 
 @kernel
-def _solve(loads: Loads, watched: Watched, active: Indices, rates: Floats) -> None:
-    """Every message has the same weight, so a transfer's is the inverse of its message size."""
+def _solve(contention: Contention, active: Indices, paces: Floats) -> None:
+    """Besides the watched resources, each transfer has one of its own that caps its pace at 1."""
+    watched, usage = contention.watched[1 : contention.watched[0] + 1], contention.usage
     first, weight = np.zeros(len(active) + 1, np.int32), np.empty(len(active))
+    resources = np.empty(len(active) * (len(watched) + 1), np.int32)
+    usages, end, binding = np.empty(len(resources)), 0, 0
+    columns = np.empty(len(watched), np.int32)
+    for column in watched:
+        together = 0.0
+        for transfer in active:
+            together += usage[transfer, column]
+        columns[binding] = column
+        binding += together > 1
     for variable, transfer in enumerate(active):
-        first[variable + 1] = first[variable] + watched.uses[transfer]
-        weight[variable] = 1 / loads.message_bytes[transfer]
-    uses = Uses(first, np.empty(first[-1], np.int32), np.empty(first[-1]))
+        for place in range(binding):
+            resources[end], usages[end] = place, usage[transfer, columns[place]]
+            end += usages[end] > 0
+        resources[end], usages[end] = binding + variable, 1.0
+        end += 1
+        first[variable + 1], weight[variable] = end, contention.weight[transfer]
+    solved = max_min_rates(Uses(first, resources, usages), weight, np.ones(binding + len(active)))
     for variable, transfer in enumerate(active):
-        for use in range(watched.uses[transfer]):
-            uses.resource[first[variable] + use] = watched.place[transfer, use]
-            uses.usage[first[variable] + use] = watched.busy_s[transfer, use]
-    solved = max_min_rates(uses, weight, np.ones(watched.resource[0]))
-    for variable, transfer in enumerate(active):
-        rates[transfer] = solved[variable]
+        paces[transfer] = solved[variable]
 
 
 @kernel
-def _watch_overloaded(busy_s: Uses, watched: Watched, active: Indices, rates: Floats) -> bool:
-    """Watch each transfer's most overloaded resource. Returns whether there was a new one."""
-    first, resource, usage = busy_s
-    load, before = watched.load, watched.resource[0]
+def _most_overloaded(contention: Contention, active: Indices, paces: Floats) -> int:
+    """The column of the most overloaded resource, or NONE."""
+    load = contention.load
+    load.fill(0)
     for transfer in active:
-        for use in range(first[transfer], first[transfer + 1]):
-            load[resource[use]] += rates[transfer] * usage[use]
-    for transfer in active:
-        worst, worst_load = 0, OVERLOAD
-        for use in range(first[transfer], first[transfer + 1]):
-            if load[resource[use]] > worst_load:
-                worst, worst_load = resource[use], load[resource[use]]
-            load[resource[use]] = 0
-        if worst_load > OVERLOAD:
-            _watch(busy_s, watched, worst)
-    return bool(watched.resource[0] > before)
+        low, high = contention.span[transfer]
+        part, usage = load[low:high], contention.usage[transfer, low:high]
+        pace = np.float32(paces[transfer])
+        for column in range(len(part)):
+            part[column] += pace * usage[column]
+    # Floats above 0 sort as their bits do, and only an integer maximum compiles to vector code.
+    bits, worst = load.view(np.int32), np.int32(0)
+    for column in range(len(bits)):
+        worst = max(worst, bits[column])
+    if np.int32(worst).view(np.float32) > OVERLOAD:
+        for column in range(len(bits)):
+            if bits[column] == worst:
+                return column
+    return NONE
 
 
 @kernel
-def _watch_bottlenecks(busy_s: Uses, watched: Watched) -> None:
-    first, resource, usage = busy_s
-    for transfer in range(len(first) - 1):
-        worst = first[transfer]
+def _measure(busy_s: Uses, alone_s: Floats, together: Floats) -> None:
+    """Find each transfer's time alone, and each resource's load if all ran at pace 1."""
+    first, resource, seconds = busy_s
+    for transfer in range(len(alone_s)):
+        longest_s = 0.0
         for use in range(first[transfer], first[transfer + 1]):
-            if usage[use] > usage[worst]:
-                worst = use
-        if worst < first[transfer + 1]:
-            _watch(busy_s, watched, resource[worst])
+            longest_s = max(longest_s, seconds[use])
+        alone_s[transfer] = longest_s
+        for use in range(first[transfer], first[transfer + 1]):
+            together[resource[use]] += seconds[use] * (1 / longest_s)
 
 
 @kernel
-def _watch(busy_s: Uses, watched: Watched, resource: int) -> None:
-    place = watched.resource[0]
-    for known in watched.resource[1 : place + 1]:
-        if known == resource:
-            return
-    if place + 1 == len(watched.resource):
-        return
-    watched.resource[0], watched.resource[place + 1] = place + 1, resource
-    for transfer in range(len(watched.uses)):
-        low, high = busy_s.first[transfer], busy_s.first[transfer + 1]
-        while high - low > 1:
-            middle = (low + high) // 2
-            low, high = (middle, high) if busy_s.resource[middle] <= resource else (low, middle)
-        if low < high and busy_s.resource[low] == resource:
-            use = watched.uses[transfer]
-            watched.place[transfer, use], watched.busy_s[transfer, use] = place, busy_s.usage[low]
-            watched.uses[transfer] += 1
+def _tabulate(busy_s: Uses, column: Indices, contention: Contention) -> None:
+    first, resource, seconds = busy_s
+    usage = contention.usage
+    for transfer, alone_s in enumerate(contention.alone_s):
+        low, high = usage.shape[1], 0
+        for use in range(first[transfer], first[transfer + 1]):
+            place = column[resource[use]]
+            if place != NONE:
+                usage[transfer, place] = seconds[use] * (1 / alone_s)
+                low, high = min(low, place), max(high, place + 1)
+        contention.span[transfer, 0], contention.span[transfer, 1] = min(low, high), high

@@ -82,7 +82,7 @@ def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) 
         schedule,
         np.stack([costs.forward_s, costs.backward_s])[way],
         all_to_alls,
-        np.bincount(schedule.stage, all_to_alls * last),
+        np.bincount(schedule.stage, all_to_alls * last).astype(np.float64),
         forward,
         backward,
         all_to_all,

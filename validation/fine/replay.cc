@@ -2,6 +2,7 @@
 //
 // Standard input, all separated by white space:
 //   nodes links connections transfers tasks window_bytes
+//   for each node:        1 for a GPU, or else 0
 //   for each link:        node node bits_per_second delay_ns
 //   for each connection:  first_node hops link...
 //   for each transfer:    messages (connection bytes)...
@@ -14,6 +15,7 @@
 #include <ns3/internet-module.h>
 #include <ns3/network-module.h>
 #include <ns3/point-to-point-module.h>
+#include <ns3/traffic-control-module.h>
 
 #include <cmath>
 #include <deque>
@@ -28,6 +30,7 @@ namespace {
 
 constexpr uint32_t kMtuBytes = 9000;
 constexpr uint32_t kSegmentBytes = kMtuBytes - 40;
+constexpr uint8_t kLowDelay = 0x10;
 constexpr uint16_t kPort = 4791;
 constexpr uint32_t kFirstAddress = 0x0a000000;  // Connection c runs from +2c to +2c+1.
 constexpr uint32_t kFirstInterfaceAddress = 0x64000000;
@@ -86,6 +89,7 @@ struct Task {
 
 NodeContainer nodes;
 std::vector<Ptr<PathRouting>> routing;
+std::vector<bool> is_gpu;
 std::vector<NetDeviceContainer> links;
 std::vector<Connection> connections;
 std::vector<std::vector<std::pair<int, double>>> transfers;
@@ -119,6 +123,7 @@ void Receive(Connection* connection, Ptr<Socket> socket) {
 
 void Accept(Ptr<Socket> socket, const Address& from) {
   uint32_t index = (InetSocketAddress::ConvertFrom(from).GetIpv4().Get() - kFirstAddress) / 2;
+  socket->SetIpTos(kLowDelay);
   socket->SetRecvCallback(MakeBoundCallback(&Receive, &connections[index]));
 }
 
@@ -156,12 +161,13 @@ void Configure(uint32_t window_bytes) {
   Config::SetDefault("ns3::TcpSocketBase::Sack", BooleanValue(false));
 }
 
-void AddNodes(int count) {
+void ReadNodes(int count) {
   nodes.Create(count);
   InternetStackHelper stack;
   stack.SetIpv6StackInstall(false);
   stack.Install(nodes);
   for (int node = 0; node < count; node++) {
+    is_gpu.push_back(Read());
     routing.push_back(CreateObject<PathRouting>());
     nodes.Get(node)->GetObject<Ipv4>()->SetRoutingProtocol(routing.back());
     Ptr<Socket> listener = Socket::CreateSocket(nodes.Get(node), TcpSocketFactory::GetTypeId());
@@ -172,17 +178,31 @@ void AddNodes(int count) {
   }
 }
 
+// A GPU's port takes turns between connections, as a NIC does. A switch's port is first in, first
+// out, with acknowledgements ahead of data.
+void InstallQueue(Ptr<NetDevice> device) {
+  TrafficControlHelper queue;
+  StringValue endless("10000000p"), never("100s");
+  if (is_gpu[device->GetNode()->GetId()]) {
+    queue.SetRootQueueDisc("ns3::FqCoDelQueueDisc", "MaxSize", endless, "Target", never, "Interval",
+                           never, "Flows", UintegerValue(1 << 30));
+  } else {
+    queue.SetRootQueueDisc("ns3::PfifoFastQueueDisc", "MaxSize", endless);
+  }
+  queue.Install(device);
+}
+
 void ReadLink() {
   int a = Read(), b = Read();
   PointToPointHelper helper;
   helper.SetDeviceAttribute("Mtu", UintegerValue(kMtuBytes));
   helper.SetDeviceAttribute("DataRate", DataRateValue(DataRate(Read<uint64_t>())));
   helper.SetChannelAttribute("Delay", TimeValue(NanoSeconds(Read())));
-  helper.SetQueue("ns3::DropTailQueue", "MaxSize", StringValue("10000000p"));
-  helper.DisableFlowControl();
+  helper.SetQueue("ns3::DropTailQueue", "MaxSize", StringValue("1p"));
   links.push_back(helper.Install(nodes.Get(a), nodes.Get(b)));
   for (int end = 0; end < 2; end++) {
     Ptr<NetDevice> device = links.back().Get(end);
+    InstallQueue(device);
     Ptr<Ipv4> ipv4 = device->GetNode()->GetObject<Ipv4>();
     uint32_t interface = ipv4->AddInterface(device);
     Ipv4Address address(kFirstInterfaceAddress + 4 * links.size() + 1 + end);
@@ -220,7 +240,7 @@ int main() {
   transfers.resize(Read());
   tasks.resize(Read());
   Configure(Read());
-  AddNodes(node_count);
+  ReadNodes(node_count);
   while (link_count--) ReadLink();
   for (uint32_t index = 0; index < connections.size(); index++) ReadConnection(index);
   for (auto& messages : transfers) {

@@ -1,0 +1,81 @@
+"""Small campaigns, and one job on one wiring, ready to be simulated in more than one way."""
+
+import json
+from functools import cached_property
+
+import numpy as np
+
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.fine.events import simulate
+from fabricsearch.simulate.fine.loads import RoutedFabric, RoutedJob
+from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.stage import PlannedJob
+from fabricsearch.simulate.routing.network import NONE, switch_network
+from fabricsearch.simulate.routing.ports import gpu_ports
+from fabricsearch.simulate.workload.job import place_job
+
+FAMILIES = ("fat-tree", "rail-optimized", "rail-only", "hpn", "zcube", "bcube", "dragonfly")
+
+
+def small_campaign(gpus, workload, radix=16, routing="ecmp", nics=((1, 400), (2, 200)), **cluster):
+    """One workload, 400G a GPU, and one switch model with `radix` ports of 400G."""
+    speeds = sorted({200, 400, *(gbps for _, gbps in nics)})
+    switch = {"name": "switch", "price": 1, "ports": {s: radix * 400 // s for s in speeds}}
+    hardware = {
+        "switches": [switch],
+        "nics": [{"name": f"{n}x{s}G", "ports": n, "gbps": s, "price": n} for n, s in nics],
+        "cables": [{"name": f"c{s}", "gbps": s, "max_m": 2000, "price": s} for s in speeds],
+    }
+    campaign = {
+        "name": "check",
+        "cluster": {"gpus": gpus, **cluster},
+        "hardware": hardware,
+        "workloads": [{"name": "job", **workload}],
+        "routing": routing,
+        "limits": {"gpu_forwarding": True, "max_tiers": 4},
+    }
+    return parse_campaign(json.dumps(campaign).encode())
+
+
+def textbook(name, campaign):
+    return named_baseline(name, campaign).candidate.wiring
+
+
+def network_and_ports(graph, campaign):
+    network = switch_network(graph, connectivity(graph, campaign)[0])
+    return network, gpu_ports(graph, network, campaign.cluster.gpus_per_server)
+
+
+class Case:
+    """A workload on a wiring, in one placement, with one hash seed and at most one node down."""
+
+    def __init__(self, campaign, graph, shuffle=None, failed=NONE, seed=1, workload=0):
+        self.campaign, self.seed = campaign, seed
+        self.workload = campaign.workloads[workload]
+        self.job = place_job(self.workload, campaign.cluster, shuffle)
+        self.planned = PlannedJob(self.workload, campaign.cluster, shuffle)
+        self.plan, self.least_s = self.planned.plan, self.planned.least_s
+        self.network, self.ports = network_and_ports(graph, campaign)
+        self.fabric = RoutedFabric(self.network, self.ports, campaign.cluster, failed)
+
+    def only(self, transfer):
+        """Run one step of one transfer instead of the whole plan."""
+        self.least_s = 0.0
+        self.plan = Plan(
+            np.array([COMPUTE, transfer], np.int32),
+            np.array([0.0, 1.0]),
+            np.ones(2, np.int32),
+            np.array([0, 2, 2], np.int32),
+            np.ones(2, np.int32),
+        )
+        return self
+
+    @cached_property
+    def routed(self):
+        flows_per_pair = self.workload.flows_per_pair
+        return RoutedJob(self.fabric, self.planned.transfers, self.campaign.routing, flows_per_pair)
+
+    def fine_s(self, **options):
+        return simulate(self.plan, self.routed.loads(self.seed), self.planned.least_s, **options)

@@ -1,0 +1,127 @@
+"""Every flow of a case, spelled out message by message and hop by hop.
+
+Only the routing rules and the hash come from the product. Nothing is merged.
+"""
+
+from collections import Counter, defaultdict
+from functools import cache
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.simulate.fine.paths import Bundles, hash_flows
+from fabricsearch.simulate.fine.plan import transfers
+from fabricsearch.simulate.routing.ports import choose_gpus, gpu_distances, pair_ports
+
+
+class Hop(NamedTuple):
+    """One direction of one cable. A node is ("gpu", g), ("switch", s) or ("server", s)."""
+
+    tail: tuple
+    head: tuple
+    gbps: int
+    parallel: int = 0
+
+
+class Flow(NamedTuple):
+    share: float
+    """Of its message."""
+    size_bytes: float
+    hops: list
+    """Each hop in order, with the part of the flow that takes it: 1 unless it is sprayed."""
+    fabric_links: int
+
+
+def flows_of_transfers(case):
+    """The flows of each transfer that the case's plan uses."""
+    speller, used = _Speller(case), set(case.plan.transfer.tolist())
+    return [
+        list(speller.flows(index, traffic)) if index in used else []
+        for index, traffic in enumerate(transfers(case.job))
+    ]
+
+
+class _Speller:
+    def __init__(self, case):
+        self._case, self._paths = case, case.fabric.paths
+        gpu_at = {node: g for g, node in enumerate(case.network.node_of[: len(case.ports.leaf)])}
+        nodes = range(len(case.network.first) - 1)
+        self._name = [("gpu", gpu_at[n]) if n in gpu_at else ("switch", n) for n in nodes]
+        first, head, gbps = (part.tolist() for part in self._paths.links)
+        seen, self._hop = Counter(), []
+        for node in nodes:
+            for link in range(first[node], first[node + 1]):
+                ends = self._name[node], self._name[head[link]], gbps[link]
+                self._hop.append(Hop(*ends, seen[ends]))
+                seen[ends] += 1
+        self._sprayed = cache(self._sprayed)
+        self._servers = cache(lambda s, t: gpu_distances(case.ports, self._paths.distance, s, t))
+
+    def flows(self, index, traffic):
+        """Each sender starts with the receiver after itself, as NCCL's all-to-all does."""
+        numbered = Counter()
+        for senders, receivers, _, size_bytes in zip(*(p.tolist() for p in traffic), strict=True):
+            for (place, sender), ahead in product(enumerate(senders), range(len(receivers))):
+                if sender != (receiver := receivers[(place + ahead) % len(receivers)]):
+                    for share, hops, links in self._message(sender, receiver, index, numbered):
+                        yield Flow(share, share * size_bytes, hops, links)
+
+    def _message(self, sender, receiver, index, numbered):
+        case, distance = self._case, self._paths.distance
+        size, width = case.ports.gpus_per_server, case.ports.leaf.shape[1]
+        if sender // size == receiver // size:
+            yield 1.0, self._scale_up(sender, receiver), 0
+            return
+        pair = self._servers(sender // size, receiver // size)
+        out, into = choose_gpus(pair, sender % size, receiver % size)
+        out, into = sender // size * size + out, receiver // size * size + into
+        shares = np.empty((width, width))
+        pair_ports(case.ports, distance, out, into, shares)
+        count = case.workload.flows_per_pair if case.campaign.routing == "ecmp" else 1
+        for i, j in np.argwhere(shares).tolist() * count:
+            source, target = int(case.ports.leaf[out, i]), int(case.ports.leaf[into, j])
+            share, up, down = shares[i, j] / count, self._port(out, i), self._port(into, j)
+            if case.campaign.routing == "ecmp":
+                numbered[source, target, share] += 1
+                middle = self._hashed(source, target, share, numbered[source, target, share], index)
+            else:
+                middle = self._sprayed(source, target)
+            hops = [(up, 1.0), *middle, (down._replace(tail=down.head, head=down.tail), 1.0)]
+            hops = self._scale_up(sender, out) + hops + self._scale_up(into, receiver)
+            yield share, hops, int(distance[target, source]) + 2
+
+    def _scale_up(self, sender, receiver):
+        cluster = self._case.campaign.cluster
+        server = "server", sender // cluster.gpus_per_server
+        ends = [(("gpu", sender), server), (server, ("gpu", receiver))] * (sender != receiver)
+        return [(Hop(*pair, cluster.scale_up_gbps), 1.0) for pair in ends]
+
+    def _port(self, gpu, port):
+        ports = list(zip(self._case.ports.leaf[gpu], self._case.ports.gbps[gpu], strict=True))
+        leaf, gbps = ports[port]
+        return Hop(("gpu", gpu), self._name[leaf], int(gbps), ports[:port].count(ports[port]))
+
+    def _hashed(self, source, target, share, number, index):
+        """The path of a bundle's last flow is what that flow adds to the others' loads."""
+        if source == target:
+            return []
+        loads = np.zeros((2, len(self._hop)))
+        for row, flows in zip(loads, (number - 1, number), strict=True):
+            ends = np.array([[source], [target], [flows]], np.int32)
+            hash_flows(self._paths, Bundles(*ends, np.array([share])), self._case.seed, index, row)
+        links = np.flatnonzero(loads[1] > loads[0])
+        order = np.argsort(-self._paths.distance[target, self._paths.links.head[links]])
+        return [(self._hop[link], 1.0) for link in links[order]]
+
+    def _sprayed(self, node, target):
+        first, head, gbps = self._paths.links
+        distance = self._paths.distance[target]
+        links = range(first[node], first[node + 1]) if node != target else ()
+        links = [link for link in links if distance[head[link]] == distance[node] - 1]
+        parts = defaultdict(float)
+        for link in links:
+            parts[self._hop[link]] = part = gbps[link] / gbps[links].sum()
+            for hop, later in self._sprayed(int(head[link]), target):
+                parts[hop] += part * later
+        return list(parts.items())

@@ -1,0 +1,105 @@
+"""Hold the fine stage against its twin with no short cut, on generated cases."""
+
+import argparse
+import random
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.fabric.reach import connectivity
+from validation.fine.cases import FAMILIES, NONE, Case, network_and_ports, small_campaign, textbook
+from validation.fine.twin import twin_s
+
+STEP_TOLERANCE, EXPOSED_TOLERANCE = 0.005, 0.05
+# GPUs, GPUs a server, ports of a switch.
+SMALL = ((32, 4, 8), (48, 6, 12), (64, 8, 16), (40, 4, 8))
+LARGE = ((96, 4, 16), (144, 72, 24), (256, 8, 16))
+
+
+def random_workload(draw, gpus, gpus_per_server):
+    """A model of realistic width, cut down to a few layers and micro-batches."""
+
+    def divisor(number, most):
+        return draw.choice([d for d in range(1, most + 1) if number % d == 0])
+
+    copies = divisor(gpus // gpus_per_server, 2)
+    tp = divisor(gpus_per_server, 8)
+    pp = divisor(gpus // copies // tp, 4)
+    virtual = draw.choice([1, 2]) if pp > 1 else 1
+    stage_gpus = gpus // copies // pp
+    model = {"layers": pp * virtual + draw.randrange(pp + 1), "hidden": 4096, "seq_len": 4096}
+    order = draw.choice([["tp", "dp", "pp"], ["tp", "pp", "dp"]])
+    parallel = {"tp": tp, "pp": pp, "virtual_stages": virtual, "order": order}
+    if draw.random() < 0.5:
+        parallel["ep"] = divisor(stage_gpus, 32)
+        model |= {"experts": 2 * parallel["ep"], "top_k": 2}
+    return {
+        "copies": copies,
+        "model": model,
+        "parallel": parallel,
+        "global_batch": stage_gpus // tp * draw.randrange(pp, 2 * pp + 3),
+        "collective": draw.choice(["ring", "halving-doubling"]),
+        "dp_overlap": draw.choice([0, 0, 0.5]),
+        "ep_overlap": draw.choice([0, 0.7]),
+        "pp_overlap": draw.random() < 0.7,
+        "flows_per_pair": draw.choice([1, 1, 2]),
+    }
+
+
+def random_case(seed, sizes=SMALL):
+    """A description, and the case."""
+    draw = random.Random(seed)
+    while True:
+        gpus, size, radix = draw.choice(sizes)
+        workload, routing = random_workload(draw, gpus, size), draw.choice(["ecmp", "spray"])
+        name = draw.choice([*FAMILIES, "multi-plane", "fat-tree:switch:1x400G:4:1"])
+        try:
+            campaign = small_campaign(gpus, workload, radix, routing, gpus_per_server=size)
+            graph = textbook(name, campaign).graph
+        except InputError:
+            continue
+        harmless = np.flatnonzero(connectivity(graph, campaign)[1] == 0)
+        shuffle, failed = draw.choice([None, 0]), NONE
+        if len(harmless) and draw.random() < 0.3:
+            failed = int(
+                network_and_ports(graph, campaign)[0].node_of[gpus + draw.choice(harmless)]
+            )
+        title = f"{name}, {gpus} GPUs, {routing}, shuffle {shuffle}, failed {failed}"
+        return title, Case(campaign, graph, shuffle, failed, seed)
+
+
+def errors(case):
+    """The fine stage's relative errors in step time and in exposed communication."""
+    fine_s, exact_s = case.fine_s(), twin_s(case)
+    exposed_s = max(exact_s - case.least_s, 1e-6 * exact_s)
+    return fine_s / exact_s - 1, (fine_s - exact_s) / exposed_s
+
+
+def _check(seed):
+    title, case = random_case(seed, LARGE if seed % 4 == 0 else SMALL)
+    return title, *errors(case)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", type=int, default=400)
+    parser.add_argument("--workers", type=int, default=4)
+    options = parser.parse_args()
+    with ProcessPoolExecutor(options.workers) as pool:
+        results = list(pool.map(_check, range(options.cases)))
+    misses = 0
+    for seed, (title, step, exposed) in enumerate(results):
+        if abs(step) > STEP_TOLERANCE or abs(exposed) > EXPOSED_TOLERANCE:
+            misses += 1
+            print(f"miss: case {seed} ({title}): step {step:+.2%}, exposed {exposed:+.2%}")
+    for column, name in enumerate(("step time", "exposed communication"), 1):
+        sizes = np.abs([result[column] for result in results])
+        mean, high, worst = sizes.mean(), np.quantile(sizes, 0.95), sizes.max()
+        print(f"{name}: mean {mean:.3%}, 95th percentile {high:.3%}, worst {worst:.3%}")
+    print(f"{len(results) - misses} of {len(results)} cases are within both tolerances")
+    raise SystemExit(misses > 0)
+
+
+if __name__ == "__main__":
+    main()
