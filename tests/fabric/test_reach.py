@@ -4,6 +4,7 @@ import networkx as nx
 import numpy as np
 import pytest
 
+from fabricsearch.fabric import reach
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.graph import graph_of_links
 from fabricsearch.fabric.reach import connectivity, gpus_cut_off, unreachable_gpus
@@ -36,7 +37,8 @@ def scattered_graph(rng, gpus):
 
 @pytest.mark.parametrize("forwarding", [False, True])
 @pytest.mark.parametrize("draw", [random_graph, scattered_graph])
-def test_reach_and_cut_off_equal_failing_every_switch_in_turn(draw, forwarding):
+def test_reach_and_cut_off_equal_failing_every_switch_in_turn(draw, forwarding, monkeypatch):
+    monkeypatch.setattr(reach, "_WORTH_FINDING_DOMINATORS", 1)
     rng, connected, fragile = np.random.default_rng(1), 0, 0
     for _ in range(400):
         server_gpus, servers = int(rng.choice([1, 2, 4, 6])), int(rng.integers(2, 8))

@@ -96,3 +96,11 @@ def components(nodes: int, a: Integers, b: Integers) -> Integers:
         apart = a != b
         a, b = a[apart], b[apart]
     return root
+
+
+def plain_graph(nodes: int, a: Integers, b: Integers, directed: bool = False) -> Any:
+    """The edges as an igraph graph. igraph is imported only now, because that takes a while."""
+    from igraph import GraphBase
+
+    # Given an array, igraph would make a list for each edge, and set off the garbage collector.
+    return GraphBase(nodes, zip(a.tolist(), b.tolist(), strict=True), directed)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.graph import Integers, components
+from fabricsearch.fabric.graph import Integers, components, plain_graph
 
 Hashes = Integers
 """Unsigned, of 64 bits."""
@@ -160,8 +160,6 @@ def _bliss_ranks(cell: Integers, edges: Edges) -> Integers:
 
     Between two cells, the commonest kind of edge can do without.
     """
-    from igraph import GraphBase
-
     kinds = _kinds(cell, edges)
     cells = kinds.low_cell * len(cell) + kinds.high_cell
     commonest_first = np.lexsort((-kinds.edges, cells))
@@ -172,6 +170,6 @@ def _bliss_ranks(cell: Integers, edges: Edges) -> Integers:
     one = np.concatenate((edges.a[~marked], edges.a[marked], edges.b[marked]))
     other = np.concatenate((edges.b[~marked], middle, middle))
     colours = np.concatenate((cell, len(cell) + kinds.of_edge[marked]))
-    graph = GraphBase(len(colours), np.column_stack((one, other)).data)
+    graph = plain_graph(len(colours), one, other)
     order = graph.canonical_permutation(sh="fl", color=colours.tolist())
     return np.argsort(order)[: len(cell)]

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.graph import Graph, Integers, components, gpu_rows
+from fabricsearch.fabric.graph import Graph, Integers, components, gpu_rows, plain_graph
 from fabricsearch.fabric.path_kernels import Network, hop_sums
 
 _WORTH_SEEKING_SYMMETRY = 500_000_000
@@ -124,8 +124,6 @@ def _source_orbits(servers: Counter[_Server], switch_edges: Integers, switches: 
 
     Twins are one vertex, coloured by their number, since BLISS is slow to find that they are alike.
     """
-    from igraph import GraphBase
-
     kinds = [kind for server in servers for kind in server]
     neighbours: dict[int, set[int]] = defaultdict(set)
     for source, (leaves, _) in enumerate(kinds):
@@ -146,7 +144,8 @@ def _source_orbits(servers: Counter[_Server], switch_edges: Integers, switches: 
     edges.update(enumerate((owners + len(kinds) + len(twins)).tolist()))
     counts = ([gpus for _, gpus in kinds], twins.values(), servers.values())
     colours = [3 * count + role for role, each in enumerate(counts) for count in each]
-    generators = GraphBase(len(colours), sorted(edges)).automorphism_group(sh="fl", color=colours)
+    graph = plain_graph(len(colours), *np.array(sorted(edges)).T)
+    generators = graph.automorphism_group(sh="fl", color=colours)
     orbits: Integers = np.arange(len(kinds))
     for generator in generators:
         orbits = components(len(kinds), orbits, orbits[generator[: len(kinds)]])[orbits]

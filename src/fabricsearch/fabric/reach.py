@@ -12,7 +12,16 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.graph import Graph, Integers, components, count_distinct, gpu_rows
+from fabricsearch.fabric.graph import (
+    Graph,
+    Integers,
+    components,
+    count_distinct,
+    gpu_rows,
+    plain_graph,
+)
+
+_WORTH_FINDING_DOMINATORS = 4
 
 
 class Connectivity(NamedTuple):
@@ -78,7 +87,8 @@ def gpus_cut_off(graph: Graph, server_gpus: int, forwarding: bool) -> Integers:
     if network.servers == 1 or (contacts.component_servers == network.servers).sum() > 1:
         return np.zeros(graph.switches, np.int64)
     cut_off, unsure = _cut_off_without_splitting(network, component, contacts)
-    for switch in {*unsure.tolist(), *_articulation_points(network)}:
+    splitting = _splitting_switches(network, component, contacts.component_servers)
+    for switch in splitting.union(unsure.tolist()):
         cut_off[switch] = _servers_cut_off(_without(network, switch))
     return cut_off * server_gpus
 
@@ -181,9 +191,27 @@ def _cut_off_without_splitting(
     return np.where(parts, network.servers - kept, 0), np.flatnonzero((lost > 0) & ~parts)
 
 
-def _articulation_points(network: _Network) -> list[int]:
-    from igraph import GraphBase
+def _splitting_switches(network: _Network, component: Integers, sizes: Integers) -> set[int]:
+    """The switches whose failure splits their component and may part two servers.
 
-    edges = np.column_stack((network.a, network.b)).data
-    points: list[int] = GraphBase(network.switches, edges).articulation_points()
-    return points
+    If one component touches every server, only those that dominate a server in it can.
+    """
+    points = set(plain_graph(network.switches, network.a, network.b).articulation_points())
+    if sizes.max() < network.servers:
+        return points
+    whole = component == sizes.argmax()
+    points = {point for point in points if whole[point]}
+    if len(points) < _WORTH_FINDING_DOMINATORS:
+        return points
+    root = int(
+        (np.bincount(np.append(network.a, network.b), minlength=len(whole)) * whole).argmax()
+    )
+    tails = np.concatenate((network.a, network.b, network.switch))
+    heads = np.concatenate((network.b, network.a, network.switches + network.server))
+    flow = plain_graph(network.switches + network.servers, tails, heads, directed=True)
+    dominator = flow.dominator(root)
+    dominating, newest = {root}, set(dominator[network.switches :])
+    while newest := newest - dominating:
+        dominating |= newest
+        newest = {dominator[switch] for switch in newest}
+    return points & dominating
