@@ -27,3 +27,6 @@ class Filters(msgspec.Struct, frozen=True):
         kept = {point.key for point in points(front.members) if self.admits(point)}
         members = [member for member in front.members if member.key in kept]
         return msgspec.structs.replace(front, members=members)
+
+
+UNFILTERED = Filters()

@@ -9,6 +9,7 @@ from rich.text import Text
 
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
+from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.report.progress import progress_line, stage_note, trust_section
@@ -25,11 +26,14 @@ def front_view(front: Front) -> RenderableType:
     return sections_view([Section("Front", [stage_note(front)], table)])
 
 
-def shortlist_view(overview: Overview) -> RenderableType:
-    """The finalists, and what beats the textbook designs and the users' own wirings."""
-    front = overview.front
-    heading = Section(overview.status.name, [stage_note(front)])
-    return sections_view([heading, shortlist_section(front.members), *benchmark_sections(overview)])
+def shortlist_view(overview: Overview, filters: Filters = UNFILTERED) -> RenderableType:
+    """The finalists within the filters, and what of the whole front beats the marked wirings."""
+    kept = filters.apply(overview.front).members
+    notes = [stage_note(overview.front)]
+    if filters != UNFILTERED:
+        notes.append(f"{len(kept):,} of them are within the limits given.")
+    heading = Section(overview.status.name, notes)
+    return sections_view([heading, shortlist_section(kept), *benchmark_sections(overview)])
 
 
 def rivals_view(result: Result, front: Front) -> RenderableType:
