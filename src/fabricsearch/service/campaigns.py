@@ -8,14 +8,14 @@ from collections.abc import AsyncIterable, Callable
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
 from fabricsearch.service.context import Context
 from fabricsearch.service.errands import Errands
 from fabricsearch.service.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.blobs import write_blob
+from fabricsearch.service.log.cable_lists import stored_form
 from fabricsearch.service.log.imports import Import
 from fabricsearch.service.log.records import Assignment, Control, Header, changed, decode, encode
 from fabricsearch.service.log.writes import PAUSE_S, landed
@@ -26,7 +26,6 @@ from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavail
 
 FULL_SHARE = 0.8
 LEAST_FREE_BYTES = 1024**3
-INLINE_CABLES_BYTES = 8 * 1024
 _REPACK_WAIT_S = 20
 
 
@@ -79,8 +78,7 @@ class Campaigns(Readers):
     ) -> bytes:
         """The design's result as JSON. If it is new, a worker scores it and it is saved first."""
         header = await self._header(team, campaign)
-        if isinstance(design, CableList):
-            design = await self._stored_form(campaign, header, design)
+        design = await stored_form(self._store, campaign, header.exists(campaign), design)
         index = self._index(campaign)
         if found := await index.by_design(stage, design):
             return found
@@ -136,7 +134,7 @@ class Campaigns(Readers):
         if not (await self._store.read(Span(keys[0]))).spans[0]:
             raise NotFound(f"there is no campaign {campaign}")
         spans = [*map(Span, filter(None, [*keys, header.request])), prefix(layout.data(campaign))]
-        await landed(self._store, Transaction([Guard(keys[0], encode(header))], deletes=spans))
+        await landed(self._store, Transaction([header.exists(campaign)], deletes=spans))
 
     async def _earlier(self, request: bytes, text: bytes) -> str | None:
         """The campaign that an earlier request with the same idempotency key created."""
@@ -154,15 +152,6 @@ class Campaigns(Readers):
                 f"the store is nearly full ({used_bytes / 1e9:.1f} of {quota_bytes / 1e9:.1f} GB"
                 f" used, {free_bytes / 1e9:.1f} GB free on disk): archive or delete a campaign"
             )
-
-    async def _stored_form(self, campaign: str, header: Header, cables: CableList) -> CableList:
-        data = cables.csv.encode()
-        if cables.sha256 and not data:
-            await self.cable_list(None, campaign, cables.sha256)
-            return cables
-        if len(data) <= INLINE_CABLES_BYTES:
-            return CableList(csv=cables.csv)
-        return CableList(sha256=await write_blob(self._store, campaign, header, data))
 
     async def _change(
         self, team: str | None, campaign: str, change: Callable[[Control], Control | None]

@@ -32,6 +32,7 @@ from fabricsearch.service.protocol import (
     WorkerFrame,
 )
 from fabricsearch.service.workers import Connection
+from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Span, Unavailable
 
 log = logging.getLogger(__name__)
@@ -120,6 +121,8 @@ class Hub:
             return
         if isinstance(message, Renew):
             self._errands.receive(message)
+        if self._context.workers.connections[worker].hello.simulators != SIMULATOR:
+            return  # This server breeds only campaigns of its own versions.
         if breeder := self._steward.campaigns.shells.get(message.campaign):
             breeder.receive(worker, message)
 

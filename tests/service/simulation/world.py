@@ -61,7 +61,7 @@ class Process:
 
 
 class World:
-    """Everything random in it comes from the seed. `trouble` is the chance of a message's mishap."""
+    """All its randomness comes from the seed. `trouble` is the chance of a message's mishap."""
 
     def __init__(self, seed, partitions=4, physics=None):
         self.random = Random(seed)

@@ -7,7 +7,7 @@ import zstandard
 
 from fabricsearch.service.errors import NotFound
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import Header, decode, encode
+from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import Guard, Span, Store, Transaction, prefix
 
@@ -15,7 +15,7 @@ PART_BYTES = 512 * 1024
 _INLINE_BYTES = 256 * 1024
 
 
-async def write_blob(store: Store, campaign: str, header: Header, data: bytes) -> str:
+async def write_blob(store: Store, campaign: str, exists: Guard, data: bytes) -> str:
     """Store the data with the campaign, and return its hash. The first part is written last."""
     if len(data) < _INLINE_BYTES:
         sha256, parts = _split(data)
@@ -23,7 +23,6 @@ async def write_blob(store: Store, campaign: str, header: Header, data: bytes) -
         sha256, parts = await asyncio.to_thread(_split, data)
     keys = [layout.blob(campaign, sha256) + b"%06d" % number for number in range(len(parts))]
     if not (await store.read(Span(keys[0]))).spans[0]:
-        exists = Guard(layout.named(layout.HEADERS, campaign), encode(header))
         for put in reversed(list(zip(keys, parts, strict=True))):
             if not await landed(store, Transaction([exists], [put])):
                 raise NotFound(f"there is no campaign {campaign}")

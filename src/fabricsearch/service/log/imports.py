@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, compressed, row_and_line
+from fabricsearch.service.log.cable_lists import stored_form
 from fabricsearch.service.log.records import Header, decode, encode
 from fabricsearch.service.log.repack import CHUNK_BYTES, CHUNK_ROWS
 from fabricsearch.service.log.writes import landed
@@ -34,7 +35,9 @@ class Import:
         await landed(self._store, Transaction(puts=[(self.marker.key, encode(self._header))]))
         async for page in pages:
             for result in page:
-                await self._add(replace(result, source="reused"))
+                design = await stored_form(self._store, self._campaign, self.marker, result.design)
+                source = "user" if result.source == "user" else "reused"
+                await self._add(replace(result, source=source, design=design))
             await asyncio.sleep(0)
         for partition, waiting in enumerate(self._waiting):
             if waiting:

@@ -8,8 +8,9 @@ from msgspec import Struct
 
 from fabricsearch.search.evidence import Trust
 from fabricsearch.service.errors import Damaged
+from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import Stage
-from fabricsearch.store.base import Entry
+from fabricsearch.store.base import Entry, Guard
 
 FORMAT = b"\x01"
 Record = TypeVar("Record")
@@ -66,6 +67,10 @@ class Header(Struct, frozen=True, kw_only=True):
     submitted_at: float
     request: bytes | None = None
     """The key of its idempotency record."""
+
+    def exists(self, campaign: str) -> Guard:
+        """Holds from the campaign's creation until it is deleted."""
+        return Guard(layout.named(layout.HEADERS, campaign), encode(self))
 
 
 class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):

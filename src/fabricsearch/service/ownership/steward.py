@@ -1,7 +1,6 @@
 """Keep this server's heartbeat up, take what falls to it, and run what it owns."""
 
 import asyncio
-import contextlib
 import logging
 
 from msgspec.structs import replace
@@ -11,6 +10,7 @@ from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.context import Context
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Head, Presence, encode
+from fabricsearch.service.log.writes import PAUSE_S
 from fabricsearch.service.ownership.directory import Directory, Post, read_directory
 from fabricsearch.service.ownership.owned import Owned
 from fabricsearch.service.ownership.plan import Liveness, plan_campaigns, plan_partitions
@@ -23,6 +23,8 @@ from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 log = logging.getLogger(__name__)
 
 ROUND_S = 0.25
+_MOST_COUNTED_S = 0.75
+"""Of the time between two rounds. If we could not write a heartbeat, nor may others have."""
 _FORGET_S = 300.0
 _ROUTES_AGAIN_S = 3.0
 
@@ -40,20 +42,18 @@ class Steward:
         self._context = context
         self._breeders = breeders
         self._liveness = Liveness()
-        self._watched_s = 0.0
+        self._watched_s = self._watched_at = 0.0
         self._routes_sent_at = 0.0
 
     async def run(self) -> None:
-        clock = self._context.clock
         async with asyncio.TaskGroup() as group:
             while True:
-                began = clock.now()
-                with contextlib.suppress(Unavailable):
+                try:
                     await self._round(group)
+                except Unavailable:
+                    await asyncio.sleep(PAUSE_S)
+                else:
                     await wait(self.hurry, ROUND_S)
-                    self._watched_s += min(clock.now() - began, 2 * ROUND_S)
-                    continue
-                await asyncio.sleep(ROUND_S / 4)
 
     async def _round(self, group: asyncio.TaskGroup) -> None:
         settings, store, counters = (
@@ -71,6 +71,9 @@ class Steward:
         self.campaigns.follow(directory.campaigns, group)
         counters.partitions_owned = len(self.partitions.shells)
         counters.campaigns_owned = len(self.campaigns.shells)
+        now = self._context.clock.now()
+        self._watched_s += min(now - self._watched_at, _MOST_COUNTED_S)
+        self._watched_at = now
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
         live = self._liveness.observe(heartbeats, self._watched_s)
         if settings.owner not in live:

@@ -38,8 +38,8 @@ class View:
             await self.refresh()
         for stage in self.tally.stages.values():
             stage.settle()
-        summary = await write_blob(self._store, self.campaign, self.header, encode(self.tally))
-        return summary, guards
+        exists = self.header.exists(self.campaign)
+        return await write_blob(self._store, self.campaign, exists, encode(self.tally)), guards
 
     async def _refresh(self) -> None:
         if not self.cursor.revision:

@@ -1,0 +1,20 @@
+"""Users' cable lists. A large one is stored once, and results name it by its hash."""
+
+from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.service.log.blobs import read_blob, write_blob
+from fabricsearch.store.base import Guard, Store
+
+INLINE_BYTES = 8 * 1024
+
+
+async def stored_form(store: Store, campaign: str, exists: Guard, design: Design) -> Design:
+    """The design as a result will hold it. Raises NotFound for a hash that names nothing."""
+    if not isinstance(design, CableList):
+        return design
+    data = design.csv.encode()
+    if design.sha256 and not data:
+        await read_blob(store, campaign, design.sha256)
+        return design
+    if len(data) <= INLINE_BYTES:
+        return CableList(csv=design.csv)
+    return CableList(sha256=await write_blob(store, campaign, exists, data))

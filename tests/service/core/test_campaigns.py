@@ -1,0 +1,224 @@
+"""What users can do with campaigns."""
+
+import asyncio
+import json
+
+import msgspec
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service.errors import Conflict, Damaged, NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.simulate.result import STAGES, Result
+from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, Usage, prefix
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks
+from tests.service.simulation.world import campaign_named
+
+
+def api_of(world, name="server-0"):
+    return world.servers[name].server.campaigns
+
+
+async def put_away(world, evaluations=120):
+    campaign = await world.submit(campaign_named("finished", evaluations))
+    await world.finished(campaign)
+    await world.until(lambda: not world.store.select(prefix(layout.BREEDERS)))
+    return campaign
+
+
+async def fresh_api(world):
+    world.start_server("fresh")
+    await asyncio.sleep(0.1)
+    return api_of(world, "fresh")
+
+
+@simulated()
+async def test_an_idempotency_key_makes_one_campaign_for_each_team(world):
+    campaign = campaign_named("once", 10)
+    apis = [api_of(world, name) for name in world.servers] * 2
+    statuses = await asyncio.gather(*(api.submit("a", campaign, "k") for api in apis))
+    assert len({status.id for status in statuses}) == 1
+    assert (await apis[0].submit("b", campaign, "k")).id != statuses[0].id
+    with pytest.raises(Conflict):
+        await apis[0].submit("a", campaign_named("other", 10), "k")
+
+
+@simulated()
+async def test_a_team_sees_only_its_own_campaigns(world):
+    api, campaign = api_of(world), await world.submit(campaign_named("secret", 10), "a")
+    assert [len(await api.statuses(team)) for team in ("a", "b", None)] == [1, 0, 1]
+    for request in (
+        api.status("b", campaign),
+        api.campaign("b", campaign),
+        api.front("b", campaign, "fine"),
+        api.marked("b", campaign, "fine"),
+        anext(api.results("b", campaign, None)),
+        api.lookup("b", campaign, "fine", "0" * 32),
+        api.cable_list("b", campaign, "0"),
+        api.evaluate("b", campaign, CableList(csv="x"), "screen"),
+        api.extend("b", campaign, 20),
+        api.cancel("b", campaign),
+        api.archive("b", campaign, 10**9),
+        api.delete("b", campaign),
+    ):
+        with pytest.raises(NotFound):
+            await request
+
+
+@simulated()
+async def test_repacking_keeps_every_result_position_and_earlier_front(world):
+    campaign = await put_away(world)
+    assert len(world.store.select(layout.batches(campaign))) == world.partitions
+    await fresh_api(world)
+    await checks.check_results(world, campaign)
+    saved = world.store.results[campaign]
+    for result in saved[::20]:
+        await checks.check_front(world, campaign, "screen", result["position"])
+        later = [r for r in saved if r["position"] > result["position"] and r["stage"] == "fine"]
+        assert await checks.all_results(world, campaign, "fine", result["position"]) == later
+    with pytest.raises(InputError, match="future"):
+        await api_of(world).front(None, campaign, "fine", world.store.revision + 1000)
+
+
+@simulated()
+async def test_a_large_cable_list_is_stored_once_and_scored_once(world):
+    campaign = await put_away(world, 10)
+    cables = CableList(csv="".join(f"gpu{n},leaf{n % 97},400\n" for n in range(80_000)))
+    apis = [api_of(world, name) for name in world.servers] * 2
+    lines = await asyncio.gather(*(api.evaluate(None, campaign, cables, "fine") for api in apis))
+    [result] = map(json.loads, set(lines))
+    assert result["source"] == "user" and "csv" not in result["design"]
+    assert await apis[0].cable_list(None, campaign, result["design"]["sha256"]) == cables.csv
+    assert json.loads(await apis[0].marked(None, campaign, "fine")) == [result]
+    assert set(world.physics.computations.values()) == {1}
+    status = await world.status(campaign)
+    assert status.state == "done" and status.final_position < result["position"]
+
+
+@simulated(screen_s=0.2)
+async def test_cancel_stops_the_search_and_extend_resumes_it(world):
+    api, campaign = api_of(world), await world.submit(campaign_named("stop", 200))
+    await asyncio.sleep(3)
+    cancelled = await api.cancel(None, campaign)
+    await asyncio.sleep(10)
+    assert cancelled.state == "cancelled"
+    assert (await api.cancel(None, campaign)).saved == cancelled.saved
+    with pytest.raises(Conflict):
+        await api.extend(None, campaign, 100)
+    await api.extend(None, campaign, 200)
+    await world.finished(campaign)
+    await api.extend(None, campaign, 230)
+    await world.finished(campaign)
+    await checks.check_done(world, campaign, exactly=True)
+
+
+@simulated()
+async def test_archiving_keeps_the_input_and_fronts_and_never_an_unseen_result(world):
+    api, campaign = api_of(world), await put_away(world)
+    copied_to = checks.newest_position(world, campaign)
+    await api.evaluate(None, campaign, CableList(csv="late"), "screen")
+    with pytest.raises(Conflict, match="archive again"):
+        await api.archive(None, campaign, copied_to)
+    for _ in range(2):
+        assert (await api.archive(None, campaign, world.store.revision)).archived
+    assert not world.store.select(layout.batches(campaign))
+    for reader in (api_of(world, "server-1"), await fresh_api(world)):
+        assert (await reader.campaign(None, campaign)).name == "finished"
+        for stage in STAGES:
+            saved = [r for r in world.store.results[campaign] if r["stage"] == stage]
+            front = json.loads(await reader.front(None, campaign, stage))
+            assert (front["saved"], front["members"]) == (len(saved), checks.naive_front(saved))
+    for request in (
+        anext(api.results(None, campaign, None)),
+        api.evaluate(None, campaign, CableList(csv="later"), "screen"),
+        api.extend(None, campaign, 500),
+    ):
+        with pytest.raises(Conflict):
+            await request
+
+
+@simulated(screen_s=0.2)
+async def test_a_full_store_refuses_new_campaigns_while_reads_and_deletion_go_on(world):
+    api, campaign = api_of(world), await world.submit(campaign_named("full", 500))
+    await asyncio.sleep(3)
+    for room in (Usage(81, 100, 2**40), Usage(1, 100, 2**20)):
+        world.store.room = room
+        with pytest.raises(StoreFull, match="archive or delete"):
+            await api.submit("team", campaign_named("refused", 10))
+    world.store.is_full = True
+    await asyncio.sleep(10)
+    await checks.check_front(world, campaign, "screen")
+    await (await fresh_api(world)).delete(None, campaign)
+    world.store.is_full = False
+    await asyncio.sleep(10)
+    assert {key[:2] for key in world.store.entries} == {b"s/", b"o/", b"h/"}
+    with pytest.raises(NotFound):
+        await api.front(None, campaign, "screen")
+
+
+@simulated()
+async def test_without_a_majority_nothing_is_answered_from_memory(world):
+    api, campaign = api_of(world), await put_away(world, 10)
+    key = world.store.results[campaign][0]["key"]
+
+    def requests():
+        yield api.status(None, campaign)
+        yield api.front(None, campaign, "fine")
+        yield api.lookup(None, campaign, "screen", key)
+
+    assert all([await request for request in requests()])
+    world.store.has_majority = False
+    for request in requests():
+        with pytest.raises(Unavailable, match="majority"):
+            await request
+
+
+@simulated()
+async def test_reused_results_are_there_from_the_start_and_are_not_scored_again(world):
+    api, old = api_of(world), await put_away(world, 700)
+    results = msgspec.convert(world.store.results[old], list[Result], str_keys=True)
+
+    async def pages():
+        yield results
+
+    status = await api.submit("team", campaign_named("quoted", 40), reused=pages())
+    assert sum(status.saved.values()) == len(results)
+    await world.finished(status.id)
+    await checks.check_results(world, status.id)
+    new = {(stage, key) for text, stage, key in world.physics.computations if b"quoted" in text}
+    assert not new & {(result.stage, result.key) for result in results}
+    assert not world.store.select(prefix(layout.IMPORTS))
+
+
+@simulated(workers=0)
+async def test_workers_of_another_version_get_no_work_and_the_status_says_so(world):
+    campaign = await world.submit(campaign_named("pinned", 10))
+    assert "waiting for a worker" in (await world.status(campaign)).message
+    world.start_worker(simulators={"screen": "screen-0", "fine": "fine-0"})
+    await asyncio.sleep(5)
+    assert "1 of 1 workers get none" in (await world.status(campaign)).message
+    assert not world.physics.computations
+    with pytest.raises(Unavailable, match="simulator versions"):
+        await api_of(world).evaluate(None, campaign, CableList(csv="x"), "screen")
+
+
+@pytest.mark.parametrize("harm", ["flip", "format", "remove"])
+def test_a_damaged_or_missing_batch_is_an_error_and_is_never_skipped(harm):
+    @simulated(screen_s=0.2)
+    async def scenario(world):
+        campaign = await world.submit(campaign_named("damaged", 500))
+        await asyncio.sleep(5)
+        key, value, _ = entry = world.store.select(layout.batches(campaign))[1]
+        if harm == "remove":
+            world.store.apply(Transaction(deletes=[Span(key)]))
+        else:
+            harmed = (
+                b"\x02" + value[1:] if harm == "format" else value[:-1] + bytes([value[-1] ^ 1])
+            )
+            world.store.entries[key] = entry._replace(value=harmed)
+        with pytest.raises(Damaged):
+            await api_of(world).front(None, campaign, "screen")
+
+    scenario()
