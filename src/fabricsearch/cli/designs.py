@@ -1,7 +1,8 @@
 """Commands about one design, which need no service."""
 
+from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
@@ -18,6 +19,8 @@ from fabricsearch.service.files import write_atomically
 
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier
+
+T = TypeVar("T")
 
 app = typer.Typer()
 
@@ -40,7 +43,7 @@ def evaluate(
     wanted = open_design(design, question, source)
     from fabricsearch.cli.evaluation import evaluate_design
 
-    evaluation = evaluate_design(question, wanted, stage)
+    evaluation = _simulate(lambda: evaluate_design(question, wanted, stage))
     if json:
         print_json(evaluation.record())
     else:
@@ -121,4 +124,10 @@ def _study(campaign: str, designs: list[str], stress: bool) -> "list[Dossier]":
     wanted = [open_design(design, question, source) for design in designs]
     from fabricsearch.report.study import study
 
-    return [study(question, design, stress) for design in wanted]
+    return _simulate(lambda: [study(question, design, stress) for design in wanted])
+
+
+def _simulate(work: Callable[[], T]) -> T:
+    from fabricsearch.service.pool.kernels import with_kernels
+
+    return with_kernels(work, lambda: note("Compiling the kernels, once on this machine."))

@@ -1,10 +1,11 @@
 """Compile kernels with numba, once a machine."""
 
+import contextlib
 import hashlib
 import os
 import re
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -13,6 +14,7 @@ from platformdirs import user_cache_path
 
 F = TypeVar("F", bound=Callable[..., Any])
 
+_SAVE_WAIT_S = 30
 _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 
@@ -38,9 +40,21 @@ def _compile(function: F, inline: str) -> F:
     previous = numba.config.CACHE_DIR
     numba.config.CACHE_DIR = str(cache_root() / _fingerprint(function.__module__))
     try:
-        return cast(F, numba.njit(cache=True, error_model="numpy", inline=inline)(function))
+        compiled = numba.njit(cache=True, error_model="numpy", inline=inline)(function)
     finally:
         numba.config.CACHE_DIR = previous
+    if hasattr(compiled, "_cache"):  # It has none under NUMBA_DISABLE_JIT.
+        compiled._cache.save_overload = partial(_save_in_turn, compiled._cache.save_overload)
+    return cast(F, compiled)
+
+
+def _save_in_turn(save: Callable[[Any, Any], None], signature: Any, code: Any) -> None:
+    # numba numbers a kernel's files without a lock, so two processes that save it for different
+    # argument types could leave one's entry pointing at the other's code.
+    from filelock import FileLock
+
+    with contextlib.suppress(OSError), FileLock(cache_root() / "saving.lock", _SAVE_WAIT_S):
+        save(signature, code)
 
 
 @cache

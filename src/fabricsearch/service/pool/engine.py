@@ -3,8 +3,9 @@
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Job, Step
+from fabricsearch.service.pool.kernels import with_kernels
+from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.proof import prove as prove
 from fabricsearch.simulate.result import Result, Stage
 
 _CPU_LIMITS_S: dict[Step, float] = {"key": 120, "screen": 120, "fine": 900}
@@ -15,6 +16,11 @@ _CACHED_CAMPAIGNS = 64
 
 _evaluators: dict[bytes, Evaluator] = {}
 """By their campaigns' JSON, the least recently used first."""
+
+
+def prove() -> None:
+    """Load every kernel, and raise unless known wirings get their known scores."""
+    with_kernels(proof.prove)
 
 
 def cpu_limit_s(job: Job) -> float:

@@ -1,0 +1,59 @@
+"""What `evaluate` works out about one design."""
+
+from typing import Any, NamedTuple
+
+import msgspec
+from rich.console import RenderableType
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.paths import PathLengths, path_lengths
+from fabricsearch.report import text
+from fabricsearch.report.document import Section, Table
+from fabricsearch.report.point import COLUMNS, points
+from fabricsearch.report.terminal import sections_view
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.explanation import Explanation
+from fabricsearch.simulate.result import Result, Stage
+
+_PARTS = ["Workload", "Step, s", "Compute", "Bubble", "Experts", "Pipeline", "Gradients"]
+
+
+class Evaluation(NamedTuple):
+    """A result, the screen's breakdown of it, and the wiring's path lengths."""
+
+    result: Result
+    breakdown: Explanation
+    paths: PathLengths
+
+    def record(self) -> dict[str, Any]:
+        """The result's fields, with the rest beside them."""
+        extras = {"breakdown": self.breakdown, **self.paths._asdict()}
+        return msgspec.structs.asdict(self.result) | extras
+
+    def view(self) -> RenderableType:
+        """The same for the terminal."""
+        scores = Table(COLUMNS, [point.cells() for point in points([self.result])], words=(0, 1))
+        parts = [
+            [name, *(f"{s:.3f}" for s in (each.step_s, *msgspec.structs.astuple(each.parts)))]
+            for name, each in self.breakdown.workloads.items()
+        ]
+        lengths = [text.MISSING if links is None else f"{links:.5f}" for links in self.paths]
+        return sections_view(
+            [
+                Section(f"{self.result.stage.capitalize()} scores", [], scores),
+                Section("Step time on packed servers, by the screen", [], Table(_PARTS, parts)),
+                Section("Mean path lengths", [], Table([*self.paths._fields], [lengths], words=())),
+            ]
+        )
+
+
+def evaluate_design(campaign: Campaign, design: Design, stage: Stage) -> Evaluation:
+    """Score a design on this machine."""
+    evaluator = Evaluator(campaign)
+    candidate = evaluator.prepare(design)
+    return Evaluation(
+        evaluator.score(candidate, stage),
+        evaluator.explain(candidate),
+        path_lengths(candidate.wiring.graph, campaign.cluster.gpus_per_server),
+    )

@@ -1,0 +1,68 @@
+"""The argument types with which Python calls each kernel, so that all can be compiled at once.
+
+The list is only a hint: a kernel that it lacks or has wrong is compiled when it is first called.
+After changing kernels' arguments, run `python -m fabricsearch.service.pool.signatures` twice: the
+first run compiles, which also loads kernels that only other kernels call.
+"""
+
+import json
+import pkgutil
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numba
+import numpy as np
+from numba import types
+from numba.extending import is_jitted
+
+LIST = Path(__file__).with_name("signatures.jsonl")
+
+
+def compile_listed(line: str) -> None:
+    """Compile the kernel of one line of the list, into the cache."""
+    name, arguments = json.loads(line)
+    pkgutil.resolve_name(name).compile(tuple(map(from_json, arguments)))
+
+
+def to_json(kind: Any) -> Any:
+    """A numba type as `int64`, `int32 2 C` for an array, a list, or {class: list}."""
+    if isinstance(kind, types.Array):
+        return f"{kind.dtype} {kind.ndim} {kind.layout}" + ("" if kind.mutable else " readonly")
+    if isinstance(kind, types.BaseNamedTuple):
+        return {_name(kind.instance_class): list(map(to_json, kind))}
+    return list(map(to_json, kind)) if isinstance(kind, types.BaseTuple) else str(kind)
+
+
+def from_json(value: Any) -> Any:
+    """The inverse of `to_json`."""
+    if isinstance(value, dict):
+        [(name, fields)] = value.items()
+        return types.BaseTuple.from_types(list(map(from_json, fields)), pkgutil.resolve_name(name))
+    if isinstance(value, list):
+        return types.BaseTuple.from_types(list(map(from_json, value)))
+    dtype, *array = value.split()
+    scalar = types.none if dtype == "none" else numba.from_dtype(np.dtype(dtype))
+    return types.Array(scalar, int(array[0]), array[1], "readonly" in array) if array else scalar
+
+
+def _name(definition: Any) -> str:
+    return f"{definition.__module__}:{definition.__name__}"
+
+
+def _loaded() -> Iterator[str]:
+    modules = [module for name, module in sys.modules.items() if name.startswith("fabricsearch")]
+    for kernel in {
+        value for module in modules for value in vars(module).values() if is_jitted(value)
+    }:
+        for signature in kernel.signatures:
+            yield json.dumps([_name(kernel), list(map(to_json, signature))]) + "\n"
+
+
+if __name__ == "__main__":
+    from fabricsearch.simulate.proof import proof_digest
+
+    proof_digest()
+    # Kernels with the most arguments tend to take the longest, so they start first.
+    LIST.write_text("".join(sorted(_loaded(), key=lambda line: (-len(line), line))))
