@@ -160,11 +160,16 @@ class Remote(Source):
             time.sleep(_POLL_S)
 
     def score(
-        self, design: Design | str, stage: Stage = "screen", patience_s: float = 3600
+        self, design: Design | str | Path, stage: Stage = "screen", patience_s: float = 3600
     ) -> Result:
-        """The stored result of a design or a textbook name, which is scored first if it is new."""
-        self.status()
-        body = _encode({"design": design, "stage": stage})
+        """The stored result of a design, a textbook name or a file. A new one is scored first."""
+        self.status()  # Find a live server before trusting it for long.
+        value: object = design
+        if isinstance(design, Path):
+            from fabricsearch.fabric.resolve import design_argument
+
+            value = design_argument(str(design.absolute()))
+        body = _encode({"design": value, "stage": stage})
         request = Request("POST", f"{self._path}/evaluations", {}, body, {}, _SLOW_TIMEOUT_S)
         return _RESULT.decode(self._transport.send(request, patience_s))
 

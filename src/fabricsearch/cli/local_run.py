@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import filelock
+from msgspec.structs import replace
 from pydantic import ValidationError
 
 from fabricsearch.campaign.compare import differences
@@ -13,14 +14,18 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client import Client, Remote
-from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.local_service import LocalService, local_service
 from fabricsearch.cli.manage import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
 from fabricsearch.cli.progress import LiveProgress
 from fabricsearch.cli.saved import FRONTS, INPUT, RESULTS, STATUS, Saved, write_records
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
+from fabricsearch.report.overview import Overview
 from fabricsearch.report.records import Status
 from fabricsearch.service.files import atomic_file, atomic_path, write_atomically
+from fabricsearch.simulate.result import STAGES, Result
 
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
@@ -41,31 +46,51 @@ def load_with_overrides(file: Path, **search: int | None) -> Campaign:
         raise InputError(*(f"--{e['loc'][0]}: {e['msg']}" for e in error.errors())) from None
 
 
-def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None) -> Status:
-    """Start, resume or extend the folder's campaign, and write its files once it ends."""
-    from fabricsearch.report.front_csv import front_csv
-    from fabricsearch.report.offline import write_report
+def buildable(design: Design, campaign: Campaign) -> Design:
+    """The design, unless it would be refused once the search is over."""
+    return assemble(design, campaign).design
 
+
+def run_in(
+    folder: Path, campaign: Campaign, workers: int, earlier: Path | None, own: list[Design]
+) -> tuple[Status, list[Result]]:
+    """Start, resume or extend the folder's campaign, and write its files once it ends.
+
+    Returns the final status, and the fine results of the user's own designs.
+    """
     with _locked(folder):
         _claim(folder, campaign, earlier)
         with local_service(folder / STORE, folder / LOG, workers) as service:
             running = _start(service.client, campaign)
-
-            def watch(status: Status) -> None:
-                service.check()
-                progress.update(status)
-                if status.state in ("queued", "running"):
-                    write_atomically(folder / STATUS, pretty_json(status))
-
-            with LiveProgress() as progress:
-                status = running.wait(watch, patience_s=_PATIENCE_S)
+            _follow(running, service, folder)
+            scored = [running.score(design, stage) for design in own for stage in STAGES]
+            status, overview = running.status(), running.overview(running.front())
             write_records(running, lambda name: atomic_file(folder / name))
-            overview = running.overview(running.front())
-        write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
-        with atomic_path(folder / REPORT) as partial:
-            write_report(overview, partial, workers)
+        _write_for_people(overview, folder, workers)
         write_atomically(folder / STATUS, pretty_json(status))  # Last: it vouches for the rest.
-    return status
+    return status, [result for result in scored if result.stage == "fine"]
+
+
+def _follow(running: Remote, service: LocalService, folder: Path) -> None:
+    def watch(status: Status) -> None:
+        service.check()
+        if "worker" in (status.message or "") and not status.screens_per_s:
+            status = replace(status, message="loading the kernels, which compile on first use")
+        progress.update(status)
+        if status.state in ("queued", "running"):
+            write_atomically(folder / STATUS, pretty_json(status))
+
+    with LiveProgress() as progress:
+        running.wait(watch, _PATIENCE_S)
+
+
+def _write_for_people(overview: Overview, folder: Path, workers: int) -> None:
+    from fabricsearch.report.front_csv import front_csv
+    from fabricsearch.report.offline import write_report
+
+    write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
+    with atomic_path(folder / REPORT) as partial:
+        write_report(overview, partial, workers)
 
 
 @contextlib.contextmanager

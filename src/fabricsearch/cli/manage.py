@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from fabricsearch.cli.client import Remote
     from fabricsearch.cli.source import Source
     from fabricsearch.report.records import Status
+    from fabricsearch.simulate.result import Result
 
 app = typer.Typer()
 
@@ -86,12 +87,8 @@ def score(
     result = campaign.score(open_design(design, campaign.input(), campaign), stage)
     if json:
         print_json(result)
-    elif result.outcome == "scored":
-        from fabricsearch.report.terminal import rivals_view
-
-        show(rivals_view(result, campaign.front(stage)))
-    if result.outcome == "failed":
-        raise Failure(f"It could not be scored: {result.reason}")
+    if not json or result.outcome == "failed":
+        show_rivals(campaign, result)
 
 
 @app.command()
@@ -159,6 +156,15 @@ def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
         show(status_view(status))
     if status.state != "done":
         raise Failure(f"The campaign ended as {status.state}. {status.message or ''}".strip())
+
+
+def show_rivals(campaign: "Source", result: "Result") -> None:
+    """Print a user's own wiring beside the members of the front that beat it."""
+    from fabricsearch.report.terminal import rivals_view
+
+    if result.outcome == "failed":
+        raise Failure(f"Wiring {result.key} could not be scored: {result.reason}")
+    show(rivals_view(result, campaign.front(result.stage)))
 
 
 def note_lost_scores(earlier: "Source", campaign: "Source") -> None:

@@ -1,5 +1,7 @@
 """What happens around every request: the token check and JSON errors."""
 
+import asyncio
+import contextlib
 import logging
 
 from aiohttp import hdrs, web
@@ -13,6 +15,7 @@ from fabricsearch.service.errors import Conflict, Damaged, NotFound
 from fabricsearch.store.base import Unavailable
 
 _STATUSES = {InputError: 422, NotFound: 404, Conflict: 409, Unavailable: 503, Damaged: 500}
+_RECHECK_WORKER_S = 10
 _KEPT_HEADERS = (hdrs.ALLOW, hdrs.WWW_AUTHENTICATE)
 
 _log = logging.getLogger(__name__)
@@ -50,7 +53,22 @@ async def check_token(request: web.Request, handler: Handler) -> web.StreamRespo
         request[GRANT] = grant
         if grant.role not in roles:
             raise web.HTTPForbidden(text=f"This needs a token with the role {' or '.join(roles)}.")
+        if grant.role == "worker":
+            watching = asyncio.create_task(_hang_up_once_revoked(request, secret.strip()))
+            try:
+                return await handler(request)
+            finally:
+                watching.cancel()
     return await handler(request)
+
+
+async def _hang_up_once_revoked(request: web.Request, secret: str) -> None:
+    """A worker's one request lasts for as long as it works."""
+    while request.transport:
+        await asyncio.sleep(_RECHECK_WORKER_S)
+        with contextlib.suppress(Unavailable):
+            if not await request.app[BACKEND].tokens.grant(secret) and request.transport:
+                request.transport.abort()
 
 
 @web.middleware
