@@ -101,7 +101,7 @@ def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
         "Scores are missing or out of range",
         [r.key for r in results if r.outcome == "scored" and not _has_sane_scores(r)],
     )
-    screened = sum(result.stage == "screen" and result.source != "user" for result in results)
+    screened = sum(r.stage == "screen" and r.source in ("search", "textbook") for r in results)
     if status.stopped_because == "budget" and screened < status.budget:
         yield f"It stopped on its budget of {status.budget:,} with {screened:,} results saved."
 

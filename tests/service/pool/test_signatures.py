@@ -1,0 +1,44 @@
+"""The list of kernels' argument types."""
+
+import json
+from typing import NamedTuple
+
+import numba
+import numpy as np
+import pytest
+
+from fabricsearch.service.pool.kernels import with_kernels
+from fabricsearch.service.pool.signatures import from_json, to_json
+
+
+class Pair(NamedTuple):
+    one: object
+    other: object
+
+
+READ_ONLY = np.frombuffer(b"\0" * 8, np.uint64)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        (1, 2.5, True, None, np.int32(1)),
+        (1, 2),
+        np.zeros((2, 3), np.float32).T,
+        np.zeros(4, np.bool_)[::2],
+        Pair(READ_ONLY, Pair(1, 2)),
+    ],
+)
+def test_a_type_survives_the_round_trip(value):
+    kind = numba.typeof(value)
+    assert from_json(json.loads(json.dumps(to_json(kind)))) == kind
+
+
+def test_work_begins_again_only_if_a_kernel_had_to_be_compiled(tmp_path, monkeypatch):
+    stale = tmp_path / "signatures.jsonl"
+    stale.write_text('["fabricsearch.simulate.gone:kernel", ["int64"]]\n')
+    monkeypatch.setattr("fabricsearch.service.pool.kernels.LIST", stale)
+    double, notes = numba.njit(lambda x: 2 * x), []
+    for _ in range(2):
+        assert with_kernels(lambda: double(21), lambda: notes.append("compiling")) == 42
+    assert notes == ["compiling"]
