@@ -29,9 +29,13 @@ class Liveness:
 
     def __init__(self) -> None:
         self._pulses: dict[str, _Pulse] = {}
+        self._observed_at = 0.0
 
     def observe(self, heartbeats: Mapping[str, int], now: float) -> list[str]:
-        """The live ones, given the revision of each owner's last heartbeat."""
+        """The live ones, given the revision of each owner's last heartbeat.
+
+        A new heartbeat may be as old as the last observation, and is taken to be.
+        """
         self._pulses = {o: self._pulses.get(o) or _Pulse(r, now) for o, r in heartbeats.items()}
         for owner, pulse in self._pulses.items():
             if pulse.revision == heartbeats[owner]:
@@ -43,7 +47,8 @@ class Liveness:
                 pulse.late_at = now
             elif now > pulse.late_at + CALM_S:
                 pulse.patience_s = SILENCE_S
-            pulse.revision, pulse.heard_at = heartbeats[owner], now
+            pulse.revision, pulse.heard_at = heartbeats[owner], self._observed_at
+        self._observed_at = now
         return sorted(o for o, p in self._pulses.items() if now - p.heard_at <= p.patience_s)
 
     def silent_for(self, owner: str, now: float) -> float:

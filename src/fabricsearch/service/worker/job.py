@@ -57,7 +57,10 @@ class Job:
     def finish(self, result: Result) -> None:
         task = self.task
         self.result = replace(
-            result, design=task.design, source=task.source, known_as=task.known_as
+            result,
+            design=task.design,
+            source=task.source,
+            known_as=task.known_as or result.known_as,
         )
         self.phase = Phase.SUBMITTING
 
