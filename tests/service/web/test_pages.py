@@ -67,7 +67,7 @@ def score_and_order(page):
     with page.expect_download() as download:
         page.get_by_role("button", name="Bill of materials").click()
     bill = csv.DictReader(download.value.path().read_text().splitlines())
-    total = page.locator(".design tfoot td").nth(4).inner_text().replace(",", "")
+    total = page.locator(".design tfoot").last.locator("td").nth(4).inner_text().replace(",", "")
     assert sum(Decimal(line["total"]) for line in bill) == Decimal(total)
     with page.expect_download() as download:
         page.get_by_role("button", name="front.csv").click()
