@@ -5,7 +5,7 @@ import networkx as nx
 import numpy as np
 import pytest
 
-from fabricsearch.fabric.baselines import baselines
+from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.genome import Attached, Genome
@@ -108,3 +108,23 @@ def test_tier_order_does_not_matter_but_speeds_and_gpu_ranks_do(tiers, same):
     reference = Genome((Attached(200, 4), Attached(200, 4, stride=4)))
     keys = {wiring_of(build_graph(genome, 16)).key for genome in (reference, Genome(tiers))}
     assert (len(keys) == 1) == same
+
+
+# Saved results are found by key, so a change to these values needs a new simulator version.
+@pytest.mark.parametrize(
+    ("family", "key", "cost"),
+    [
+        ("fat-tree", "b623f1a8cb0a8fa7a0471fb4b806e637", 6102936),
+        ("hpn", "77bde078a9fe2e8ac13014d299bd5ed1", 5280468),
+        ("zcube", "306282017b5b2465b70acffdd8779a93", 4011341),
+        ("dragonfly", "924a5a3fc6930eb55cb8bdde192767d0", 4653967),
+    ],
+)
+def test_keys_and_costs_are_the_same_on_every_machine(family, key, cost):
+    candidate = named_baseline(family, campaign(1016)).candidate
+    assert (candidate.wiring.key, candidate.bill.cost) == (key, cost)
+
+
+def test_bliss_labels_the_same_way_on_every_machine():
+    petersen = hung_from_one_gpu(list(nx.petersen_graph().edges), 10)
+    assert wiring_of(petersen).key == "1970de9c196ee022ec1dc860831e2e6f"

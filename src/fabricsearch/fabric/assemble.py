@@ -72,9 +72,9 @@ def _fitted_devices(graph: Graph, catalogue: Catalogue) -> tuple[Devices, Device
 
 def _checked_tiers(graph: Graph, campaign: Campaign) -> Integers:
     tiers = node_tiers(graph)
+    check_limit(campaign.limits, "max_tiers", int(tiers.max()))
     if stranded := int((tiers < 0).sum()):
         raise Unbuildable("connectivity", f"{stranded:,} switches have no path to any GPU")
-    check_limit(campaign.limits, "max_tiers", int(tiers.max()))
     return tiers
 
 

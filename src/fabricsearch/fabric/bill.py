@@ -46,7 +46,7 @@ def price(needs: Needs, catalogue: Catalogue, limits: Limits) -> Bill | None:
 
 
 _WHAT = {
-    "max_tiers": "has {} tiers of switches",
+    "max_tiers": "has at least {} tiers of switches",
     "max_switches": "has {} switches",
     "max_watts": "draws {} W",
     "max_cost": "costs {}",

@@ -80,7 +80,7 @@ class _Links:
         self._gpus = gpus
         self._switches: dict[str, int] = {}
         self._links: list[int] = []
-        self._ports: set[tuple[int, str]] = set()
+        self._port_to_port: set[tuple[int, str, int, str]] = set()
         self._node = cache(self._node_named)
         self._speed = cache(_speed)
 
@@ -96,23 +96,20 @@ class _Links:
         if len(self._links) == 3 * MAX_CABLE_LIST_LINKS:
             raise ValueError(f"there are more than {MAX_CABLE_LIST_LINKS:,} links")
         self._links += one, other, self._speed(gbps)
-        self._use_port(one, a, a_port.strip())
-        self._use_port(other, b, b_port.strip())
+        if (a_port := a_port.strip()) and (b_port := b_port.strip()):
+            link = (one, a_port, other, b_port) if one < other else (other, b_port, one, a_port)
+            if link in self._port_to_port:
+                raise ValueError(
+                    f"the link from port {_shown(a_port)} of {_shown(a)} to port {_shown(b_port)} "
+                    f"of {_shown(b)} is listed twice; give parallel links other ports, or none"
+                )
+            self._port_to_port.add(link)
 
     def graph(self) -> Graph:
         ends, other_ends, gbps = np.array(self._links, np.int32).reshape(-1, 3).T
         if not (np.minimum(ends, other_ends) < self._gpus).any():
             raise _refusal("no row joins a GPU; name the GPUs gpu0, gpu1 and so on")
         return graph_of_links(self._gpus, ends, other_ends, gbps)
-
-    def _use_port(self, node: int, name: str, port: str) -> None:
-        if port:
-            if (node, port) in self._ports:
-                raise ValueError(
-                    f"port {_shown(port)} of {_shown(name)} is used twice; list each link once, "
-                    "and give each lane of a split port its own name"
-                )
-            self._ports.add((node, port))
 
     def _node_named(self, cell: str) -> int:
         name = unicodedata.normalize("NFC", cell.strip().casefold())

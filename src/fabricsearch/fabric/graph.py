@@ -9,6 +9,7 @@ Integers = NDArray[np.integer[Any]]
 
 _NODE_BITS = 20
 _SPEED_BITS = 20
+_DEEPEST_TIER = 32
 
 
 class Graph(NamedTuple):
@@ -68,13 +69,13 @@ def gpu_rows(graph: Graph) -> int:
 
 
 def node_tiers(graph: Graph) -> NDArray[np.int32]:
-    """Each node's hops from the nearest GPU: 0 for a GPU, 1 for a leaf, -1 if there is no path."""
+    """Each node's hops from the nearest GPU: 0 for a GPU, 1 for a leaf, -1 if none is within 32."""
     tiers = np.full(graph.gpus + graph.switches, -1, np.int32)
     split = gpu_rows(graph)
     tiers[: graph.gpus] = 0
     tiers[graph.b[:split]] = tier = 1
     a, b = graph.a[split:], graph.b[split:]
-    while (tiers < 0).any():
+    while tier < _DEEPEST_TIER and (tiers < 0).any():
         newest = tiers == tier
         reached = np.zeros_like(newest)
         reached[b[newest.take(a)]] = reached[a[newest.take(b)]] = True
