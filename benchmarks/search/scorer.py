@@ -7,7 +7,6 @@ from concurrent.futures import Future, ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
-from fabricsearch.simulate.evaluator import Evaluator
 from msgspec import Struct
 
 import fabricsearch
@@ -16,6 +15,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.jit import cache_root
 from fabricsearch.search.task import Task
+from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 _WRITE_BATCH = 500

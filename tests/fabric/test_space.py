@@ -12,6 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.space import Scope, Space
 from fabricsearch.fabric.space.values import nearest
+from fabricsearch.search.dice import Dice
 from fabricsearch.search.variation import Variation
 from tests.search.world import small_campaign
 
@@ -33,7 +34,7 @@ def campaign(request):
 def genomes(space, count):
     """Random draws, each followed by its mutant and by a cross with the one before."""
     random = Random(1)
-    variation = Variation(space, random)
+    variation = Variation(space, Dice(random))
     draws = list(islice(filter(None, (space.draw(random) for _ in range(100 * count))), count))
     wishes = [*map(variation.mutate, draws), *map(variation.cross, draws, draws[1:])]
     return [*draws, *filter(None, map(space.snap, wishes))]

@@ -3,8 +3,8 @@ name: 288-forwarding
 cluster: {gpus: 288, gpus_per_server: 6, scale_up_gbps: 2400, gpu_tflops: 300}
 hardware:
   switches:
-    - {name: 3.2T, price: 4500, watts: 250, ports: {200: 16, 100: 32}}
-    - {name: 7.2T, price: 9500, watts: 400, ports: {200: 36, 100: 72}}
+    - {name: 1.6T, price: 2600, watts: 150, ports: {200: 8, 100: 16}}
+    - {name: 3.6T, price: 5000, watts: 250, ports: {200: 18, 100: 36}}
   nics:
     - {name: 1x200G, ports: 1, gbps: 200, price: 1079}
     - {name: 2x100G, ports: 2, gbps: 100, price: 1100}

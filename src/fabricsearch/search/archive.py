@@ -21,8 +21,17 @@ class Parent:
 
     genome: Genome
     point: Point
-    children: int = 0
+    niche: "Niche"
+    handicap: float
+    level: int
+    children: float = 0
     alive: bool = True
+
+
+@dataclass(slots=True, eq=False)
+class Niche:
+    members: list[Parent]
+    children: int = 0
 
 
 class Archive:
@@ -30,7 +39,7 @@ class Archive:
 
     def __init__(self, tuning: Tuning) -> None:
         self._tuning = tuning
-        self._niches: dict[tuple[int, ...], list[Parent]] = {}
+        self._niches: dict[tuple[int, ...], Niche] = {}
         self._heap: list[tuple[float, int, Parent]] = []
         self._order = count()
         self.population: list[Parent] = []
@@ -41,20 +50,35 @@ class Archive:
     def add(self, genome: Genome, scores: Point) -> float | None:
         """Take in a scored genome. Returns its gap to the front if it was kept."""
         cost, time, fragility = point = _in_tolerances(scores)
-        rivals = self._niches.setdefault(_niche(genome), [])
-        beaten = False
+        name = _niche(genome, self._tuning.niche_kind)
+        niche = self._niches.get(name) or self._niches.setdefault(name, Niche([]))
+        rivals, beaten, children = niche.members, False, 0.0
         for rival in rivals:
             rival_cost, rival_time, rival_fragility = rival.point
             if rival_cost <= cost and rival_time <= time and rival_fragility <= fragility:
                 return None
             if cost <= rival_cost and time <= rival_time and fragility <= rival_fragility:
                 rival.alive, beaten = False, True
+                if rival_cost + rival_time + rival_fragility < cost + time + fragility + 1:
+                    children = max(children, rival.children * self._tuning.inherit)
         if beaten:
             rivals[:] = [rival for rival in rivals if rival.alive]
-        parent = Parent(genome, point)
-        rivals.append(parent)
         gap = self.gap(point)
-        heapq.heappush(self._heap, (max(0, gap), -next(self._order), parent))
+        parts = (
+            len(genome.tiers) + len(genome.bundles) + sum([len(t.dimensions) for t in genome.tiers])
+        )
+        parent = Parent(
+            genome,
+            point,
+            niche,
+            self._tuning.parsimony * parts,
+            int(2 * math.log1p(max(0, gap))),
+            children,
+        )
+        rivals.append(parent)
+        heapq.heappush(
+            self._heap, (self._priority(max(0, gap), parent), -next(self._order), parent)
+        )
         if gap < 0 or len(self._front[0]) < self._tuning.population:
             self._newcomers.append(parent)
             if len(self._newcomers) * 32 > len(self.population):
@@ -90,14 +114,21 @@ class Archive:
                 heapq.heappop(self._heap)
                 continue
             gap = max(0, self.gap(parent.point))
-            if self._priority(gap, parent.children) <= known * 1.05 + 0.05:
+            if self._priority(gap, parent) <= known + 0.1:
                 parent.children += children
-                heapq.heapreplace(self._heap, (self._priority(gap, parent.children), order, parent))
+                parent.niche.children += children
+                heapq.heapreplace(self._heap, (self._priority(gap, parent), order, parent))
                 return parent
-            heapq.heapreplace(self._heap, (self._priority(gap, parent.children), order, parent))
+            heapq.heapreplace(self._heap, (self._priority(gap, parent), order, parent))
 
-    def _priority(self, gap: float, children: int) -> float:
-        return gap + self._tuning.wear * math.sqrt(children)
+    def _priority(self, gap: float, parent: Parent) -> float:
+        tuning = self._tuning
+        return (
+            gap
+            + parent.handicap
+            + tuning.wear * math.sqrt(parent.children)
+            + tuning.niche_wear * math.sqrt(parent.niche.children)
+        )
 
     def _survive(self) -> None:
         """NSGA-II's survival: whole ranks in turn, and never less than the whole first rank."""
@@ -135,10 +166,23 @@ def _in_tolerances(scores: Point) -> Point:
     )
 
 
-def _niche(genome: Genome) -> tuple[int, ...]:
-    niche = [len(genome.tiers), len(genome.bundles)]
+def _niche(genome: Genome, kind: int) -> tuple[int, ...]:
+    niche = [len(genome.tiers), len(genome.bundles)] if kind != 2 else []
     for tier in genome.tiers:
-        niche.append(len(tier.dimensions))
+        if kind != 2:
+            niche.append(len(tier.dimensions))
+        if kind == 3:
+            niche += [
+                x for d in tier.dimensions for x in (len(d.kind), d.stride, d.size.bit_length())
+            ]
+            if not isinstance(tier, Attached):
+                niche += (tier.planes, tier.pod_size.bit_length())
         if isinstance(tier, Attached):
-            niche += (tier.gbps, tier.copies, tier.stride, tier.fold, tier.group)
+            niche += (
+                tier.gbps,
+                tier.copies,
+                tier.stride,
+                tier.fold,
+                tier.group if kind in (1, 2) else (tier.group - 1).bit_length(),
+            )
     return tuple(niche)

@@ -1,13 +1,18 @@
 """Steady-state NSGA-II: propose one new genome at a time, with no generation barrier."""
 
+import math
 from collections import Counter
+from collections.abc import Hashable
+from itertools import islice
 from random import Random
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.archive import Archive, Parent
+from fabricsearch.search.archive import Archive, Parent, _in_tolerances
+from fabricsearch.search.dice import Dice, Record, Wheel
 from fabricsearch.search.front import point_of
+from fabricsearch.search.surrogate import Surrogate, features
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.search.variation import Variation
 from fabricsearch.simulate.result import Result
@@ -24,10 +29,15 @@ class Proposer:
         self._tuning = tuning
         self._random = Random(seed)
         self._space = space
-        self._variation = Variation(self._space, self._random)
+        self._dice = Dice(self._random, tuning.floor, tuning.rounding)
+        self._variation = Variation(space, self._dice)
+        self._surrogate = Surrogate(tuning.rate)
+        self._trails: dict[Design, tuple[list[Record], list[Hashable]]] = {}
+        self._parent_gap = 0
+        self._crossing = Wheel({True: tuning.crossover_share, False: 1 - tuning.crossover_share})
         self._archive = Archive(tuning)
         self._seen: set[Design] = set()
-        self._wished: set[int] = set()
+        self._wished: set[Genome] = set()
         self._sweep = self._space.everything()
         self._brood: list[Parent] = []
         self._scored = 0
@@ -45,43 +55,84 @@ class Proposer:
     def tell(self, result: Result) -> None:
         """Take in a saved screen result."""
         self._seen.add(result.design)
+        trail = self._trails.pop(result.design, None)
         if (point := point_of(result)) and isinstance(result.design, Genome):
             self._scored += 1
-            self._archive.add(result.design, point)
+            gap = self._archive.add(result.design, point)
+            if trail is not None:
+                reward = 0 if gap is None else 1 / (1 + max(0, gap + 0.2) / self._tuning.reward_gap)
+                for record in trail[0]:
+                    record.tries += 1
+                    record.reward += reward
+                if trail[1]:
+                    self._surrogate.learn(
+                        trail[1],
+                        -math.log1p(
+                            max(0, self._archive.gap(_in_tolerances(point)) + 0.3)
+                            / self._tuning.reward_gap
+                        )
+                        - 0.5 * (gap is None)
+                        + 2,
+                    )
+
+    def forget(self, design: Design) -> None:
+        """The design will have no result."""
+        self._trails.pop(design, None)
 
     def propose(self) -> Genome | None:
         """A new genome, or None if there is none left."""
-        for _ in range(self._tries):
-            if (genome := self._breed()) and genome not in self._seen:
-                self._tries = min(_BREEDING_TRIES, 2 * self._tries)
-                self._seen.add(genome)
-                return genome
-        # Breeding finds only repeats, so the space is small: go through all of it.
-        self._tries = self._tries // 2 + 1
-        for _, genome in zip(range(_MAX_BARREN_STEPS), self._sweep, strict=False):
-            if genome and genome not in self._seen:
-                self._seen.add(genome)
-                return genome
-        self.exhausted = True
-        return None
+        if genome := self._best_child() or self._next_in_sweep():
+            self._seen.add(genome)
+        self.exhausted = genome is None
+        return genome
 
-    def _breed(self) -> Genome | None:
-        tuning, random = self._tuning, self._random
-        if self._scored < 1 or random.random() < max(
-            tuning.draw_share, 1 - self._scored / tuning.first_draws
-        ):
-            return self._space.draw(random)
-        wish = self._parent().genome
-        if random.random() < tuning.crossover_share:
-            wish = self._variation.cross(wish, self._archive.tournament(random).genome)
+    def _best_child(self) -> Genome | None:
+        tuning, dice = self._tuning, self._dice
+        best, best_guess, wanted = None, -math.inf, tuning.candidates
+        drawing = dice.random() < max(tuning.draw_share, 1 - self._scored / tuning.first_draws)
+        for _ in range(self._tries):
+            dice.trail = []
+            wish = None if drawing else self._wish()
+            if wish in self._wished:
+                continue
+            genome = self._space.snap(wish) if wish else self._space.draw(self._random)
+            if genome is None or genome in self._seen:
+                if wish:
+                    self._wished.add(wish)
+                continue
+            found: list[Hashable] = (
+                [*features(genome), *dice.trail, self._parent_gap if wish else -9]
+                if tuning.candidates > 1
+                else []
+            )
+            if (guess := self._surrogate.guess(found)) > best_guess:
+                best, best_guess, best_trail = genome, guess, (dice.trail, found)
+            wanted -= 1
+            if not wanted or drawing:
+                break
+        if best is None:
+            self._tries = self._tries // 2 + 1
+            return None
+        self._tries = min(_BREEDING_TRIES, 2 * self._tries)
+        self._trails[best] = best_trail
+        return best
+
+    def _next_in_sweep(self) -> Genome | None:
+        """Breeding finds only repeats, so the space is small: go through all of it."""
+        genomes = filter(None, islice(self._sweep, _MAX_BARREN_STEPS))
+        return next((genome for genome in genomes if genome not in self._seen), None)
+
+    def _wish(self) -> Genome:
+        tuning, dice = self._tuning, self._dice
+        parent = self._parent()
+        wish, self._parent_gap = parent.genome, parent.level
+        if dice.spin(self._crossing):
+            wish = self._variation.cross(wish, self._archive.tournament(self._random).genome)
         else:
             wish = self._variation.mutate(wish)
-        while random.random() < tuning.further_mutation:
+        while dice.random() < tuning.further_mutation:
             wish = self._variation.mutate(wish)
-        if (mark := hash(wish)) in self._wished:
-            return None
-        self._wished.add(mark)
-        return self._space.snap(wish)
+        return wish
 
     def _parent(self) -> Parent:
         if self._random.random() < self._tuning.population_share:
