@@ -40,7 +40,7 @@ def run_policy(
             f"{len(front_of(results)):,} on the front"
         )
     print(
-        f"on {workers} workers: {cluster.now_s:.0f} s, the screens ending at {screens_ended_s:.0f} s"
+        f"on {workers} workers: {cluster.now_s:.0f} s, screens ending at {screens_ended_s:.0f} s"
     )
     return saved["screen"], saved["fine"]
 
