@@ -1,6 +1,7 @@
 """Single calls to one etcd member, through its JSON gateway."""
 
 import asyncio
+import re
 from typing import TypeVar
 
 import aiohttp
@@ -55,9 +56,9 @@ class Status(Reply, rename="camel"):
     errors: tuple[str, ...] = ()
 
     @property
-    def out_of_space(self) -> bool:
-        """Whether any member's alarm stands, so that writes are refused."""
-        return any("NOSPACE" in error for error in self.errors)
+    def out_of_space(self) -> list[int]:
+        """The members whose no-space alarm stands. While any does, all writes are refused."""
+        return list(map(int, re.findall(r"memberID:(\d+) +alarm:NOSPACE", " ".join(self.errors))))
 
 
 Answer = TypeVar("Answer", bound=Reply)

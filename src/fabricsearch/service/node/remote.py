@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import aiohttp
 import msgspec
@@ -128,13 +128,23 @@ class Remote:
         await self.etcd(via, "kv/deleterange", {"key": b"~"}, Reply, CHANGE_S)
 
     async def defragment(self, via: Address) -> None:
-        """Rewrite one member's file without its free pages. The answer names no cluster."""
-        url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/defragment"
-        await self._gateway.post(url, {}, DEFRAGMENT_S)
+        """Rewrite one member's file without its free pages."""
+        await self._maintain(via, "defragment", {}, DEFRAGMENT_S)
+
+    async def alarm(
+        self, via: Address, action: Literal["ACTIVATE", "DEACTIVATE"], member_id: int
+    ) -> None:
+        request = {"action": action, "memberID": str(member_id), "alarm": "NOSPACE"}
+        await self._maintain(via, "alarm", request, CHANGE_S)
 
     async def retire(self, via: Address, name: str) -> None:
         """Record that a node must not join again."""
         await self.etcd(via, "kv/put", {"key": self._retired(name)}, Reply, CHANGE_S)
+
+    async def _maintain(self, via: Address, path: str, request: object, timeout_s: float) -> None:
+        """A call whose answer names no cluster, so it is for a node's own member only."""
+        url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/{path}"
+        await self._gateway.post(url, request, timeout_s)
 
     def _retired(self, name: str) -> bytes:
         return f"~retired/{self._plan.cluster}/{name}".encode()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import shutil
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -21,15 +22,6 @@ ROOMY_SHARE = 0.9
 """Writes resume once every member's file is below this share of the quota."""
 WASTE_BYTES = 256 * 2**20
 log = logging.getLogger(__name__)
-
-
-class _Alarm(msgspec.Struct):
-    member_id: int = msgspec.field(name="memberID", default=0)
-    alarm: str = ""
-
-
-class _Alarms(Reply):
-    alarms: tuple[_Alarm, ...] = ()
 
 
 def is_wasteful(status: Status, quota_bytes: int) -> bool:
@@ -59,6 +51,7 @@ class Upkeep:
         self._site, self._remote, self._keeper = site, remote, keeper
         self._wants = self._defragmenting = False
         self._compacted = 0
+        self._retry_at = self._retry_pause_s = 0.0
 
     def report(self) -> Report:
         return msgspec.structs.replace(
@@ -69,10 +62,12 @@ class Upkeep:
 
     async def run(self) -> None:
         while True:
-            with contextlib.suppress(Unavailable, OSError):
+            try:
                 self._keeper.disk.mind_ballast()
                 if self._keeper.serving:
                     await self._round()
+            except (Unavailable, OSError) as error:
+                log.info("upkeep is put off: %s", error)
             await asyncio.sleep(ROUND_S)
 
     async def _round(self) -> None:
@@ -81,31 +76,32 @@ class Upkeep:
         crowded = status.db_size >= ROOMY_SHARE * quota_bytes
         free_bytes = shutil.disk_usage(self._site.data).free
         has_space_to_copy = free_bytes > status.db_size_in_use + SHORT_BYTES // 4
-        self._wants = is_wasteful(status, quota_bytes) and has_space_to_copy
+        if status.out_of_space and status.header.revision > self._compacted:
+            await self._compact(status.header.revision)
+        # etcd counts freed pages only after later writes, so a stuck member has to try and see.
+        stuck = bool(status.out_of_space) and crowded and time.monotonic() >= self._retry_at
+        self._wants = (stuck or is_wasteful(status, quota_bytes)) and has_space_to_copy
         me = self.report()
         asks = self._wants or me.short_of_disk
         peers = [*(await self._remote.reports(self._keeper.others() if asks else ())).values()]
         await self._mind_alarms(status, must_stop_writes(me, peers), crowded)
-        if status.db_size_in_use > quota_bytes / 2 and status.header.revision > self._compacted:
-            await self._compact(status.header.revision)
         whole = sum(peer.serving for peer in peers) + 1 >= len(me.roster.voters)
-        if self._wants and has_turn(me, peers) and (whole or crowded):
+        if self._wants and has_turn(me, peers) and (whole or status.out_of_space):
             await self._defragment()
 
     async def _mind_alarms(self, status: Status, disk_full: bool, crowded: bool) -> None:
         """etcd refuses writes while any member's alarm stands, even one that has since left."""
         own = status.header.member_id
-        alarms = await self._alarm("GET", 0) if status.out_of_space else ()
-        raised = {alarm.member_id for alarm in alarms if alarm.alarm == "NOSPACE"}
+        raised = status.out_of_space
         if disk_full and own not in raised:
             log.error("the disk is nearly full: writes are refused until there is room")
-            await self._alarm("ACTIVATE", own)
+            await self._remote.alarm(self._site.nearest, "ACTIVATE", own)
         if crowded or disk_full:
             return
         for member_id in raised:
             if member_id == own or await self._is_absent(member_id):
                 log.warning("there is room again: clearing the no-space alarm")
-                await self._alarm("DEACTIVATE", member_id)
+                await self._remote.alarm(self._site.nearest, "DEACTIVATE", member_id)
 
     async def _is_absent(self, member_id: int) -> bool:
         """Whether the member that raised an alarm cannot clear it."""
@@ -113,24 +109,19 @@ class Upkeep:
         reports = await self._remote.reports(m.address for m in members if m.id == member_id)
         return not any(report.serving for report in reports.values())
 
-    async def _alarm(self, action: str, member_id: int) -> tuple[_Alarm, ...]:
-        request = {"action": action, "memberID": str(member_id), "alarm": "NOSPACE"}
-        via = self._site.nearest
-        return (
-            await self._remote.etcd(via, "maintenance/alarm", request, _Alarms, CHANGE_S)
-        ).alarms
-
     async def _compact(self, revision: int) -> None:
         """Drop deleted values now, without waiting for etcd's own compaction."""
-        self._compacted = revision
+        self._compacted, self._retry_at, self._retry_pause_s = revision, 0.0, 0.0
         with contextlib.suppress(Unavailable):
-            request = {"revision": revision}
+            request = {"revision": revision, "physical": True}
             await self._remote.etcd(self._site.nearest, "kv/compaction", request, Reply, CHANGE_S)
 
     async def _defragment(self) -> None:
         log.info("defragmenting this node's member")
-        self._defragmenting = True
+        self._defragmenting, began = True, time.monotonic()
         try:
             await self._remote.defragment(self._site.nearest)
         finally:
             self._wants = self._defragmenting = False
+            self._retry_pause_s = 2 * max(self._retry_pause_s, ROUND_S, time.monotonic() - began)
+            self._retry_at = time.monotonic() + self._retry_pause_s
