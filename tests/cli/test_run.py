@@ -53,6 +53,12 @@ def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command)
     )
     assert len(Saved(out).frame("screen")) == 100
 
+    own = command("score", out, "fat-tree:3.2T:2x200G", "--stage", "fine", "--json").json
+    assert own["key"] in {result.key for result in Saved(out).marked("fine")}
+    cheap = command("front", out, "--max-cost", f"{best.cost / 1000}k", "--json").json["members"]
+    assert all(member["cost"] <= best.cost for member in cheap) and cheap
+    assert command("front", out, "--max-cost", "1,5").status == 2
+
     dearer = small(evaluations=100)
     dearer["hardware"]["switches"][1]["price"] += 1000
     write_campaign(file, dearer)

@@ -95,6 +95,14 @@ class Client:
         """The token's team and role."""
         return _decode(self._transport.send(Request("GET", "/v1/whoami")), type=Grant)
 
+    def metrics(self) -> dict[str, float]:
+        """One server's unlabelled metrics, by name. Needs an admin's or a monitor's token."""
+        from prometheus_client.parser import text_string_to_metric_families
+
+        text = self._transport.send(Request("GET", "/metrics")).decode()
+        samples = (s for family in text_string_to_metric_families(text) for s in family.samples)
+        return {sample.name: sample.value for sample in samples if not sample.labels}
+
     def create_token(self, team: str, role: Role = "team", note: str = "") -> Token:
         """A new token, with its secret. Needs an admin token, as the next two do."""
         request = Request("POST", "/v1/tokens", body=_encode(NewToken(team, role, note)))

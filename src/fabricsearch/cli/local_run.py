@@ -22,10 +22,9 @@ from fabricsearch.cli.saved import FRONTS, INPUT, RESULTS, STATUS, Saved, write_
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
-from fabricsearch.report.overview import Overview
 from fabricsearch.report.records import Status
 from fabricsearch.service.files import atomic_file, atomic_path, write_atomically
-from fabricsearch.simulate.result import STAGES, Result
+from fabricsearch.simulate.result import STAGES, Result, Stage
 
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
@@ -46,29 +45,30 @@ def load_with_overrides(file: Path, **search: int | None) -> Campaign:
         raise InputError(*(f"--{e['loc'][0]}: {e['msg']}" for e in error.errors())) from None
 
 
-def buildable(design: Design, campaign: Campaign) -> Design:
-    """The design, unless it would be refused once the search is over."""
-    return assemble(design, campaign).design
-
-
-def run_in(
-    folder: Path, campaign: Campaign, workers: int, earlier: Path | None, own: list[Design]
-) -> tuple[Status, list[Result]]:
-    """Start, resume or extend the folder's campaign, and write its files once it ends.
-
-    Returns the final status, and the fine results of the user's own designs.
-    """
+def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None) -> Status:
+    """Start, resume or extend the folder's campaign, and write its files once it ends."""
     with _locked(folder):
         _claim(folder, campaign, earlier)
         with local_service(folder / STORE, folder / LOG, workers) as service:
             running = _start(service.client, campaign)
             _follow(running, service, folder)
-            scored = [running.score(design, stage) for design in own for stage in STAGES]
-            status, overview = running.status(), running.overview(running.front())
-            write_records(running, lambda name: atomic_file(folder / name))
-        _write_for_people(overview, folder, workers)
-        write_atomically(folder / STATUS, pretty_json(status))  # Last: it vouches for the rest.
-    return status, [result for result in scored if result.stage == "fine"]
+            return _write_files(running, folder, workers)
+
+
+def score_in(folder: Path, design: Design, cores: int) -> dict[Stage, Result]:
+    """Add a wiring to a finished run, at both stages, and write the run's files again."""
+    saved = Saved(folder)
+    assemble(design, saved.input())  # Refuse it before starting anything.
+    with _locked(folder):
+        status = saved.status()
+        if status.state != "done" or not (folder / STORE).exists():
+            raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
+        with local_service(folder / STORE, folder / LOG, workers=1) as service:
+            finished = service.client.campaign(status.id)
+            service.wait_for_worker()
+            results = {stage: finished.score(design, stage) for stage in STAGES}
+            _write_files(finished, folder, cores)
+    return results
 
 
 def _follow(running: Remote, service: LocalService, folder: Path) -> None:
@@ -84,13 +84,19 @@ def _follow(running: Remote, service: LocalService, folder: Path) -> None:
         running.wait(watch, _PATIENCE_S)
 
 
-def _write_for_people(overview: Overview, folder: Path, workers: int) -> None:
+def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:
     from fabricsearch.report.front_csv import front_csv
     from fabricsearch.report.offline import write_report
 
+    overview = campaign.overview(campaign.front())
+    write_records(campaign, lambda name: atomic_file(folder / name))
     write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
-    with atomic_path(folder / REPORT) as partial:
-        write_report(overview, partial, workers)
+    with atomic_path(folder / REPORT) as report:
+        write_report(overview, report, workers)
+    write_atomically(
+        folder / STATUS, pretty_json(overview.status)
+    )  # Last: it vouches for the rest.
+    return overview.status
 
 
 @contextlib.contextmanager

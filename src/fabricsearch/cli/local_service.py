@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -18,6 +19,7 @@ from fabricsearch.service.embedded_config import EmbeddedConfig
 from fabricsearch.service.lifetime import die_with
 from fabricsearch.service.node.config import WorkerConfig
 
+_POLL_S = 0.1
 _STOP_S = 5
 _PATIENCE_S = 10
 
@@ -54,6 +56,12 @@ class LocalService:
                 last_lines = self._log.read_text(errors="replace").splitlines()[-1:]
                 ended = f"The {module} process ended with status {code}. {self._log} ends with:"
                 raise Failure("\n".join([ended, *last_lines, "Run again to resume."]))
+
+    def wait_for_worker(self) -> None:
+        """Return once the agent has passed its proof and connected, or raise if it has ended."""
+        while not self.client.metrics().get("fabricsearch_workers_connected"):
+            self.check()
+            time.sleep(_POLL_S)
 
     def stop(self) -> None:
         """End the children, and wait for them."""

@@ -12,6 +12,7 @@ from fabricsearch.cli.arguments import (
     IdArgument,
     StageOption,
     open_design,
+    open_source,
     remote,
 )
 from fabricsearch.cli.errors import Failure
@@ -21,7 +22,6 @@ if TYPE_CHECKING:
     from fabricsearch.cli.client import Remote
     from fabricsearch.cli.source import Source
     from fabricsearch.report.records import Status
-    from fabricsearch.simulate.result import Result
 
 app = typer.Typer()
 
@@ -77,18 +77,31 @@ def wait_for(campaign_id: IdArgument, json: JsonOption = False) -> None:
 
 @app.command()
 def score(
-    campaign_id: IdArgument,
+    target: Annotated[str, typer.Argument(metavar="ID", help="A campaign's ID or a run's folder.")],
     design: DesignArgument,
     stage: StageOption = "screen",
     json: JsonOption = False,
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
-    campaign = remote(campaign_id)
-    result = campaign.score(open_design(design, campaign.input(), campaign), stage)
+    from fabricsearch.cli.client import Remote
+
+    campaign = open_source(target)
+    wanted = open_design(design, campaign.input(), campaign)
+    if isinstance(campaign, Remote):
+        result = campaign.score(wanted, stage)
+    else:
+        from fabricsearch.cli.local_run import score_in
+        from fabricsearch.service.pool.machine import usable_cores
+
+        result = score_in(Path(target), wanted, usable_cores())[stage]
     if json:
         print_json(result)
-    if not json or result.outcome == "failed":
-        show_rivals(campaign, result)
+    if result.outcome == "failed":
+        raise Failure(f"Wiring {result.key} could not be scored: {result.reason}")
+    if not json:
+        from fabricsearch.report.terminal import rivals_view
+
+        show(rivals_view(result, campaign.front(stage)))
 
 
 @app.command()
@@ -156,15 +169,6 @@ def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
         show(status_view(status))
     if status.state != "done":
         raise Failure(f"The campaign ended as {status.state}. {status.message or ''}".strip())
-
-
-def show_rivals(campaign: "Source", result: "Result") -> None:
-    """Print a user's own wiring beside the members of the front that beat it."""
-    from fabricsearch.report.terminal import rivals_view
-
-    if result.outcome == "failed":
-        raise Failure(f"Wiring {result.key} could not be scored: {result.reason}")
-    show(rivals_view(result, campaign.front(result.stage)))
 
 
 def note_lost_scores(earlier: "Source", campaign: "Source") -> None:

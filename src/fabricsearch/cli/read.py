@@ -1,8 +1,11 @@
 """Commands that read a campaign, from the service, a run's folder or an archive."""
 
+import contextlib
+import re
 import sys
+from decimal import Decimal
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -12,15 +15,27 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, print_json, say, show
 from fabricsearch.service.files import atomic_path
 
-if TYPE_CHECKING:
-    from fabricsearch.report.records import Front
-
 app = typer.Typer()
 
-MaxCost = Annotated[float | None, typer.Option(help="Leave out wirings that cost more.")]
-MaxStepTime = Annotated[float | None, typer.Option(help="Leave out slower ones, in seconds.")]
-MinResilience = Annotated[float | None, typer.Option(help="Leave out less resilient ones.")]
-MaxWatts = Annotated[float | None, typer.Option(help="Leave out those that draw more.")]
+_AMOUNT = re.compile(r"\$?(-?(?:\d{1,3}(?:,\d{3})+|\d*)(?:\.\d+)?(?:e[+-]?\d+)?) ?([kmb]?)", re.I)
+_MULTIPLES = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
+
+
+def _amount(text: str) -> float:
+    with contextlib.suppress(ArithmeticError):
+        if match := _AMOUNT.fullmatch(text.strip()):
+            return float(Decimal(match[1].replace(",", "")) * _MULTIPLES[match[2].lower()])
+    raise typer.BadParameter(f"{text!r} is not a number such as 0.9, 60M or 60,000,000.")
+
+
+def _bound(meaning: str) -> Any:
+    return typer.Option(help=f"Leave out wirings that {meaning}.", parser=_amount, metavar="N")
+
+
+MaxCost = Annotated[float | None, _bound("cost more")]
+MaxStepTime = Annotated[float | None, _bound("take more seconds a step")]
+MinResilience = Annotated[float | None, _bound("are less resilient")]
+MaxWatts = Annotated[float | None, _bound("draw more")]
 
 
 @app.command()
@@ -48,10 +63,12 @@ def front(
     json: JsonOption = False,
 ) -> None:
     """Show a campaign's Pareto front."""
+    from fabricsearch.report.filters import Filters
+
     if csv and json:
         raise InputError("Give --csv or --json, not both.")
     whole = open_source(source).front(stage, upto)
-    kept = _within(whole, max_cost, max_step_time, min_resilience, max_watts)
+    kept = Filters(max_cost, max_step_time, min_resilience, max_watts).apply(whole)
     if json:
         print_json(kept)
     elif csv:
@@ -75,15 +92,17 @@ def shortlist(
     json: JsonOption = False,
 ) -> None:
     """Pick a few unlike finalists from the front."""
+    from fabricsearch.report.filters import Filters
     from fabricsearch.report.shortlist import shortlist as finalists
     from fabricsearch.report.terminal import shortlist_view
 
     campaign = open_source(source)
-    kept = _within(campaign.front(stage), max_cost, max_step_time, min_resilience, max_watts)
+    whole = campaign.front(stage)
+    filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
     if json:
-        print_json(finalists(kept.members))
+        print_json(finalists(filters.apply(whole).members))
     else:
-        show(shortlist_view(campaign.overview(kept)))
+        show(shortlist_view(campaign.overview(whole), filters))
 
 
 @app.command()
@@ -110,11 +129,14 @@ def report(
 ) -> None:
     """Write the report: one HTML file that works offline."""
     from fabricsearch.report.offline import write_report
+    from fabricsearch.service.pool.engine import prove
     from fabricsearch.service.pool.machine import usable_cores
 
     campaign = open_source(source)
+    overview = campaign.overview(campaign.front(stage))
+    prove()  # Or on a new machine each of the report's processes would compile for itself.
     with atomic_path(out) as partial:
-        write_report(campaign.overview(campaign.front(stage)), partial, usable_cores())
+        write_report(overview, partial, usable_cores())
     say(f"Wrote {out}.")
 
 
@@ -139,11 +161,3 @@ def audit(source: SourceArgument, json: JsonOption = False) -> None:
             )
     if found.problems:
         raise Failure("\n".join(found.problems))
-
-
-def _within(whole: "Front", *bounds: float | None) -> "Front":
-    if all(bound is None for bound in bounds):
-        return whole
-    from fabricsearch.report.filters import Filters
-
-    return Filters(*bounds).apply(whole)

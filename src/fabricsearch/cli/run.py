@@ -5,8 +5,8 @@ from typing import Annotated
 
 import typer
 
-from fabricsearch.cli.arguments import CampaignFile, open_design
-from fabricsearch.cli.manage import show_outcome, show_rivals
+from fabricsearch.cli.arguments import CampaignFile
+from fabricsearch.cli.manage import show_outcome
 from fabricsearch.cli.output import JsonOption, note, say
 
 app = typer.Typer()
@@ -25,30 +25,22 @@ def run(
         Path | None,
         typer.Option("--from", metavar="DIR", help="Reuse that run's scores at these prices."),
     ] = None,
-    own: Annotated[
-        list[str] | None,
-        typer.Option("--score", metavar="DESIGN", help="Also score this, such as a vendor's list."),
-    ] = None,
     json: JsonOption = False,
 ) -> None:
     """Do the whole search on this machine.
 
     Run it again to resume, or with more --evaluations to search on.
     """
-    from fabricsearch.cli.local_run import REPORT, buildable, load_with_overrides, run_in
+    from fabricsearch.cli.local_run import REPORT, load_with_overrides, run_in
     from fabricsearch.cli.saved import Saved
     from fabricsearch.service.pool.machine import usable_cores
 
     campaign = load_with_overrides(file, evaluations=evaluations, seed=seed)
-    designs = [buildable(open_design(name, campaign, None), campaign) for name in own or []]
     try:
-        status, scored = run_in(out, campaign, workers or usable_cores(), earlier, designs)
+        status = run_in(out, campaign, workers or usable_cores(), earlier)
     except KeyboardInterrupt:
         note("Stopped. Nothing that was saved is lost: run the same command to resume.")
         raise
     show_outcome(Saved(out), status, json)
     if not json:
-        for result in scored:
-            say("")
-            show_rivals(Saved(out), result)
         say(f"\nReport: {(out / REPORT).resolve()}")

@@ -1,0 +1,99 @@
+"""Time `submit --from` on a finished run's results, and check them against fresh scores.
+
+python -m benchmarks.requote RUN_FOLDER [--results 100000] [--checked 100]
+
+If the run has fewer results, they are repeated under made-up keys. Pricing never looks at a key.
+"""
+
+import argparse
+import asyncio
+import itertools
+import json
+import random
+import tempfile
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.cli.local_service import local_service
+from fabricsearch.client import Saved
+from fabricsearch.service.assembly import running
+from fabricsearch.service.settings import Settings
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.result import Result
+from fabricsearch.store.sqlite import SqliteStore
+
+
+def new_quote(old: Campaign) -> Campaign:
+    """Every price moves by up to 30%, and power gets a price."""
+    draw, quote = random.Random(1), old.model_dump(mode="json")
+    for kind in ("switches", "nics", "cables"):
+        for part in quote["hardware"][kind]:
+            part["price"] = round(part["price"] * draw.uniform(0.7, 1.3), 2)
+    quote["hardware"]["price_per_watt"] += 4
+    return Campaign.model_validate(quote)
+
+
+def padded(results: list[Result], count: int) -> list[Result]:
+    draw = random.Random(1)
+    copies = itertools.islice(itertools.cycle(results), max(0, count - len(results)))
+    keys = (f"{draw.getrandbits(128):032x}" for _ in itertools.count())
+    return results + [replace(copy, key=next(keys), known_as=None) for copy in copies]
+
+
+async def store_campaign(path: Path, campaign: Campaign, results: list[Result]) -> str:
+    async def pages():
+        yield results
+
+    store = SqliteStore(path)
+    async with running(
+        store, Settings(cluster="c", name="embedded", url="", partitions=2)
+    ) as server:
+        status = await server.campaigns.submit("admin", campaign, reused=pages())
+        await server.campaigns.cancel(None, status.id)
+    await store.close()
+    return status.id
+
+
+def differing(campaign: Campaign, reused: list[Result]) -> int:
+    evaluator = Evaluator(campaign)
+    fresh = (evaluator.score(evaluator.prepare(r.design), r.stage) for r in reused)
+    unsaved = (replace(r, position=0, source="search", needs=b"") for r in reused)
+    return sum(replace(a, needs=b"") != b for a, b in zip(fresh, unsaved, strict=True))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run", type=Path)
+    parser.add_argument("--results", type=int, default=100_000)
+    parser.add_argument("--checked", type=int, default=100)
+    options = parser.parse_args()
+    run = Saved(options.run)
+    real, quote = [r for r in run.results() if r.source != "user"], new_quote(run.input())
+    with tempfile.TemporaryDirectory() as name:
+        store, log = Path(name, "store.sqlite"), Path(name, "service.log")
+        earlier = asyncio.run(store_campaign(store, run.input(), padded(real, options.results)))
+        with local_service(store, log, workers=0) as service:
+            service.client.campaigns()
+            started_s = time.monotonic()
+            campaign = service.client.submit(quote.model_dump(mode="json"), reuse=earlier)
+            fronts = [campaign.front(stage) for stage in ("screen", "fine")]
+            first_front_s = time.monotonic() - started_s
+            keys = {result.key for result in real}
+            reused = [result for result in campaign.results() if result.key in keys]
+    sample = random.Random(1).sample(reused, min(options.checked, len(reused)))
+    figures = {
+        "gpus": quote.cluster.gpus,
+        "real_results": len(real),
+        "reused": sum(front.saved for front in fronts),
+        "first_front_s": round(first_front_s, 1),
+        "scored_afresh": len(sample),
+        "differing": differing(quote, sample),
+    }
+    print(json.dumps(figures))
+
+
+if __name__ == "__main__":
+    main()
