@@ -24,7 +24,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.records import Status
 from fabricsearch.service.files import atomic_file, atomic_path, write_atomically
-from fabricsearch.simulate.result import STAGES, Result, Stage
+from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
@@ -65,6 +65,7 @@ def score_in(folder: Path, design: Design, cores: int) -> dict[Stage, Result]:
             raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
         with local_service(folder / STORE, folder / LOG, workers=1) as service:
             finished = service.client.campaign(status.id)
+            _check_simulators(finished)
             service.wait_for_worker()
             results = {stage: finished.score(design, stage) for stage in STAGES}
             _write_files(finished, folder, cores)
@@ -74,7 +75,7 @@ def score_in(folder: Path, design: Design, cores: int) -> dict[Stage, Result]:
 def _follow(running: Remote, service: LocalService, folder: Path) -> None:
     def watch(status: Status) -> None:
         service.check()
-        if "worker" in (status.message or "") and not status.screens_per_s:
+        if (status.message or "").startswith("waiting for a worker"):
             status = replace(status, message="loading the kernels, which compile on first use")
         progress.update(status)
         if status.state in ("queued", "running"):
@@ -157,9 +158,19 @@ def _start(client: Client, campaign: Campaign) -> Remote:
     for copy in copies:
         note_lost_scores(copy, ours)
         copy.delete()
+    _check_simulators(ours)
     budget = ours.status().budget
     if campaign.search.evaluations > budget:
         ours.extend(campaign.search.evaluations)
     elif campaign.search.evaluations < budget:
         note(f"This run keeps its earlier, larger budget of {budget:,} evaluations.")
     return ours
+
+
+def _check_simulators(campaign: Remote) -> None:
+    for stage in STAGES:
+        if (pinned := campaign.front(stage).simulator) != SIMULATOR[stage]:
+            raise InputError(
+                f"This run was scored by {pinned}, and this fabricsearch has {SIMULATOR[stage]}."
+                " Its files can still be read. To search, choose another --out."
+            )

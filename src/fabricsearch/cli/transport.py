@@ -1,5 +1,7 @@
 """HTTP to whichever server answers."""
 
+import logging
+import math
 import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -10,6 +12,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.errors import ServiceError, Unreachable
+from fabricsearch.report.text import printable
 from fabricsearch.service.api.shapes import Error
 
 _CONNECT_TIMEOUT_S = 2
@@ -17,6 +20,9 @@ _MAX_DOUBLINGS = 5
 _PAUSE_S = 0.25
 _TRY_AGAIN = (502, 503, 504)
 _BAD_INPUT = (413, 422)
+_QUIET_S = 3
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -41,6 +47,7 @@ class Retries:
     """One request's failures so far."""
 
     give_up_at_s: float
+    warn_at_s: float
     count: int = 0
     reasons: dict[str, str] = field(default_factory=dict)
 
@@ -64,7 +71,8 @@ class Transport:
 
     def retries(self, patience_s: float | None = None) -> Retries:
         """A fresh allowance of time for failures."""
-        return Retries(time.monotonic() + (patience_s or self._patience_s))
+        now_s = time.monotonic()
+        return Retries(now_s + (patience_s or self._patience_s), now_s + _QUIET_S)
 
     def send(self, request: Request, patience_s: float | None = None) -> bytes:
         """The body of the answer, from whichever server gives one."""
@@ -109,6 +117,9 @@ class Transport:
             lines = [f"{server}: {reason}" for server, reason in retries.reasons.items()]
             advice = ["Set FABRICSEARCH_CA to the cluster's ca.pem."] if untrusted else []
             raise Unreachable("\n".join(["No server would answer.", *lines, *advice]))
+        if time.monotonic() > retries.warn_at_s:
+            retries.warn_at_s = math.inf
+            _log.warning("Still trying. The last attempt failed: %s", printable(str(error)))
         time.sleep(_PAUSE_S)
 
     def close(self) -> None:
