@@ -27,6 +27,7 @@ CampaignArgument = Annotated[
 DesignArgument = Annotated[
     str,
     typer.Argument(
+        metavar="DESIGN",
         help="A textbook name, a cable list (.csv), a JSON file with a result or its design, or the"
         " first digits of a saved result's key, alone or as FOLDER/KEY or ID/KEY.",
     ),

@@ -13,7 +13,11 @@ app = typer.Typer()
 
 
 @app.command()
-def init(path: Annotated[Path, typer.Argument(help="A new file.")] = Path("campaign.yaml")) -> None:
+def init(
+    path: Annotated[Path, typer.Argument(metavar="PATH", help="A new file.")] = Path(
+        "campaign.yaml"
+    ),
+) -> None:
     """Write a commented campaign file to start from."""
     from fabricsearch.campaign.template import starter_campaign
 
@@ -27,7 +31,7 @@ def init(path: Annotated[Path, typer.Argument(help="A new file.")] = Path("campa
 
 @app.command()
 def check(file: CampaignFile, json: JsonOption = False) -> None:
-    """Check a campaign file, and list the textbook designs that fit it."""
+    """Check a campaign file, and list textbook designs that fit."""
     from fabricsearch.campaign.load import load_campaign
     from fabricsearch.fabric.baselines import families_that_fit
     from fabricsearch.fabric.feasibility import feasibility_problems

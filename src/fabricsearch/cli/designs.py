@@ -57,7 +57,7 @@ def explain(
     stress: StressOption = False,
     json: JsonOption = False,
 ) -> None:
-    """Describe one wiring: its tiers, parts, bottlenecks and worst failures."""
+    """Describe one wiring: tiers, parts, bottlenecks, failures."""
     from fabricsearch.report.terminal import dossier_view
 
     [dossier] = _study(campaign, [design], stress)

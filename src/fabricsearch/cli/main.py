@@ -4,17 +4,24 @@ Modules that define commands import their libraries inside each command, so that
 """
 
 import sys
-from typing import NoReturn
+from typing import Annotated, NoReturn
 
 import typer
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli import campaign_files, cluster, designs, manage, read, run, tokens
 from fabricsearch.cli.errors import Failure
-from fabricsearch.cli.output import note
+from fabricsearch.cli.output import note, say
 
 EXIT_FAILED = 1
 EXIT_BAD_INPUT = 2
+_BAD_PATH = (
+    FileNotFoundError,
+    FileExistsError,
+    IsADirectoryError,
+    NotADirectoryError,
+    PermissionError,
+)
 
 app = typer.Typer(
     help="Search GPU cluster wirings for the Pareto front of step time, resilience and cost.",
@@ -28,13 +35,31 @@ for commands in (campaign_files, run, designs, read, manage, cluster):
 app.add_typer(tokens.app, name="token")
 
 
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        from fabricsearch.service.api.version import package_version
+        from fabricsearch.simulate.result import SIMULATOR
+
+        say(f"fabricsearch {package_version()} ({', '.join(SIMULATOR.values())})")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the versions.")
+    ] = False,
+) -> None:
+    pass
+
+
 def main() -> None:
     """Run the command line. Only a fault in fabricsearch itself ends in a traceback."""
     try:
         app(prog_name="fabricsearch")
     except InputError as error:
         _exit(EXIT_BAD_INPUT, str(error))
-    except (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError) as error:
+    except _BAD_PATH as error:
         _exit(EXIT_BAD_INPUT, _describe(error))
     except Failure as error:
         _exit(EXIT_FAILED, str(error))

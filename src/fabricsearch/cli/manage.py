@@ -114,7 +114,7 @@ def extend(
     wait: WaitOption = False,
     json: JsonOption = False,
 ) -> None:
-    """Add to a campaign's budget, and search on from its saved results."""
+    """Add to a campaign's budget, and search on."""
     if by and to:
         raise InputError("Give --by or --to, not both.")
     campaign = remote(campaign_id)

@@ -40,7 +40,7 @@ MaxWatts = Annotated[float | None, _bound("draw more")]
 
 @app.command()
 def status(source: SourceArgument, json: JsonOption = False) -> None:
-    """Show how far a campaign has got, and whether to search longer."""
+    """Show progress, and whether to search longer."""
     current = open_source(source).status()
     if json:
         print_json(current)
@@ -112,7 +112,7 @@ def results(
     after: Annotated[int, typer.Option(min=0, help="Leave out positions up to this one.")] = 0,
     json: JsonOption = False,
 ) -> None:
-    """Print every saved result as JSON, one a line, in position order."""
+    """Print every saved result, as JSON lines."""
     from msgspec.json import encode
 
     sys.stdout.buffer.writelines(

@@ -12,7 +12,9 @@ app = typer.Typer(help="Create, list and revoke tokens. Needs an admin's.", no_a
 
 @app.command()
 def create(
-    team: Annotated[str, typer.Argument(help="Tokens of one team share its campaigns.")],
+    team: Annotated[
+        str, typer.Argument(metavar="TEAM", help="Tokens of one team share its campaigns.")
+    ],
     role: Annotated[
         Literal["team", "admin", "worker", "monitor"], typer.Option(help="What it may do.")
     ] = "team",

@@ -14,10 +14,11 @@ from fabricsearch.service.api.call import BACKEND, Backend, Call, reply
 from fabricsearch.service.api.metrics import Metrics
 from fabricsearch.service.api.middleware import check_token, json_errors
 from fabricsearch.service.api.offload import Offload
-from fabricsearch.service.api.openapi import openapi_schema, package_version
+from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
+from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.store.base import Span, Store, Unavailable

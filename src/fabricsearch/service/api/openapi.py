@@ -3,8 +3,6 @@
 import inspect
 import re
 from collections.abc import Sequence
-from functools import cache
-from importlib.metadata import PackageNotFoundError, version
 from typing import Any
 
 import msgspec
@@ -13,6 +11,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.service.api.middleware import roles_for
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import Error
+from fabricsearch.service.api.version import package_version
 
 Schema = dict[str, Any]
 
@@ -21,15 +20,6 @@ _ERRORS = (
     "409: not in this state. 413: too large. 422: a mistake in the input. "
     "503: try again, here or on another server."
 )
-
-
-@cache
-def package_version() -> str:
-    """The installed version of fabricsearch."""
-    try:
-        return version("fabricsearch")
-    except PackageNotFoundError:
-        return "unknown"
 
 
 def openapi_schema(operations: Sequence[Operation]) -> Schema:
