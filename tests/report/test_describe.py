@@ -18,6 +18,7 @@ CLOS = Genome(
         Upper(1, 400, uplinks=16, switches=16, planes=32),
     )
 )
+TWO_SPEEDS = Genome((Attached(400, 64), Upper(0, 400, 2, 1)), (Bundle(0, 1, 200, 1),))
 RING = Genome((Attached(400, 4, dimensions=(Dimension("ring", 400, 4096),)),))
 
 
@@ -52,6 +53,7 @@ def test_two_planes():
         (CLOS, "32 x 400G to 32 spines. They are oversubscribed 2:1."),
         (CLOS, "16 x 400G to 16 cores. They are oversubscribed 4:1."),
         (RING, "4 GPUs (all in one server) and 2 x 400G to 2 other leaves."),
+        (TWO_SPEEDS, "1 x 200G + 2 x 400G to 1 spine."),
         (Genome(ZCUBE.tiers), "No switch is linked to another."),
     ],
 )

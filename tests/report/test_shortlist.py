@@ -26,6 +26,7 @@ def test_a_shortlist_has_five_to_ten_finalists_with_the_extremes(seed):
     assert roles["most resilient"].resilience == max(m.resilience for m in members)
     survivor = roles["cheapest that survives any switch"]
     assert survivor.cost == min(m.cost for m in members if not m.gpus_cut_off)
+    assert not roles["knee"].gpus_cut_off
     assert shortlist(members[::-1]) == finalists
 
 
@@ -37,7 +38,7 @@ def test_tiny_and_constant_fronts():
 
 
 def test_a_hopelessly_slow_wiring_does_not_move_the_knee():
-    members = [result(1, 50, 1.6, 0.5), result(2, 60, 1.05, 0.5), result(3, 100, 1.0, 0.5)]
+    members = [result(1, 50, 1.4, 0.5), result(2, 60, 1.05, 0.5), result(3, 100, 1.0, 0.5)]
     assert by_role(members)["knee"] == members[1]
     assert by_role([result(0, 45, 500.0, 0.5), *members])["knee"] == members[1]
 

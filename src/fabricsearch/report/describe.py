@@ -58,9 +58,9 @@ def _tier(anatomy: Anatomy, tier: Tier) -> str:
     for index in np.unique(anatomy.tier[arcs.target]).tolist():
         other = anatomy.tiers[index]
         toward = arcs.where(anatomy.tier[arcs.target] == index)
-        neighbours = _amount(_each(toward.source, tier.nodes), other)
-        if other is tier:
-            neighbours = neighbours.replace(f" {tier.noun[:3]}", f" other {tier.noun[:3]}", 1)
+        pairs = np.unique(toward.source * len(anatomy.tier) + toward.target)
+        numbers = _each(pairs // len(anatomy.tier), tier.nodes)
+        neighbours = _amount(numbers, other, "other " if other is tier else "")
         pattern = f" ({_pattern(anatomy, toward)})" if index == 0 else ""
         phrases.append(f"{_ports(toward, tier.nodes)} to {neighbours}{pattern}")
         gbps = int((toward.gbps * toward.links).sum())
@@ -109,8 +109,8 @@ def _each(mentions: Integers, nodes: Integers) -> Integers:
     return np.bincount(mentions, minlength=nodes.max() + 1)[nodes]
 
 
-def _amount(numbers: Integers, tier: Tier) -> str:
-    return f"{_span(numbers)} {tier.noun if numbers.max() == 1 else tier.plural}"
+def _amount(numbers: Integers, tier: Tier, adjective: str = "") -> str:
+    return f"{_span(numbers)} {adjective}{tier.noun if numbers.max() == 1 else tier.plural}"
 
 
 def _span(numbers: Integers) -> str:

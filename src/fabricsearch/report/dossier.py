@@ -20,5 +20,6 @@ class Dossier(Struct, frozen=True, kw_only=True):
     """Its screen scores."""
     explanation: Explanation | None = None
     stress: Stress | None = None
+    routing: Section | None = None
     findings: list[Section] = []
     """The explanation and the stress tests in words. The breakdown of the step comes first."""

@@ -1,5 +1,6 @@
 """Put the simulator's account of one wiring into words and tables."""
 
+import string
 from statistics import fmean
 
 import msgspec
@@ -82,17 +83,16 @@ def _resource(limit: Bottleneck, names: list[str]) -> str:
 
 def failure_section(explanation: Explanation, names: list[str]) -> Section:
     """The switches whose loss hurts most."""
-    rows: dict[tuple[str, ...], None] = {}
+    rows: dict[tuple[str, ...], list[str]] = {}
     for name, workload in explanation.workloads.items():
         for failure in workload.worst_failures[:FAILURES_SHOWN]:
-            harmed = "all" if failure.slowdown is None else name
-            rows[
-                names[failure.switch], harmed, text.harm(failure.slowdown, failure.gpus_cut_off)
-            ] = None
+            switch, harmed = names[failure.switch], "all" if failure.slowdown is None else name
+            harm = text.harm(failure.slowdown, failure.gpus_cut_off)
+            rows.setdefault((switch.rstrip(string.digits), harmed, harm), [switch, harmed, harm])
     return Section(
         "Worst failures",
         ["Every single switch is failed, and traffic routed around it. Like cases are shown once."],
-        Table(["Switch down", "Workload", "Effect"], list(map(list, rows)), words=(0, 1)),
+        Table(["Switch down", "Workload", "Effect"], list(rows.values()), words=(0, 1)),
     )
 
 

@@ -1,15 +1,18 @@
 """Everything that the report and the pages say about a campaign as a whole."""
 
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
-from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.workload import Workload
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.point import points
 from fabricsearch.report.records import Front, Status
 from fabricsearch.report.rivals import rivals_section, textbook_section
 from fabricsearch.simulate.result import Result
+
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+    from fabricsearch.campaign.workload import Workload
 
 OWN_WIRINGS_SHOWN = 10
 
@@ -18,7 +21,7 @@ OWN_WIRINGS_SHOWN = 10
 class Overview:
     """A campaign and one stage's front."""
 
-    campaign: Campaign
+    campaign: "Campaign"
     status: Status
     front: Front
     marked: list[Result]
@@ -41,7 +44,7 @@ def benchmark_sections(overview: Overview) -> list[Section]:
     return sections
 
 
-def question_section(campaign: Campaign) -> Section:
+def question_section(campaign: "Campaign") -> Section:
     """What the campaign asked, for a reader who has not seen its file."""
     cluster, limits = campaign.cluster, campaign.limits
     routing = {"ecmp": "hashed to one path (ECMP)", "spray": "sprayed over all shortest paths"}
@@ -67,7 +70,7 @@ def question_section(campaign: Campaign) -> Section:
     )
 
 
-def _workload_row(workload: Workload) -> list[str]:
+def _workload_row(workload: "Workload") -> list[str]:
     model, parallel = workload.model, workload.parallel
     size = f"{model.layers} layers of {model.hidden:,}"
     numbers = (workload.gpus, parallel.tp, parallel.pp, parallel.dp, parallel.ep)

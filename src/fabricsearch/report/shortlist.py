@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable
+from operator import mul
 
 from msgspec import Struct
 
@@ -11,11 +12,16 @@ from fabricsearch.report.point import COLUMNS, Point, points
 from fabricsearch.simulate.result import Result
 
 FEWEST = 5
-USUAL = 8
+SERIOUS_SLOWDOWN = 1.5
 ALIKE_COST = 0.01
 """A saving below this share does not make a tie a finalist of its own."""
 ALIKE_DISTANCE = 0.1
-"""Beyond `FEWEST`, an alternative must be this far from every finalist, the front spanning 1."""
+"""Wirings nearer than this are alike, where each objective's range is 1."""
+LEANINGS = {
+    "leans to cost": (8, 1, 1),
+    "leans to speed": (1, 8, 1),
+    "leans to resilience": (1, 1, 8),
+}
 
 Place = tuple[float, float, float]
 
@@ -29,15 +35,17 @@ class Finalist(Struct, frozen=True):
 
 
 def shortlist(members: Iterable[Result]) -> list[Finalist]:
-    """Five to eight finalists, cheapest first; all the members if there are fewer."""
+    """Five to nine finalists, cheapest first; all the members if there are fewer."""
     front = points(members)
     if not front:
         return []
-    places = _places(front)
+    serious = _serious(front)
     roles: dict[str, list[str]] = {}
-    for role, point in _winners(front, places).items():
+    for role, point in _winners(front, serious).items():
         roles.setdefault(point.key, []).append(role)
-    _add_alternatives(roles, places)
+    _add_leanings(roles, _places(serious))
+    for pool in (serious, front):
+        _add_alternatives(roles, _places(pool))
     return [
         Finalist(roles[p.key], p.result, [q.key for q in front if q is not p and q.ties_with(p)])
         for p in front
@@ -69,28 +77,34 @@ def tie_note(point: Point, ties: list[Point]) -> str:
     return f"{note}; {cheapest.name} costs {text.money(point.cost - cheapest.cost)} less."
 
 
-def _winners(front: list[Point], places: dict[str, Place]) -> dict[str, Point]:
+def _serious(front: list[Point]) -> list[Point]:
+    """Those that a buyer would weigh. The cheap end of a front is slow or fragile beyond use."""
+    survivors = [point for point in front if point.survives] or front
+    fastest_s = min(point.step_time_s for point in survivors)
+    return [point for point in survivors if point.step_time_s <= fastest_s * SERIOUS_SLOWDOWN]
+
+
+def _winners(front: list[Point], serious: list[Point]) -> dict[str, Point]:
     # The front is in order of cost, so `min` and `next` give the cheapest of equals.
-    fastest = min(front, key=lambda p: p.step_time_s)
+    fastest, places = min(front, key=lambda p: p.step_time_s), _places(serious)
     winners = {
         "cheapest": front[0],
         "fastest": fastest,
         "most resilient": min(front, key=lambda p: -p.resilience),
-        "knee": min(front, key=lambda p: sum(places[p.key])),
+        "knee": min(serious, key=lambda p: sum(places[p.key])),
     }
     if survivor := next((p for p in front if p.survives), None):
         winners["cheapest that survives any switch"] = survivor
-    bargain = next(p for p in front if p.as_fast_as(fastest))
+    bargain = next((p for p in serious if p.as_fast_as(fastest)), fastest)
     if bargain.cost < fastest.cost * (1 - ALIKE_COST):
         winners["as fast, for less"] = bargain
     return winners
 
 
 def _places(front: list[Point]) -> dict[str, Place]:
-    """Each objective from 0, the front's best, to 1, its worst.
+    """Each objective from 0, the best of these wirings, to 1, the worst.
 
-    Speed is taken as steps a second. The cheapest wiring can be a hundred times slower than the
-    rest, and on a scale of seconds it would make all of them look equally fast.
+    Cost and time are on logarithmic scales, so that one outlier does not make the rest look equal.
     """
 
     def scaled(objective: Callable[[Point], float]) -> list[float]:
@@ -100,22 +114,27 @@ def _places(front: list[Point]) -> dict[str, Place]:
 
     places = zip(
         scaled(lambda p: math.log1p(p.cost)),
-        scaled(lambda p: -1 / p.step_time_s),
+        scaled(lambda p: math.log(p.step_time_s)),
         scaled(lambda p: -p.resilience),
         strict=True,
     )
     return dict(zip((point.key for point in front), places, strict=True))
 
 
+def _add_leanings(roles: dict[str, list[str]], places: dict[str, Place]) -> None:
+    """The knee again with one objective counting more, wherever that gives an unlike wiring."""
+    for role, weights in LEANINGS.items():
+        key = min(places, key=lambda key: sum(map(mul, weights, places[key])))
+        if _gap(key, roles, places) >= ALIKE_DISTANCE:
+            roles[key] = [role]
+
+
 def _add_alternatives(roles: dict[str, list[str]], places: dict[str, Place]) -> None:
-    """Fill the widest gaps between the finalists, one at a time."""
-    while len(roles) < min(USUAL, len(places)):
-        gaps = {
-            key: min(math.dist(place, places[chosen]) for chosen in roles)
-            for key, place in places.items()
-            if key not in roles
-        }
-        key = max(gaps, key=gaps.__getitem__)
-        if len(roles) >= FEWEST and gaps[key] < ALIKE_DISTANCE:
-            return
-        roles[key] = ["alternative"]
+    """While the list is short, fill the widest gap between the finalists."""
+    while len(roles) < FEWEST and (others := [key for key in places if key not in roles]):
+        roles[max(others, key=lambda key: _gap(key, roles, places))] = ["alternative"]
+
+
+def _gap(key: str, finalists: Iterable[str], places: dict[str, Place]) -> float:
+    """The distance to the nearest finalist. The knee always has a place."""
+    return min(math.dist(places[key], places[other]) for other in finalists if other in places)

@@ -40,11 +40,11 @@ def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
         result=evaluator.score(candidate, "screen"),
         explanation=explanation,
         stress=stressed,
+        routing=findings.routing_section(explanation.routing, campaign.routing),
         findings=[
             findings.breakdown_section(explanation),
             findings.bottleneck_section(explanation, names),
             findings.failure_section(explanation, names),
-            findings.routing_section(explanation.routing, campaign.routing),
             *([findings.stress_section(stressed)] if stressed else []),
         ],
     )

@@ -1,6 +1,7 @@
 """Views for the terminal. Each is a rich renderable in which users' text is only text."""
 
 from collections.abc import Iterable
+from typing import TYPE_CHECKING
 
 import rich.box
 import rich.table
@@ -8,7 +9,6 @@ from rich.console import Group, RenderableType
 from rich.text import Text
 
 from fabricsearch.report.document import Section, Table
-from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
@@ -18,6 +18,9 @@ from fabricsearch.report.rivals import rivals_section
 from fabricsearch.report.shortlist import shortlist_section
 from fabricsearch.report.text import printable
 from fabricsearch.simulate.result import Result
+
+if TYPE_CHECKING:
+    from fabricsearch.report.dossier import Dossier
 
 
 def front_view(front: Front) -> RenderableType:
@@ -54,12 +57,12 @@ def statuses_view(statuses: Iterable[Status]) -> RenderableType:
     return _table(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
 
 
-def dossier_view(dossier: Dossier) -> RenderableType:
+def dossier_view(dossier: "Dossier") -> RenderableType:
     """One design."""
     return sections_view([_scores(dossier), *_sections(dossier)])
 
 
-def comparison_view(first: Dossier, second: Dossier) -> RenderableType:
+def comparison_view(first: "Dossier", second: "Dossier") -> RenderableType:
     """Two designs' scores and their difference, then each section side by side."""
     grid = rich.table.Table.grid(padding=(1, 4), expand=True)
     grid.add_column(ratio=1)
@@ -70,11 +73,13 @@ def comparison_view(first: Dossier, second: Dossier) -> RenderableType:
     return Group(sections_view([_scores(first, second)]), "", grid)
 
 
-def _sections(dossier: Dossier) -> list[Section]:
-    return [dossier.description, *dossier.findings, dossier.bill]
+def _sections(dossier: "Dossier") -> list[Section]:
+    return list(
+        filter(None, [dossier.description, dossier.routing, *dossier.findings, dossier.bill])
+    )
 
 
-def _scores(*dossiers: Dossier) -> Section:
+def _scores(*dossiers: "Dossier") -> Section:
     scored = [point for d in dossiers if d.result for point in points([d.result])]
     difference = scored[1].difference(scored[0]) if len(scored) == 2 else None
     table = Table(COLUMNS, [point.cells() for point in scored], (0, 1), difference)

@@ -1,7 +1,5 @@
 "use strict";
 
-/** Wirings this many times slower than the fastest would flatten the rest of the plot. */
-const OUTLIER_SLOWDOWN = 1.5;
 const MULTIPLES = { "": 1, k: 1e3, m: 1e6, b: 1e9 };
 
 /** A campaign's page: the filters, the plot, the table and the chosen designs, kept in step. */
@@ -54,7 +52,7 @@ class Explorer {
     byId("shown").value = `${members(admitted)} of ${members(marks)} on the front pass the filters`;
     this.table.show(columns, admitted, this.picked);
     const finalists = cards.map((card) => card.dataset.key);
-    this.plot.show(this.withoutOutliers(admitted), finalists, this.picked);
+    this.plot.show(admitted, finalists, this.picked);
   }
 
   admission() {
@@ -66,16 +64,6 @@ class Explorer {
       mark.step_time_s <= step &&
       mark.watts <= watts &&
       mark.resilience >= resilience;
-  }
-
-  withoutOutliers(marks) {
-    const fastest = marks.reduce((least, mark) => Math.min(least, mark.step_time_s), Infinity);
-    const near = marks.filter((mark) => mark.own || mark.step_time_s <= fastest * OUTLIER_SLOWDOWN);
-    const left = marks.length - near.length;
-    byId("outliers").hidden = !left;
-    byId("outliers").lastChild.textContent =
-      `Also plot the ${left} that take over ${OUTLIER_SLOWDOWN} times the best step`;
-    return this.filters.elements.outliers.checked ? marks : near;
   }
 }
 

@@ -1,7 +1,9 @@
 "use strict";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 42 };
-const CUT_OFF_BAND = 52;
+const BAND_HEIGHT = 62;
+/** Wirings this many times slower than the fastest would flatten the rest of the plot. */
+const OUTLIER_SLOWDOWN = 1.5;
 const DIAMOND = "l5 5-5 5-5-5z";
 const STAR = "l2.6 5.9 6.4.6-4.8 4.3 1.4 6.3-5.6-3.3-5.6 3.3 1.4-6.3-4.8-4.3 6.4-.6z";
 
@@ -22,7 +24,8 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
     logarithmic: extent(costs)[0] > 0,
     ticks: Math.max(2, Math.floor(width / 64)),
   });
-  const y = objectiveScale(objective, marks.map((mark) => mark[objective]), frame);
+  const scale = objective === "step_time_s" ? stepScale : resilienceScale;
+  const y = scale(marks.map((mark) => mark[objective]), frame);
   const spots = marks.map((mark) => ({ mark, x: x.at(mark.cost), y: y.at(mark[objective]) }));
   const having = (test) => spots.filter((spot) => test(spot.mark));
   const icon = (name, path, rise) => (spot) =>
@@ -42,19 +45,28 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
   return spots;
 }
 
-/** Resilience below zero means something else, so it gets a band of its own. */
-function objectiveScale(objective, values, { top, bottom }) {
-  if (objective === "step_time_s") {
-    return fitScale(values, bottom, top, { logarithmic: true, ticks: 9 });
-  }
-  const [cut, whole] = [values.filter((value) => value < 0), values.filter((value) => value >= 0)];
-  if (!cut.length || !whole.length) return fitScale(values, bottom, top, { ticks: 8 });
-  const band = bottom - CUT_OFF_BAND;
-  const below = fitScale([...cut, 0], bottom - 3, band + 18, { ticks: 2 });
-  const above = fitScale(whole, band, top, { ticks: 7 });
+function stepScale(values, { top, bottom }) {
+  const limit = extent(values)[0] * OUTLIER_SLOWDOWN;
+  const band = { top, note: `over ${OUTLIER_SLOWDOWN} times the best step, on a squeezed scale` };
+  const slow = (value) => value > limit;
+  return bandedScale(values, slow, band, { all: [bottom, top], rest: [bottom, top + BAND_HEIGHT + 4] }, true);
+}
+
+function resilienceScale(values, { top, bottom }) {
+  const band = { top: bottom - BAND_HEIGHT, note: "one switch can cut off this share of the GPUs" };
+  const cut = (value) => value < 0;
+  return bandedScale(values, cut, band, { all: [bottom, top], rest: [band.top - 4, top] }, false);
+}
+
+/** A scale on which the values that are `apart`, if only some are, get a narrow band of their own. */
+function bandedScale(values, apart, band, pixels, logarithmic) {
+  const [few, rest] = [values.filter(apart), values.filter((value) => !apart(value))];
+  if (!few.length || !rest.length) return fitScale(values, ...pixels.all, { logarithmic, ticks: 9 });
+  const narrow = fitScale(few, band.top + BAND_HEIGHT - 4, band.top + 18, { logarithmic, ticks: 3 });
+  const wide = fitScale(rest, ...pixels.rest, { logarithmic, ticks: 8 });
   return {
-    at: (value) => (value < 0 ? below : above).at(value),
-    ticks: [...below.ticks.filter((tick) => tick < 0), ...above.ticks.filter((tick) => tick >= 0)],
+    at: (value) => (apart(value) ? narrow : wide).at(value),
+    ticks: [...narrow.ticks.filter(apart), ...wide.ticks.filter((tick) => !apart(tick))],
     band,
   };
 }
@@ -63,8 +75,8 @@ function axes(x, y, { left, right, top, bottom }, title) {
   const text = (name, x, y, words, rest) => shape("text", { class: name, x, y, ...rest }, words);
   const line = (d) => shape("path", { class: "grid", d });
   const band = y.band && [
-    shape("rect", { class: "band", x: left, y: y.band, width: right - left, height: CUT_OFF_BAND }),
-    text("tick end", right - 6, y.band + 13, "one switch can cut off this share of the GPUs"),
+    shape("rect", { class: "band", x: left, y: y.band.top, width: right - left, height: BAND_HEIGHT }),
+    text("tick end", right - 6, y.band.top + 13, y.band.note),
   ];
   return [
     ...x.ticks.map((tick) => line(`M${x.at(tick)} ${top}V${bottom}`)),
