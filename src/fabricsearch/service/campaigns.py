@@ -36,6 +36,7 @@ class Campaigns(Readers):
         super().__init__(context)
         self._errands = errands
         self._assigned = assigned
+        self._creating = asyncio.Lock()
 
     async def submit(
         self,
@@ -64,8 +65,9 @@ class Campaigns(Readers):
             results = Import(self._store, name, header)
             await results.save(reused)
             markers.append(results.marker)
-        creation = _creation(name, header, text, campaign.search.evaluations, markers)
-        if await landed(self._store, creation):
+        if await self._create(
+            name, _creation(name, header, text, campaign.search.evaluations, markers)
+        ):
             self._assigned.set()
         elif request and (earlier := await self._earlier(request, text)):
             name = earlier
@@ -135,6 +137,18 @@ class Campaigns(Readers):
             raise NotFound(f"there is no campaign {campaign}")
         spans = [*map(Span, filter(None, [*keys, header.request])), prefix(layout.data(campaign))]
         await landed(self._store, Transaction([header.exists(campaign)], deletes=spans))
+
+    async def _create(self, name: str, creation: Transaction) -> bool:
+        """Also swap the name of this server's newest campaign, which never goes back.
+
+        Otherwise a try that timed out could land after a deletion, and bring the campaign back.
+        """
+        key = layout.named(layout.NEWEST, self._context.settings.name)
+        async with self._creating:
+            [entries] = (await self._store.read(Span(key))).spans
+            guards = [*creation.guards, Guard(key, entries[0].value if entries else None)]
+            puts = [*creation.puts, (key, encode(name))]
+            return await landed(self._store, Transaction(guards, puts, creation.deletes))
 
     async def _earlier(self, request: bytes, text: bytes) -> str | None:
         """The campaign that an earlier request with the same idempotency key created."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import resource
 import signal
 import socket
 
@@ -44,6 +45,8 @@ def main() -> None:
     """Serve until SIGTERM."""
     config = from_stdin(ServerConfig)
     configure_logging(config.name)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()
     gc.set_threshold(20_000)
     uvloop.run(_serve(config))

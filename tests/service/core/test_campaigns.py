@@ -153,7 +153,7 @@ async def test_a_full_store_refuses_new_campaigns_while_reads_and_deletion_go_on
     await (await fresh_api(world)).delete(None, campaign)
     world.store.is_full = False
     await asyncio.sleep(10)
-    assert {key[:2] for key in world.store.entries} == {b"s/", b"o/", b"h/"}
+    assert {key[:2] for key in world.store.entries} == {b"s/", b"o/", b"h/", b"l/"}
     with pytest.raises(NotFound):
         await api.front(None, campaign, "screen")
 
@@ -190,6 +190,21 @@ async def test_reused_results_are_there_from_the_start_and_are_not_scored_again(
     new = {(stage, key) for text, stage, key in world.physics.computations if b"quoted" in text}
     assert not new & {(result.stage, result.key) for result in results}
     assert not world.store.select(prefix(layout.IMPORTS))
+
+
+@simulated()
+async def test_no_transaction_does_harm_by_landing_again_much_later(world):
+    sent, apply = [], world.store.apply
+    world.store.apply = lambda transaction: sent.append(transaction) or apply(transaction)
+    api, campaign = api_of(world), await put_away(world)
+    deleted = await world.submit(campaign_named("deleted", 10))
+    await api.delete(None, deleted)
+    guarded = [transaction for transaction in sent if transaction.guards]
+    before = {key: entry.value for key, entry in world.store.entries.items()}
+    for transaction in guarded:
+        apply(transaction)
+    assert {key: entry.value for key, entry in world.store.entries.items()} == before
+    await checks.check_results(world, campaign)
 
 
 @simulated(workers=0)

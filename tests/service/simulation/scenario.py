@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import json
 import logging
+from unittest import mock
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.service.errors import NotFound
+from fabricsearch.service.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import prefix
@@ -21,9 +22,21 @@ STORM_S = 10
 def simulate(seed):
     """Raises if a promise is broken. Every fifth seed has no faults. Returns its fingerprint."""
     world = World(seed, partitions=1 + seed % 4)
-    with _no_errors_logged():
+    with _no_errors_logged(), _small_limits() if seed % 2 else contextlib.nullcontext():
         run_virtually(_live_through(world, faulty=seed % 5 != 0))
     return world.fingerprint()
+
+
+@contextlib.contextmanager
+def _small_limits():
+    """So that a short campaign already needs many pages, chunks and commits."""
+    with (
+        mock.patch("fabricsearch.service.log.repack.CHUNK_ROWS", 7),
+        mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 5),
+        mock.patch("fabricsearch.service.log.lane._MOST_BATCHES", 3),
+        mock.patch("fabricsearch.service.partition.machine.COMMIT_BYTES", 1500),
+    ):
+        yield
 
 
 async def _live_through(world, faulty):
@@ -45,6 +58,27 @@ async def _live_through(world, faulty):
         assert faulty or set(world.physics.computations.values()) == {1}
         stored = {entry.key.split(b"/")[1].decode() for entry in world.store.select(prefix(b"d/"))}
         assert stored == set(kept)
+        world.set_trouble(0.1 * faulty)
+        for campaign in kept[:1]:
+            await _archive_while_evaluating(world, campaign)
+
+
+async def _archive_while_evaluating(world, campaign):
+    """Either may be refused, but a result that the archiver has no copy of is never dropped."""
+
+    async def evaluate():
+        with contextlib.suppress(Conflict):
+            await _evaluate(world, campaign, "fine")
+
+    copied_to = checks.newest_position(world, campaign)
+    evaluating = asyncio.create_task(evaluate())
+    await asyncio.sleep(world.random.uniform(0, 0.3))
+    with contextlib.suppress(Conflict):
+        await world.call(lambda api: api.archive(None, campaign, copied_to))
+    await evaluating
+    if (await world.status(campaign)).archived:
+        assert checks.newest_position(world, campaign) == copied_to
+    await checks.check_front(world, campaign, "fine")
 
 
 async def _user(world, name, storm):

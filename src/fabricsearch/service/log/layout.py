@@ -12,6 +12,7 @@ HEADERS = b"n/"
 CONTROLS = b"c/"
 PROGRESS = b"p/"
 IMPORTS = b"t/"
+NEWEST = b"l/"
 
 
 def partition_of(key: str, partitions: int) -> int:

@@ -44,4 +44,8 @@ async def _merge(store: Store, campaign: str, run: list[Landed], guards: Sequenc
     )
     key = layout.batch(campaign, last.partition, last.sequence)
     earlier = Span(layout.batch(campaign, last.partition, first.first_sequence), key)
-    return await landed(store, Transaction(guards, [(key, encode(chunk))], [earlier]))
+    unmerged = [  # So that a try that timed out cannot land on top of a later merge.
+        Guard(layout.batch(campaign, end.partition, end.sequence), encode(end.batch))
+        for end in (run[0], last)
+    ]
+    return await landed(store, Transaction([*guards, *unmerged], [(key, encode(chunk))], [earlier]))

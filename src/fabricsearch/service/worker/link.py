@@ -51,32 +51,38 @@ async def work(
     pool = make_pool(lambda event: agent.evaluated(event))
     agent = Agent(pool, [url.rstrip("/") for url in config.servers], secrets.randbits(62))
     await pool.start()
-    tls = ssl.create_default_context(cafile=config.ca) if config.ca else True
     try:
         with sole_error():
             async with (
-                aiohttp.ClientSession(
-                    connector=aiohttp.TCPConnector(limit=0, ssl=tls),
-                    headers={"Authorization": f"Bearer {config.token}"},
-                    timeout=aiohttp.ClientTimeout(total=_CONNECT_S),
-                ) as session,
+                contextlib.aclosing(Links(agent, config)) as links,
                 asyncio.TaskGroup() as group,
             ):
                 group.create_task(pool.failure())
-                group.create_task(agent.run(_Links(agent, session, pool.processes).converse))
+                group.create_task(agent.run(links.converse))
     finally:
         await pool.close()
 
 
-class _Links:
-    def __init__(self, agent: Agent, session: aiohttp.ClientSession, evaluators: int) -> None:
+class Links:
+    """Connects an agent to servers."""
+
+    def __init__(self, agent: Agent, config: WorkerConfig) -> None:
         self._agent = agent
-        self._session = session
+        tls = ssl.create_default_context(cafile=config.ca) if config.ca else True
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls),
+            headers={"Authorization": f"Bearer {config.token}"},
+            timeout=aiohttp.ClientTimeout(total=_CONNECT_S),
+        )
         name = f"{socket.gethostname()}/{secrets.token_hex(6)}"
-        self._hello = msgspec.json.encode(Hello(VERSION, name, SIMULATOR, evaluators))
+        self._hello = msgspec.json.encode(Hello(VERSION, name, SIMULATOR, config.evaluators))
         self._problems: dict[str, str] = {}
 
+    async def aclose(self) -> None:
+        await self._session.close()
+
     async def converse(self, url: str) -> None:
+        """Hold one connection until it is lost."""
         try:
             async with self._session.ws_connect(
                 url + PATH, heartbeat=PING_S, max_msg_size=MAX_FRAME_BYTES

@@ -1,0 +1,104 @@
+"""The cluster under test, from the folder that `cluster up` or `cluster init` wrote."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import ssl
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import aiohttp
+import numpy as np
+import uvloop
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.config import WorkerConfig
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+class Cluster:
+    def __init__(self, folder):
+        plan = Plan.load(folder)
+        self.servers = plan.server_urls()
+        self.ca = str(folder / "ca.pem") if plan.tls else None
+        self.admin_token, self._worker_token = plan.admin_token, plan.worker_token
+
+    def worker_config(self, evaluators):
+        servers = tuple(self.servers)
+        return WorkerConfig(
+            servers=servers, token=self._worker_token, ca=self.ca, evaluators=evaluators
+        )
+
+    @contextlib.asynccontextmanager
+    async def api(self):
+        tls = ssl.create_default_context(cafile=self.ca) if self.ca else True
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls, limit=0)
+        ) as session:
+            yield Api(session, self)
+
+
+class Api:
+    """Sends each request to the next server in turn."""
+
+    def __init__(self, session, cluster):
+        self._session, self._admin_token = session, cluster.admin_token
+        self._servers = itertools.cycle(cluster.servers)
+
+    async def request(self, method, path, body=None, token=None, server=None, key=None):
+        headers = {"Authorization": f"Bearer {token or self._admin_token}"}
+        headers |= {"Idempotency-Key": key} if key else {}
+        url = (server or next(self._servers)) + path
+        async with self._session.request(method, url, json=body, headers=headers) as reply:
+            data = await reply.read()
+            if not reply.ok:
+                raise aiohttp.ClientError(f"{path}: {reply.status} {data[:200]}")
+            return data
+
+    async def json(self, *arguments, **options):
+        return json.loads(await self.request(*arguments, **options))
+
+    async def submit(self, name, evaluations, example="16k", token=None):
+        """Machines that give the same name get the same campaign."""
+        campaign = load_campaign(EXAMPLES / f"{example}.yaml").model_dump(
+            mode="json", exclude_unset=True
+        )
+        campaign["name"] = name
+        campaign["search"] = {"evaluations": evaluations, "seed": sum(name.encode())}
+        return (await self.json("POST", "/v1/campaigns", campaign, token, key=name))["id"]
+
+    async def team(self, name):
+        return (await self.json("POST", "/v1/tokens", {"team": name}))["secret"]
+
+    async def finished(self, campaign):
+        while (status := await self.json("GET", f"/v1/campaigns/{campaign}"))["state"] != "done":
+            await asyncio.sleep(0.25)
+        return status
+
+    async def metric(self, server, name):
+        lines = (await self.request("GET", "/metrics", server=server)).decode().splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith(name + " "))
+
+
+def _run(function, arguments):
+    return uvloop.run(function(*arguments))
+
+
+@contextlib.contextmanager
+def spread(processes, function, *arguments):
+    """Futures of an async function that runs in each of several processes, and gets its number."""
+    with ProcessPoolExecutor(processes) as pool:
+        yield [pool.submit(_run, function, (number, *arguments)) for number in range(processes)]
+
+
+async def sleep_until(unix_time):
+    await asyncio.sleep(max(0, unix_time - time.time()))
+
+
+def milliseconds(seconds):
+    values = np.percentile(seconds, [50, 99, 100]) if len(seconds) else [np.nan] * 3
+    return {name: round(1000 * v, 1) for name, v in zip(("p50", "p99", "max"), values, strict=True)}

@@ -1,0 +1,137 @@
+"""Claim and submit synthetic results at a set rate, with no cap on those in flight."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections import Counter
+from random import Random
+
+import msgspec
+
+from benchmarks.service.cluster import milliseconds, sleep_until, spread
+from benchmarks.service.synthetic import Bodies
+from fabricsearch.service.log.layout import partition_of
+from fabricsearch.service.outbox import Outbox
+from fabricsearch.service.protocol import Claim, Go, Routes, Stored, Submit
+from fabricsearch.service.timing import RENEW_S
+from fabricsearch.service.worker.link import Links
+
+WARM_UP_S = 3
+
+
+class Flooder:
+    """Stands in for one agent, with a connection to each server."""
+
+    def __init__(self, bodies, acknowledged):
+        self.cluster = ""
+        self.routes = Routes(0, [], [], {})
+        self.unanswered = {}
+        """By attempt: the message, and when it was first and last sent."""
+        self._bodies, self._acknowledged = bodies, acknowledged
+        self._outboxes = {}
+
+    @contextlib.contextmanager
+    def connected(self, url):
+        self._outboxes[url] = Outbox()
+        try:
+            yield self._outboxes[url]
+        finally:
+            del self._outboxes[url]
+
+    def receive(self, url, frame):
+        self.cluster, now = frame.cluster, time.time()
+        for message in frame.messages:
+            if isinstance(message, Routes):
+                self._take_routes(message, now)
+            elif sent := self.unanswered.get(getattr(message, "attempt", None)):
+                self._take_answer(sent[0], sent[1], message, now)
+
+    def send(self, message, first_at, now):
+        self.unanswered[message.attempt] = (message, first_at, now)
+        partitions = self.routes.partitions
+        if outbox := self._outboxes.get(partitions[partition_of(message.key, len(partitions))].url):
+            outbox.put(message)
+
+    def retry(self, now, age_s=RENEW_S):
+        for message, first_at, last_at in list(self.unanswered.values()):
+            if now >= last_at + age_s:
+                self.send(message, first_at, now)
+
+    def _take_routes(self, routes, now):
+        if routes.revision > self.routes.revision:
+            moved, self.routes = routes.partitions != self.routes.partitions, routes
+            if moved:
+                self.retry(now, 0)
+
+    def _take_answer(self, sent, first_at, answer, now):
+        if isinstance(answer, Go) and isinstance(sent, Claim):
+            body = msgspec.Raw(self._bodies.make(sent.key))
+            self.send(Submit(sent.campaign, sent.stage, sent.key, sent.attempt, body), now, now)
+        elif isinstance(answer, Stored):
+            del self.unanswered[sent.attempt]
+            self._acknowledged.append((now, now - first_at))
+
+
+async def _keep(links, url):
+    while True:
+        await links.converse(url)
+        await asyncio.sleep(0.5)
+
+
+async def _flood(number, cluster, campaigns, agents, rate, begin_at, end_at):
+    logging.disable(logging.WARNING)
+    random, acknowledged = Random(), []
+    bodies = Bodies(random)
+    flooders = [Flooder(bodies, acknowledged) for _ in range(agents)]
+    async with contextlib.AsyncExitStack() as stack:
+        for flooder in flooders:
+            links = Links(flooder, cluster.worker_config(1))
+            stack.push_async_callback(links.aclose)
+            for url in cluster.servers:
+                stack.callback(asyncio.create_task(_keep(links, url)).cancel)
+        await sleep_until(begin_at)
+        while not all(flooder.routes.partitions for flooder in flooders):
+            await asyncio.sleep(0.05)
+        await _offer(flooders, campaigns, rate, end_at, random)
+    return acknowledged, sum(len(flooder.unanswered) for flooder in flooders)
+
+
+async def _offer(flooders, campaigns, rate, end_at, random):
+    attempts, turns = itertools.count(random.getrandbits(62)), itertools.cycle(flooders)
+    began = retried_at = time.time()
+    offered = 0
+    while (now := time.time()) < end_at or (
+        now < end_at + 10 and any(f.unanswered for f in flooders)
+    ):
+        while offered < (min(now, end_at) - began) * rate:
+            key = random.randbytes(16).hex()
+            next(turns).send(
+                Claim(random.choice(campaigns), "screen", key, next(attempts)), now, now
+            )
+            offered += 1
+        if now > retried_at + 0.2:
+            retried_at = now
+            for flooder in flooders:
+                flooder.retry(now)
+        await asyncio.sleep(0.002)
+
+
+def flood(cluster, campaigns, options):
+    """The rate of acknowledgements after a warm-up, and the time from submission to each."""
+    begin_at = options.at or time.time() + 5
+    first, last = begin_at + WARM_UP_S, begin_at + WARM_UP_S + options.seconds
+    share = (options.agents // options.processes, options.rate / options.processes)
+    with spread(options.processes, _flood, cluster, campaigns, *share, begin_at, last) as futures:
+        outcomes = [future.result() for future in futures]
+    acknowledged = [pair for pairs, _ in outcomes for pair in pairs]
+    by_second = Counter(int(at - first) for at, _ in acknowledged if first <= at < last)
+    return {
+        "offered_per_s": options.rate,
+        "saved_per_s": round(by_second.total() / options.seconds),
+        "acknowledgement_ms": milliseconds([s for at, s in acknowledged if at >= first]),
+        "acknowledged": len(acknowledged),
+        "unanswered": sum(count for _, count in outcomes),
+        "slowest_second": min(by_second[second] for second in range(options.seconds)),
+    }
