@@ -29,10 +29,11 @@ def serve(connection: socket.socket, engine: Engine) -> None:
 
 
 def _attempt(job: Job, engine: Engine, built: dict[int, Candidate]) -> Event:
-    started_s = time.process_time()
+    # While the timer below is set, Linux moves the process's own clock only at each tick.
+    started_s = time.thread_time()
 
     def cpu_s() -> float:
-        return time.process_time() - started_s
+        return time.thread_time() - started_s
 
     try:
         # This timer runs only while the process does, and its signal kills even compiled code.
