@@ -77,5 +77,6 @@ class Case:
         flows_per_pair = self.workload.flows_per_pair
         return RoutedJob(self.fabric, self.planned.transfers, self.campaign.routing, flows_per_pair)
 
-    def fine_s(self, **options):
-        return simulate(self.plan, self.routed.loads(self.seed), self.planned.least_s, **options)
+    def fine_s(self, seed=None, **options):
+        loads = self.routed.loads(self.seed if seed is None else seed)
+        return simulate(self.plan, loads, self.planned.least_s, **options)

@@ -14,9 +14,9 @@ from fabricsearch.simulate.maxmin import Uses, max_min_rates
 from validation.fine.flows import flows_of_transfers
 
 
-def twin_s(case):
-    """The time at which the case's last task ends."""
-    return _Replay(case).run()
+def twin_s(case, by_transfer=None):
+    """The time at which the case's last task ends, with its own flows unless others are given."""
+    return _Replay(case, by_transfer or flows_of_transfers(case)).run()
 
 
 def _uses(flows, host_gbps):
@@ -38,9 +38,8 @@ def _uses(flows, host_gbps):
 
 
 class _Replay:
-    def __init__(self, case):
+    def __init__(self, case, by_transfer):
         self._plan, cluster = case.plan, case.campaign.cluster
-        by_transfer = flows_of_transfers(case)
         flows = [flow for transfer in by_transfer for flow in transfer]
         self._uses, self._capacity = _uses(flows, cluster.host_gbps)
         self._first = np.cumsum([0, *map(len, by_transfer)])

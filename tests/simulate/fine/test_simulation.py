@@ -1,0 +1,143 @@
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+from fabricsearch.fabric.graph import Graph
+from fabricsearch.simulate.fine import loads as loads_module
+from fabricsearch.simulate.fine.events import simulate
+from fabricsearch.simulate.fine.paths import Bundles, hash_flows, shortest_paths, spray_flows
+from fabricsearch.simulate.fine.plan import ALL_TO_ALL, COMPUTE, SEND_FORWARD, Plan
+from fabricsearch.simulate.fine.sharing import Loads, start_sharing
+from fabricsearch.simulate.maxmin import Uses
+from fabricsearch.simulate.routing.network import distances, switch_network
+from fabricsearch.simulate.workload.compose import step_time_s
+from validation.fine import packets
+from validation.fine.cases import Case, small_campaign, textbook
+from validation.fine.short_cuts import random_case
+from validation.fine.twin import twin_s
+
+MOE = {"layers": 2, "hidden": 4096, "seq_len": 4096, "experts": 32, "top_k": 2}
+
+
+def graph_of(gpus, *rows):
+    a, b, gbps, links = np.array(sorted(rows), np.int32).T.copy()
+    return Graph(gpus, int(b.max()) + 1 - gpus, a, b, gbps, links)
+
+
+def all_to_all(family, **workload):
+    workload |= {"model": MOE, "parallel": {"ep": 32}, "global_batch": 32}
+    campaign = small_campaign(32, workload, radix=8, gpus_per_server=4)
+    return Case(campaign, textbook(family, campaign).graph).only(ALL_TO_ALL)
+
+
+def test_a_gigabyte_over_400_gbps_takes_20_ms_plus_latency():
+    model = {"layers": 2, "hidden": 20_000, "seq_len": 25_000}
+    workload = {"model": model, "parallel": {"pp": 2}, "global_batch": 1}
+    campaign = small_campaign(2, workload, gpus_per_server=1)
+    case = Case(campaign, graph_of(2, (0, 2, 400, 1), (1, 2, 400, 1)))
+    assert case.only(2 * SEND_FORWARD).fine_s() == pytest.approx(0.020 + 2e-6, rel=1e-12)
+
+
+def test_rates_change_as_transfers_start_and_end():
+    """A needs 3 s of one link. B needs 1 s of it from t = 1, and has half until t = 3."""
+    uses = Uses(np.array([0, 1, 2], np.int32), np.zeros(2, np.int32), np.array([3.0, 1.0]))
+    loads = Loads(uses, 1, message_bytes=np.array([3.0, 1.0]), latency_s=np.zeros(2))
+
+    def last_end_s(after_b_s):
+        transfer = np.array([COMPUTE, 0, COMPUTE, 1, COMPUTE], np.int32)
+        size = np.array([0, 1, 1, 1, after_b_s])
+        first = np.array([0, 4, 4, 6, 8, 8], np.int32)
+        followers = np.array([1, 1, 2, 2, 3, 3, 4, 4], np.int32)
+        return simulate(Plan(transfer, size, np.ones(5, np.int32), first, followers), loads, 1.0)
+
+    assert last_end_s(0.0) == pytest.approx(4)
+    assert last_end_s(10.0) == pytest.approx(13)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_transfer_alone_takes_exactly_as_long_as_flow_by_flow(seed):
+    case = random_case(seed)[1]
+    loads = case.routed.loads(case.seed)
+    alone_s = start_sharing(loads)[0].alone_s
+    for transfer in np.flatnonzero(alone_s)[seed % 3 :: 3]:
+        exact_s = twin_s(case.only(transfer))
+        assert case.fine_s() == pytest.approx(alone_s[transfer] + loads.latency_s[transfer])
+        assert alone_s[transfer] * (1 - 1e-9) <= exact_s <= case.fine_s() * (1 + 1e-9)
+
+
+def test_whole_steps_stay_close_to_the_twin():
+    cases = [random_case(seed)[1] for seed in range(60)]
+    exact_s = np.array([twin_s(case) for case in cases])
+    exposed_s = exact_s - [case.least_s for case in cases]
+    errors = np.abs([case.fine_s() for case in cases] - exact_s) / (exposed_s + 1e-9)
+    assert errors.max() < 0.05
+    assert errors.mean() < 0.005
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_sharing_never_beats_the_longest_path_through_lone_transfers(seed):
+    case = random_case(seed)[1]
+    loads = case.routed.loads(case.seed)
+    by_kind = start_sharing(loads)[0].alone_s.reshape(-1, case.workload.parallel.pp)
+    rounds_s = sum(r.steps * s for r, s in zip(case.job.all_reduce, by_kind[3:], strict=True))
+    assert case.fine_s() >= step_time_s(case.job, rounds_s, *by_kind[:3]) * (1 - 1e-9)
+
+
+def test_doubling_every_speed_halves_the_time():
+    case = all_to_all("fat-tree")
+    cluster = case.campaign.cluster.model_copy(update={"hop_latency_us": 0})
+    faster = cluster.model_copy(update={"host_gbps": 800, "scale_up_gbps": 7200})
+    graph = textbook("fat-tree", case.campaign).graph
+    slow_s, fast_s = (
+        Case(case.campaign.model_copy(update={"cluster": c}), g).only(ALL_TO_ALL).fine_s()
+        for c, g in ((cluster, graph), (faster, graph._replace(gbps=2 * graph.gbps)))
+    )
+    assert slow_s == pytest.approx(2 * fast_s)
+
+
+def test_hashing_is_even_in_proportion_to_speed_and_does_not_polarise():
+    """Leaf 2 reaches leaf 3 through switch 4 or 5, and each of those through 6 or 7."""
+    middle = [(a, b, 400, 2) for a in (4, 5) for b in (6, 7)]
+    ends = (0, 2, 400, 1), (1, 3, 400, 1), (2, 4, 100, 1), (2, 5, 300, 1)
+    network = switch_network(graph_of(2, *ends, *middle, (3, 6, 400, 1), (3, 7, 400, 1)), False)
+    paths = shortest_paths(network, distances(network))
+    bundles = Bundles(*np.array([[0], [1], [200_000]], np.int32), np.ones(1))
+    hashed, sprayed = np.zeros((2, len(paths.links.head)))
+    hash_flows(paths, bundles, 1, 0, hashed)
+    spray_flows(paths, bundles, sprayed)
+    assert sprayed[:2].tolist() == [50_000, 150_000]
+    assert (np.abs(hashed - sprayed) <= 4 * np.sqrt(sprayed)).all()
+
+
+def test_stand_in_flows_keep_the_mean_and_the_spread(monkeypatch):
+    def times_s():
+        case = all_to_all("fat-tree", flows_per_pair=64)
+        loads = (case.routed.loads(seed) for seed in range(300))
+        return case.routed.hashed_flows, np.array([simulate(case.plan, x, 1.0) for x in loads])
+
+    fewer, thinned_s = times_s()
+    monkeypatch.setattr(loads_module, "HASHED_FLOWS_PER_PORT", 10**6)
+    every, exact_s = times_s()
+    assert fewer < every / 5
+    assert thinned_s.mean() == pytest.approx(exact_s.mean(), rel=0.005)
+    assert thinned_s.std() == pytest.approx(exact_s.std(), rel=0.25)
+
+
+def test_flows_routed_again_to_save_memory_give_the_same_bits(monkeypatch):
+    kept_s = all_to_all("dragonfly").fine_s()
+    monkeypatch.setattr(loads_module, "_KEPT_BUNDLES", 0)
+    assert all_to_all("dragonfly").fine_s() == kept_s
+
+
+@pytest.mark.skipif(not shutil.which("g++"), reason="the ns-3 driver needs g++")
+def test_ns3_agrees_on_a_small_hashed_all_to_all(tmp_path):
+    try:
+        driver = packets.build_driver(tmp_path)
+    except subprocess.CalledProcessError:
+        pytest.skip("the ns-3 driver needs libns3-dev")
+    workload = {"model": {**MOE, "seq_len": 256}, "parallel": {"ep": 8}, "global_batch": 8}
+    campaign = small_campaign(8, workload, radix=4, gpus_per_server=2)
+    case = Case(campaign, textbook("fat-tree", campaign).graph).only(ALL_TO_ALL)
+    assert case.fine_s() == pytest.approx(packets.packets_s(case, driver), rel=packets.TOLERANCE)

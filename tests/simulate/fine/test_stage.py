@@ -1,0 +1,82 @@
+import numpy as np
+import pytest
+
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.stage import TARGET_ERROR, FineStage
+from validation.fine.cases import network_and_ports, small_campaign, textbook
+
+DENSE = {"layers": 16, "hidden": 4096, "seq_len": 4096}
+PIPELINED = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 128}
+
+
+def fine_times(campaign, family, keys, failures=()):
+    network, ports = network_and_ports(textbook(family, campaign).graph, campaign)
+    stage = FineStage(campaign)
+    return [stage.times(network, ports, f"{key:012x}", [failures]) for key in keys]
+
+
+def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
+    model = {**DENSE, "layers": 4, "experts": 16, "top_k": 2}
+    workload = {"model": model, "parallel": {"tp": 2, "pp": 2, "ep": 16}, "global_batch": 64}
+    campaign = small_campaign(64, {**workload, "dp_overlap": 0.5, "ep_overlap": 0.5}, radix=8)
+    (times,) = fine_times(campaign, "rail-optimized", [1], failures=[0])
+    score = times.workloads[0]
+    found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
+    assert [number.hex() for number in found] == [
+        "0x1.0f30eea39abe3p-3",
+        "0x1.3263083247d8fp-3",
+        "0x1.24eae0ba6ba67p-3",
+        "0x1.c4adb1991dd65p-11",
+    ]
+
+
+def test_seeds_are_added_until_the_error_is_small_and_the_error_is_honest():
+    campaign = small_campaign(64, PIPELINED, radix=8, scattered_share=0)
+    results = fine_times(campaign, "fat-tree", range(0, 20_000, 1000))
+    errors = np.array([times.relative_error for times in results])
+    packed_s = np.array([times.workloads[0].packed_s for times in results])
+    assert (errors > 0).all()
+    assert (errors <= TARGET_ERROR).all()
+    assert packed_s.std() / packed_s.mean() == pytest.approx(errors.mean(), rel=0.5)
+    assert results[0].workloads[0].scattered_s is None
+
+
+def test_spraying_has_no_luck_in_it():
+    one, other = fine_times(small_campaign(64, PIPELINED, 8, "spray"), "fat-tree", [1, 5000])
+    assert one == other
+    assert one.relative_error == 0
+    assert one.workloads[0].failure_s is None
+
+
+def test_a_failure_never_helps_and_a_leaf_hurts():
+    campaign = small_campaign(32, PIPELINED, radix=8, scattered_share=0, gpus_per_server=4)
+    switches = textbook("rail-optimized", campaign).graph.switches
+    for node in (0, switches - 1):
+        score = fine_times(campaign, "rail-optimized", [1], [node])[0].workloads[0]
+        assert score.failure_s > score.packed_s if node == 0 else score.failure_s >= score.packed_s
+
+
+def experts(count):
+    return {**DENSE, "layers": 4, "experts": count, "top_k": 2}
+
+
+@pytest.mark.parametrize("routing", ["ecmp", "spray"])
+@pytest.mark.parametrize(
+    ("gpus", "gpus_per_server", "radix", "workload"),
+    [
+        (1016, 8, 64, {"model": DENSE, "parallel": {"tp": 8}}),
+        (1016, 8, 64, {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "gpus": 1000}),
+        (3000, 6, 144, {"model": experts(20), "parallel": {"pp": 3, "ep": 20}}),
+        (576, 72, 144, {"model": experts(64), "parallel": {"tp": 2, "pp": 3, "ep": 64}}),
+        (240, 4, 16, {"model": DENSE, "parallel": {"pp": 2}, "copies": 5}),
+        (16, 8, 16, {"model": DENSE, "parallel": {"tp": 8}, "copies": 2}),
+    ],
+)
+def test_odd_shapes_score_near_the_screen(gpus, gpus_per_server, radix, workload, routing):
+    workload = {**workload, "global_batch": 4 * gpus, "collective": "halving-doubling"}
+    campaign = small_campaign(gpus, workload, radix, routing, gpus_per_server=gpus_per_server)
+    evaluator, candidate = Evaluator(campaign), named_baseline("rail-optimized", campaign).candidate
+    fine, screen = (evaluator.score(candidate, stage) for stage in ("fine", "screen"))
+    assert fine.step_time_s == pytest.approx(screen.step_time_s, rel=0.1)
+    assert fine.resilience == pytest.approx(screen.resilience, abs=0.1)

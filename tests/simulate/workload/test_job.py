@@ -1,0 +1,148 @@
+from collections import Counter
+from itertools import product
+
+import numpy as np
+import pytest
+
+from fabricsearch.simulate.workload.compose import step_time_s
+from fabricsearch.simulate.workload.costs import layers_of_chunks, workload_costs
+from fabricsearch.simulate.workload.job import place_job
+from fabricsearch.simulate.workload.schedule import NO_PASS, pipeline_schedule
+from fabricsearch.simulate.workload.traffic import all_reduce_rounds, placement
+from validation.fine.cases import small_campaign
+
+GPT3 = {"layers": 96, "hidden": 12288, "seq_len": 2048}
+TINY = {"layers": 24, "hidden": 1024, "seq_len": 1024, "vocab": 1}
+
+
+def workload_and_cluster(gpus, model, parallel, gpus_per_server=8, **more):
+    workload = {"model": model, "parallel": parallel, "global_batch": gpus, **more}
+    campaign = small_campaign(gpus, workload, gpus_per_server=gpus_per_server)
+    return campaign.workloads[0], campaign.cluster
+
+
+def pairs(traffic):
+    return list(zip(traffic.senders.ravel().tolist(), traffic.receivers.ravel(), strict=True))
+
+
+def test_flops_follow_the_megatron_formula():
+    workload, cluster = workload_and_cluster(8, GPT3, {"tp": 8}, recompute="none", tp_overlap=1)
+    costs = workload_costs(workload, cluster)
+    layers, h, s, vocab = 96, 12288, 2048, 51200
+    flops = 72 * layers * s * h**2 * (1 + s / (6 * h) + vocab / (12 * layers * h))
+    assert (costs.forward_s + costs.backward_s).sum() == pytest.approx(flops / 8 / 500e12)
+
+
+@pytest.mark.parametrize(
+    ("model", "billions"),
+    [
+        (GPT3, 175),
+        (
+            {"layers": 126, "hidden": 16384, "seq_len": 8192, "ffn_hidden": 53248, "gated": True}
+            | {"kv_ratio": 1 / 16, "vocab": 128_000},
+            405,
+        ),
+        (
+            {"layers": 56, "hidden": 6144, "seq_len": 4096, "ffn_hidden": 16384, "gated": True}
+            | {"kv_ratio": 1 / 6, "vocab": 32_000, "experts": 8, "top_k": 2},
+            141,
+        ),
+    ],
+)
+def test_gradients_add_up_to_the_published_model_size(model, billions):
+    costs = workload_costs(*workload_and_cluster(8, model, {"pp": 8}, gradient_bytes=1))
+    held = costs.dense_gradient_bytes.sum() + costs.expert_gradient_bytes.sum()
+    assert held / 1e9 == pytest.approx(billions, rel=0.005)
+
+
+def test_layers_left_over_avoid_the_embeddings():
+    model = {**TINY, "layers": 61, "experts": 8, "top_k": 2, "moe_layers": 58}
+    layers, moe = layers_of_chunks(workload_and_cluster(16, model, {"pp": 16})[0].model, 16)
+    assert layers.tolist() == [3, *[4] * 13, 3, 3]
+    assert moe.sum() == 58
+    assert (moe <= layers).all()
+
+
+@pytest.mark.parametrize(("pp", "virtual"), [(1, 1), (2, 1), (4, 1), (2, 3), (4, 2), (8, 3)])
+def test_any_number_of_micro_batches_goes_through_every_chunk_both_ways(pp, virtual):
+    for micro_batches in range(1, 3 * pp + 2):
+        parallel = {"tp": 8, "pp": pp, "virtual_stages": virtual}
+        workload, _ = workload_and_cluster(8 * pp, TINY, parallel, global_batch=micro_batches)
+        schedule = pipeline_schedule(workload)
+        passes = Counter(zip(schedule.chunk, schedule.backward, strict=True))
+        assert passes == dict.fromkeys(product(range(pp * virtual), (False, True)), micro_batches)
+        assert (schedule.stage == schedule.chunk % pp).all()
+        assert (schedule.fed_by < np.arange(len(schedule.fed_by))).all()
+        assert (schedule.fed_by == NO_PASS).sum() == micro_batches
+
+
+@pytest.mark.parametrize(("pp", "virtual", "micro_batches"), [(4, 1, 4), (4, 3, 8), (8, 3, 24)])
+def test_the_bubble_is_the_textbook_one(pp, virtual, micro_batches):
+    parallel = {"tp": 8, "pp": pp, "virtual_stages": virtual}
+    job = place_job(*workload_and_cluster(8 * pp, TINY, parallel, global_batch=micro_batches))
+    busy_s = job.compute_s.sum() / pp
+    bubble = (pp - 1) / (virtual * micro_batches)
+    assert step_time_s(job) == pytest.approx(busy_s * (1 + bubble), rel=1e-3)
+
+
+@pytest.mark.parametrize("size", [2, 3, 5, 6, 8, 12, 16, 127])
+@pytest.mark.parametrize("algorithm", ["ring", "halving-doubling"])
+def test_an_all_reduce_sends_the_least_possible_and_reaches_everyone(size, algorithm):
+    members = np.arange(size, dtype=np.int32).reshape(1, 1, size)
+    rounds = all_reduce_rounds(members, np.array([1.0]), algorithm)
+    sent = sum(one.steps * one.traffic.message_bytes for one in rounds)
+    assert sent == pytest.approx(2 * (size - 1) / size)
+    heard = np.eye(size, dtype=bool)
+    for traffic, steps in rounds:
+        for _ in range(steps // 2):
+            heard[traffic.receivers.ravel()] |= heard[traffic.senders.ravel()]
+    assert heard.all()
+
+
+def test_rank_order_decides_the_neighbours():
+    for order, next_stage, next_replica in (
+        (["tp", "dp", "pp"], 32, 8),
+        (["tp", "pp", "dp"], 8, 16),
+    ):
+        job = place_job(*workload_and_cluster(64, TINY, {"tp": 8, "pp": 2, "order": order}))
+        assert (3, 3 + next_stage) in pairs(job.send_forward)
+        assert (3 + next_stage, 3) in pairs(job.send_backward)
+        assert (3, 3 + next_replica) in pairs(job.all_reduce[0].traffic)
+
+
+def test_replicas_in_one_server_each_send_their_own_share():
+    workload, cluster = workload_and_cluster(32, TINY, {})
+    ((traffic, steps),) = place_job(workload, cluster).all_reduce
+    held_bytes = workload_costs(workload, cluster).dense_gradient_bytes[0]
+    assert sorted(pairs(traffic)) == [(gpu, (gpu + 8) % 32) for gpu in range(32)]
+    assert steps * traffic.message_bytes == pytest.approx(2 * 3 / 4 * held_bytes / 8)
+
+
+def test_copies_keep_to_themselves_and_spares_stay_idle():
+    model = {**TINY, "experts": 4, "top_k": 2}
+    parallel = {"tp": 1, "pp": 2, "ep": 4}
+    workload = {"gpus": 48, "copies": 2, "model": model, "parallel": parallel, "global_batch": 48}
+    campaign = small_campaign(60, workload, gpus_per_server=6)
+    job = place_job(campaign.workloads[0], campaign.cluster)
+    for traffic in (job.send_forward, job.all_to_all, *(one.traffic for one in job.all_reduce)):
+        copy = np.hstack([traffic.senders, traffic.receivers]) // 24
+        assert (copy == copy[:, :1]).all()
+        assert copy.max() == 1
+    assert [4, 5, 6, 7] in job.all_to_all.senders.tolist()
+    assert (0, 4) in pairs(job.all_reduce[-1].traffic)
+
+
+def test_the_shuffle_is_fixed_and_keeps_servers_whole():
+    cluster = workload_and_cluster(64, TINY, {})[1]
+    servers = placement(cluster, 0).reshape(8, 8)
+    assert (servers == servers[:, :1] + np.arange(8)).all()
+    assert (servers[:, 0] // 8).tolist() == [7, 4, 3, 2, 6, 0, 5, 1]
+    assert placement(cluster, 1).tolist() != servers.ravel().tolist()
+
+
+def test_overlap_hides_communication_only_behind_computation():
+    model = {**TINY, "experts": 16, "top_k": 2}
+    job = place_job(*workload_and_cluster(16, model, {"ep": 16}, ep_overlap=1, dp_overlap=1))
+    compute_s, all_to_alls = job.compute_s.sum(), job.all_to_alls.sum()
+    assert step_time_s(job, 1e-4, 0, 0, 1e-6) == pytest.approx(compute_s)
+    assert step_time_s(job, 0, 0, 0, 1.0) == pytest.approx(all_to_alls)

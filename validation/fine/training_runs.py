@@ -1,0 +1,138 @@
+"""Predict published training runs, with `gpu_tflops` calibrated on the first row of each group.
+
+Computation and the pipeline bubble decide these times, so they check the workload model and say
+little about the network. The column for an infinitely fast fabric shows how little.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.graph import Graph
+from fabricsearch.simulate.fine.stage import FineStage
+from fabricsearch.simulate.workload.compose import step_time_s
+from fabricsearch.simulate.workload.job import place_job
+from validation.fine.cases import network_and_ports, small_campaign, textbook
+
+TOLERANCE = 0.10
+
+
+class Run(NamedTuple):
+    name: str
+    measured_s: float
+    gpus: int
+    workload: dict
+    family: str = "rail-optimized"
+
+
+class Group(NamedTuple):
+    """Runs on one machine. `radix` counts a switch's ports as if all were 400G."""
+
+    runs: list
+    nic_gbps: int
+    scale_up_gbps: int
+    radix: int
+    routing: str
+
+
+def _gpt(layers, hidden, pp, virtual_stages, batch, **more):
+    model = {"layers": layers, "hidden": hidden, "seq_len": 2048}
+    parallel = {"tp": 8, "pp": pp, "virtual_stages": virtual_stages}
+    return {"model": model, "parallel": parallel, "global_batch": batch, **more}
+
+
+def _llama(gpus, tflops):
+    """The source gives FLOP/s, for 16M tokens of 6 FLOPs a weight. 126 layers fill 128 chunks."""
+    model = {"layers": 126, "hidden": 16384, "seq_len": 8192, "ffn_hidden": 53248, "gated": True}
+    model |= {"kv_ratio": 8 / 128, "vocab": 128_000}
+    parallel = {"tp": 8, "pp": 16, "virtual_stages": 8, "order": ["tp", "pp", "dp"]}
+    workload = {"model": model, "parallel": parallel, "global_batch": 2048, "recompute": "none"}
+    workload |= {"gradient_bytes": 4, "flows_per_pair": 16, "dp_overlap": 1}
+    step_s = 6 * 405e9 * 2**24 / (gpus * tflops * 1e12)
+    return Run(f"Llama 3 405B, {gpus:,} GPUs", step_s, gpus, workload, "pods")
+
+
+def _deepseek(name, measured_s, family):
+    model = {"layers": 61, "hidden": 7168, "seq_len": 4096, "ffn_hidden": 18432, "gated": True}
+    model |= {"vocab": 129_280, "experts": 256, "top_k": 8, "expert_hidden": 2048, "moe_layers": 58}
+    workload = {"model": model, "parallel": {"pp": 16, "ep": 64}, "global_batch": 15360}
+    workload |= {"token_bytes": 1.5, "ep_overlap": 1}
+    return Run(f"DeepSeek-V3, {name}", measured_s, 2048, workload, family)
+
+
+# Wider layers run nearer the peak, so the model of middling width comes first.
+_SELENE = [
+    Run("Selene 530B, 280 GPUs", 37.83, 280, _gpt(105, 20480, 35, 3, 280)),
+    Run("Selene 175B, 64 GPUs", 13.75, 64, _gpt(96, 12288, 8, 3, 64)),
+    Run("Selene 1T, 512 GPUs", 71.49, 512, _gpt(128, 25600, 64, 1, 512)),
+    Run("Selene 530B, 2,240 GPUs", 39.15, 2240, _gpt(105, 20480, 35, 3, 2240)),
+]
+_MEGASCALE = [
+    Run(f"MegaScale, {n:,} GPUs", s, n, _gpt(96, 12288, 8, 6, 6144, dp_overlap=1, tp_overlap=1))
+    for n, s in ((3072, 23.66), (6144, 12.21), (8192, 9.56), (12288, 6.34))
+]
+_DEEPSEEK = [
+    _deepseek("eight planes", 19.926, "rail-only"),
+    _deepseek("multi-rail", 19.946, "rail-optimized"),
+]
+GROUPS = {
+    "selene": Group(_SELENE, 200, 2400, 20, "spray"),
+    "megascale": Group(_MEGASCALE, 200, 2400, 64, "ecmp"),
+    "llama": Group([_llama(8192, 430), _llama(16384, 400)], 400, 3600, 64, "ecmp"),
+    "deepseek": Group(_DEEPSEEK, 400, 1600, 64, "spray"),
+}
+
+
+def pods(gpus):
+    """16 GPUs a rack switch, in non-blocking pods of 192 racks that are joined at 1:7."""
+    racks, planes, uplinks = gpus // 16, 16, 192 // 7
+    middle = gpus + racks
+    top = middle + -(-racks // 192) * planes
+    rows = [(gpu, gpus + gpu // 16) for gpu in range(gpus)]
+    rows += [
+        (gpus + r, middle + r // 192 * planes + p) for r in range(racks) for p in range(planes)
+    ]
+    rows += [(switch, top + up) for switch in range(middle, top) for up in range(uplinks)]
+    a, b = np.array(rows, np.int32).T.copy()
+    return Graph(gpus, top + uplinks - gpus, a, b, np.full_like(a, 400), np.ones_like(a))
+
+
+def predict(group, run, tflops):
+    """The step's time on the run's fabric, and on an infinitely fast one."""
+    cluster = {"gpu_tflops": tflops, "scale_up_gbps": group.scale_up_gbps, "scattered_share": 0}
+    nics = ((1, group.nic_gbps),)
+    campaign = small_campaign(run.gpus, run.workload, group.radix, group.routing, nics, **cluster)
+    graph = pods(run.gpus) if run.family == "pods" else textbook(run.family, campaign).graph
+    times = FineStage(campaign).times(*network_and_ports(graph, campaign), "0", [[]])
+    ideal_s = step_time_s(place_job(campaign.workloads[0], campaign.cluster))
+    return times.workloads[0].packed_s, ideal_s
+
+
+def calibrated_tflops(group):
+    first, tflops, ratio = group.runs[0], 200.0, 0.0
+    while abs(ratio - 1) > 2e-4:
+        ratio = predict(group, first, tflops)[0] / first.measured_s
+        tflops *= ratio
+    return tflops
+
+
+def predictions(group):
+    """Rows of the run, the calibrated rate, the predicted time and the time with no fabric."""
+    tflops = calibrated_tflops(group)
+    return [(run, tflops, *predict(group, run, tflops)) for run in group.runs]
+
+
+def main():
+    print("Run | TFLOP/s | Measured, s | Fine, s | Error | Infinitely fast fabric, s")
+    worst = 0.0
+    for group in GROUPS.values():
+        for run, tflops, fine_s, ideal_s in predictions(group):
+            error = fine_s / run.measured_s - 1
+            worst = max(worst, abs(error))
+            times = f"{run.measured_s:.2f} | {fine_s:.2f} | {error:+.1%} | {ideal_s:.2f}"
+            print(f"{run.name} | {tflops:.0f} | {times}", flush=True)
+    raise SystemExit(worst > TOLERANCE)
+
+
+if __name__ == "__main__":
+    main()
