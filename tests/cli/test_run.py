@@ -51,6 +51,8 @@ def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command)
     assert (
         command("export", out, best.key[:8], "--format", "bom", "--out", tmp_path / "b").status == 0
     )
+    assert Saved(out).design("cheapest") == Saved(out).front().members[0].design
+    assert command("explain", out, "knee").status == 0
     assert len(Saved(out).frame("screen")) == 100
 
     own = command("score", out, "fat-tree:3.2T:2x200G", "--stage", "fine", "--json").json

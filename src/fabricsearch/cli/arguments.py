@@ -28,8 +28,8 @@ DesignArgument = Annotated[
     str,
     typer.Argument(
         metavar="DESIGN",
-        help="A textbook name, a cable list (.csv), a JSON file with a result or its design, or the"
-        " first digits of a saved result's key, alone or as FOLDER/KEY or ID/KEY.",
+        help="A textbook name, a cable list (.csv), a JSON file with a result or its design, or a"
+        " saved result: its key's first digits or a role such as knee, perhaps after FOLDER/.",
     ),
 ]
 IdArgument = Annotated[str, typer.Argument(metavar="ID", help="A campaign on the service.")]
@@ -38,7 +38,8 @@ SourceArgument = Annotated[
 ]
 StageOption = Annotated[StageName, typer.Option(help="The quick screen, or the fine re-check.")]
 
-_KEY = re.compile(r"(?:(.+)/)?([0-9a-fA-F]{4,32})")
+_ROLES = "cheapest|fastest|most-resilient|knee|cheapest-that-survives-any-switch"
+_KEY = re.compile(rf"(?:(.+)/)?([0-9a-f]{{4,32}}|{_ROLES})", re.IGNORECASE)
 
 
 def remote(campaign_id: str) -> "Remote":
@@ -80,9 +81,7 @@ def open_design(argument: str, campaign: "Campaign", source: "Source | None") ->
     if (key := _KEY.fullmatch(argument)) and not Path(argument).is_file():
         holder = open_source(key[1]) if key[1] else source
         if holder is None:
-            raise InputError(
-                f"{argument} looks like a key. Name its results too: FOLDER/{argument}."
-            )
+            raise InputError(f"{argument} names a saved result. Say whose: FOLDER/{argument}.")
         return holder.design(key[2])
     design = read_design(argument, campaign)
     return source.complete(design) if source else design

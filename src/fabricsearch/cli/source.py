@@ -1,5 +1,6 @@
 """One campaign's records, wherever they are: on a service, in a run's folder or in an archive."""
 
+import string
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
@@ -60,14 +61,23 @@ class Source(ABC):
         return Overview(self.input(), self.status(), replace(front, members=members), own)
 
     def design(self, key: str) -> Design:
-        """The whole design whose key begins with these digits."""
-        return self.complete(self._find(key.lower()).design)
+        """The whole design whose key begins with these digits, or of a role such as `knee`."""
+        is_key = set(key) <= set(string.hexdigits)
+        return self.complete((self._find if is_key else self._finalist)(key.lower()).design)
 
     def complete(self, design: Design) -> Design:
         """The design with its text filled in, if it is a cable list that is named by its hash."""
         if isinstance(design, CableList) and not design.csv:
             return CableList(csv=self.cable_list(design.sha256))
         return design
+
+    def _finalist(self, role: str) -> Result:
+        from fabricsearch.report.shortlist import shortlist
+
+        for finalist in shortlist(self.front().members):
+            if role.replace("-", " ") in finalist.roles:
+                return finalist.result
+        raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")
 
     def _find(self, start: str) -> Result:
         """Keys that people type come from a front, so the long search comes last."""

@@ -11,8 +11,11 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.needs import Needs
 from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.simulate.result import SIMULATOR, Result
+
+_NEEDS = msgspec.msgpack.Decoder(Needs)
 
 # A field that is not listed here, such as one added later, is taken to change the scores.
 _NOT_IN_SCORES = (
@@ -21,6 +24,7 @@ _NOT_IN_SCORES = (
     "search.",
     "limits.max_",
     "limits.survive_any_switch",
+    "cluster.host_gbps",  # Only where it cannot bind: see `_host_is_no_matter`.
     "cluster.servers_per_rack",
     "cluster.racks_per_row",
     "cluster.rack_pitch_m",
@@ -66,7 +70,17 @@ def _holds(result: Result, requote: Requote) -> bool:
         result.outcome == "scored"
         and result.simulator == SIMULATOR[result.stage]
         and not (result.gpus_cut_off and requote.new.limits.survive_any_switch)
+        and _host_is_no_matter(result, requote)
         and (result.source != "textbook" or requote.new.search.start_from_known)
+    )
+
+
+def _host_is_no_matter(result: Result, requote: Requote) -> bool:
+    """A quote with a faster NIC raises the default host link, which matters only if it was full."""
+    old_gbps, new_gbps = requote.old.cluster.host_gbps, requote.new.cluster.host_gbps
+    return old_gbps == new_gbps or all(
+        sum(gbps * count for gbps, count in ports) <= min(old_gbps, new_gbps)
+        for ports, _ in _NEEDS.decode(result.needs).gpus
     )
 
 
