@@ -90,6 +90,7 @@ def main():
     parser.add_argument("--at", type=float, help="the Unix time at which to begin")
     parser.add_argument("--evaluations", type=int, default=100_000, help="in each busy campaign")
     parser.add_argument("--screen-s", type=float, default=0.1, help="a screen's mean time")
+    parser.add_argument("--fine-s", type=float, default=2, help="a re-check's mean time")
     options = parser.parse_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

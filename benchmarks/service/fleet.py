@@ -17,7 +17,6 @@ from fabricsearch.service.worker.link import work
 
 SPREAD = 40
 KEY_SHARE = 0.1
-FINE_S = 5.0
 
 
 def screen_seconds(random, mean_s):
@@ -28,9 +27,14 @@ def screen_seconds(random, mean_s):
 class WaitingPool:
     """Adds each step's time to `busy_s`, by the second and the campaign's name."""
 
-    def __init__(self, processes, on_event, mean_s, busy_s):
+    def __init__(self, processes, on_event, options, busy_s):
         self.processes, self.capacity = processes, 2 * processes
-        self._on_event, self._mean_s, self._busy_s = on_event, mean_s, busy_s
+        self._on_event, self._busy_s = on_event, busy_s
+        self._mean_s = {
+            None: KEY_SHARE * options.screen_s,
+            "screen": (1 - KEY_SHARE) * options.screen_s,
+            "fine": options.fine_s,
+        }
         self._idle, self._steps, self._tasks = processes, deque(), {}
         self._random = Random()
         self._campaigns = {}
@@ -64,8 +68,7 @@ class WaitingPool:
             task, held, stage = self._steps.popleft()
             if self._tasks.get(task) is held:
                 self._idle -= 1
-                mean_s = {None: KEY_SHARE * self._mean_s, "screen": (1 - KEY_SHARE) * self._mean_s}
-                seconds = held[1] * screen_seconds(self._random, mean_s.get(stage, FINE_S))
+                seconds = held[1] * screen_seconds(self._random, self._mean_s[stage])
                 asyncio.get_running_loop().call_later(
                     seconds, self._end, task, held, stage, seconds
                 )
@@ -92,7 +95,7 @@ async def _agents(cluster, agents, options, stop):
     busy_s = Counter()
 
     def make_pool(on_event):
-        return WaitingPool(options.evaluators, on_event, options.screen_s, busy_s)
+        return WaitingPool(options.evaluators, on_event, options, busy_s)
 
     config = cluster.worker_config(options.evaluators)
     tasks = [asyncio.create_task(work(config, make_pool)) for _ in range(agents)]
