@@ -75,7 +75,7 @@ async def keep_running(module: str, config: msgspec.Struct, lock: int) -> None:
     pause_s = 0.0
     while True:
         began = time.monotonic()
-        child = spawn([sys.executable, "-m", module], lock, stdin=msgspec.json.encode(config))
+        child = spawn([sys.executable, "-P", "-m", module], lock, stdin=msgspec.json.encode(config))
         try:
             await _ended(child)
         finally:

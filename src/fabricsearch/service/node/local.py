@@ -151,7 +151,7 @@ def _launch(folder: Path, name: str, *arguments: str) -> int:
     _log_path(folder, name).parent.mkdir(exist_ok=True)
     with _log_path(folder, name).open("ab") as log:
         return subprocess.Popen(
-            [sys.executable, "-m", "fabricsearch", *arguments],
+            [sys.executable, "-P", "-m", "fabricsearch", *arguments],
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
