@@ -42,7 +42,7 @@ def workloads(gpus):
         "top_k": 2,
     }
     everyone = {"layers": 1, **narrow, "experts": gpus, "top_k": 8, "seq_len": 2**18 // gpus}
-    reduce = {**one_layer, "parallel": {"tp": 8}, "gradient_bytes": 8}
+    reduce = {**one_layer, "parallel": {"tp": 8}, "gradient_bytes": 8 if gpus == 64 else 3}
     return {
         "all-to-all": ({**one_layer, "model": everyone, "parallel": {"ep": gpus}}, None),
         "ring all-reduce": (reduce, 0),

@@ -46,7 +46,9 @@ class RoutedFabric:
         self.ends = EndRouter(ports, distance)
         self.paths = shortest_paths(network, distance)
         self.hop_latency_s = cluster.hop_latency_us / 1e6
-        within = [cluster.scale_up_gbps] * 2 + [cluster.host_gbps] * 2
+        # A host link that cannot bind must not change a bit, or a new quote could not reuse scores.
+        host_gbps = min(cluster.host_gbps, ports.gbps.sum(axis=1).max())
+        within = [cluster.scale_up_gbps] * 2 + [host_gbps] * 2
         gpu_gbps = np.hstack([np.tile(within, (len(ports.gbps), 1)), ports.gbps.repeat(2, axis=1)])
         self.bytes_per_s = np.append(self.paths.links.gbps, gpu_gbps) * BYTES_PER_S_PER_GBPS
         self.gpus, self.links = len(ports.leaf), len(self.paths.links.head)
