@@ -164,7 +164,8 @@ class Campaigns(Readers):
         if used_bytes > FULL_SHARE * quota_bytes or free_bytes < LEAST_FREE_BYTES:
             raise StoreFull(
                 f"the store is nearly full ({used_bytes / 1e9:.1f} of {quota_bytes / 1e9:.1f} GB"
-                f" used, {free_bytes / 1e9:.1f} GB free on disk): archive or delete a campaign"
+                f" used, {free_bytes / 1e9:.1f} GB free on disk): archive or delete a campaign,"
+                " or free disk space"
             )
 
     async def _change(
