@@ -10,6 +10,8 @@ import msgspec
 from fabricsearch.store.base import StoreFull, Unavailable
 from fabricsearch.store.tls import Tls
 
+CONNECT_S = 1.5
+"""Bounds the wait for a machine that is cut off, however long a slow disk has made deadlines."""
 _NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
 """Makes a member that has no leader refuse at once, before it proposes anything."""
 _REFUSED_UNTRIED = ("no leader", "not supported for learner", "too many requests")
@@ -72,7 +74,7 @@ class Gateway:
         connector = aiohttp.TCPConnector(ssl=tls.client_context() if tls else True, limit=0)
         self.session = aiohttp.ClientSession(
             connector=connector,
-            timeout=aiohttp.ClientTimeout(),
+            timeout=aiohttp.ClientTimeout(connect=CONNECT_S),
             read_bufsize=2**20,
             headers=_NEEDS_LEADER,
         )
@@ -98,7 +100,7 @@ class Gateway:
                 self.session.post(url, data=msgspec.json.encode(request)) as reply,
             ):
                 body = await reply.read()
-        except aiohttp.ClientConnectorError as error:
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
             raise NotSent(f"etcd is out of reach: {error}") from error
         except TimeoutError as error:
             raise Unavailable(f"no answer from {url} in {timeout_s:.1f} s") from error
