@@ -32,6 +32,7 @@ LEVELS = {
     "niche_kind": (0, 1, 2, 3),
     "reward_gap": (0.3, 2),
     "candidates": (1, 2, 4),
+    "thrift": (0.02, 0.06),
     "inherit": (0, 1),
 }
 

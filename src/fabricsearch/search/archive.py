@@ -49,7 +49,7 @@ class Archive:
 
     def add(self, genome: Genome, scores: Point) -> float | None:
         """Take in a scored genome. Returns its gap to the front if it was kept."""
-        cost, time, fragility = point = _in_tolerances(scores)
+        cost, time, fragility = point = _in_tolerances(scores, self._tuning.thrift)
         name = _niche(genome, self._tuning.niche_kind)
         niche = self._niches.get(name) or self._niches.setdefault(name, Niche([]))
         rivals, beaten, children = niche.members, False, 0.0
@@ -157,12 +157,13 @@ def crowding(points: Points) -> Points:
     return distances
 
 
-def _in_tolerances(scores: Point) -> Point:
+def _in_tolerances(scores: Point, thrift: float) -> Point:
     cost, step_time_s, fragility = scores
+    cost = math.log(cost + 1e-9) / MATCH.cost
     return (
-        math.log(cost + 1e-9) / MATCH.cost,
-        math.log(step_time_s) / MATCH.step_time,
-        fragility / MATCH.resilience,
+        cost,
+        math.log(step_time_s) / MATCH.step_time + thrift * cost,
+        fragility / MATCH.resilience + thrift * cost,
     )
 
 

@@ -68,7 +68,10 @@ class Proposer:
                     self._surrogate.learn(
                         trail[1],
                         -math.log1p(
-                            max(0, self._archive.gap(_in_tolerances(point)) + 0.3)
+                            max(
+                                0,
+                                self._archive.gap(_in_tolerances(point, self._tuning.thrift)) + 0.3,
+                            )
                             / self._tuning.reward_gap
                         )
                         - 0.5 * (gap is None)

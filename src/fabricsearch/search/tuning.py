@@ -23,6 +23,7 @@ class Tuning(NamedTuple):
     reward_gap: float = 0.5
     candidates: int = 1
     rate: float = 0.3
+    thrift: float = 0.03
     inherit: float = 0
 
 
