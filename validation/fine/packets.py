@@ -1,6 +1,8 @@
 """Hold the fine stage against ns-3, packet by packet, on the same tasks, flows and paths.
 
-Needs g++ and Debian's libns3-dev. Each case takes about a minute of one core.
+NICs take turns between connections. Switches are first in, first out, with no congestion control,
+unless `--fair` gives them the equal shares that congestion control aims at.
+Needs g++ and Debian's libns3-dev. Each case takes one to five minutes of one core.
 """
 
 import argparse
@@ -31,7 +33,7 @@ class Row(NamedTuple):
 
 
 def workloads(gpus):
-    """Each with its shuffle. The sizes come to a few GB, which is what ns-3 can do in a minute."""
+    """Each with its shuffle. The sizes come to a few GB, which ns-3 can do in minutes."""
     narrow = {"hidden": 1024, "seq_len": 1024, "vocab": 1024}
     one_layer = {"model": {"layers": 1, **narrow}, "global_batch": gpus}
     experts = {
@@ -76,14 +78,14 @@ def build_driver(folder):
     return driver
 
 
-def packets_s(case, driver):
+def packets_s(case, driver, fair=False):
     """The time at which the case's last task ends in ns-3."""
-    text = "\n".join(" ".join(map(str, line)) for line in _driver_input(case))
+    text = "\n".join(" ".join(map(str, line)) for line in _driver_input(case, fair))
     ends = subprocess.run([driver], input=text, stdout=subprocess.PIPE, text=True, check=True)
     return max(map(float, ends.stdout.split()))
 
 
-def _driver_input(case):
+def _driver_input(case, fair):
     """A link's delay and one packet's time on it add up to the campaign's latency of a hop."""
     nodes, cables, connections, transfers = {}, {}, [], []
     for flows in flows_of_transfers(case):
@@ -98,7 +100,7 @@ def _driver_input(case):
             connections.append([nodes[flow.hops[0][0].tail], len(path), *path])
     plan, hop_ns = case.plan, 1000 * case.campaign.cluster.hop_latency_us
     yield len(nodes), len(cables), len(connections), len(transfers), len(plan.size), WINDOW_BYTES
-    yield [int(kind == "gpu") for kind, _ in nodes]
+    yield [int(fair or kind == "gpu") for kind, _ in nodes]
     for a, b, gbps, _, scale_up in cables:
         yield a, b, gbps * 10**9, 0 if scale_up else round(hop_ns - PACKET_BITS / gbps)
     yield from connections
@@ -108,14 +110,14 @@ def _driver_input(case):
         yield plan.transfer[task], plan.size[task], plan.steps[task], len(followers), *followers
 
 
-def compare(driver, gpus, traffic, family):
+def compare(driver, fair, gpus, traffic, family):
     """The collective's time, or for a whole step its exposed communication."""
     workload, shuffle = workloads(gpus)[traffic]
     campaign = small_campaign(gpus, workload, radix=8 if gpus == 64 else 16)
     case = Case(campaign, textbook(family, campaign).graph, shuffle)
     if traffic == "all-to-all":
         case.only(ALL_TO_ALL)
-    times_s = case.fine_s() - case.least_s, packets_s(case, driver) - case.least_s
+    times_s = case.fine_s() - case.least_s, packets_s(case, driver, fair) - case.least_s
     return Row(gpus, traffic, family, *times_s)
 
 
@@ -133,13 +135,14 @@ def main():
     parser.add_argument("--gpus", type=int, nargs="+", default=[64, 256])
     parser.add_argument("--traffic", nargs="+", default=list(workloads(64)))
     parser.add_argument("--families", nargs="+", default=FAMILIES)
+    parser.add_argument("--fair", action="store_true", help="fair queues in switches too")
     parser.add_argument("--workers", type=int, default=4)
     options = parser.parse_args()
     cases = zip(*product(options.gpus, options.traffic, options.families), strict=True)
     rows = []
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(options.workers) as pool:
         print("GPUs | Traffic | Wiring | Fine, ms | ns-3, ms | Error")
-        for row in pool.map(partial(compare, build_driver(folder)), *cases):
+        for row in pool.map(partial(compare, build_driver(folder), options.fair), *cases):
             rows.append(row)
             times = f"{row.fine_s * 1e3:.3f} | {row.packets_s * 1e3:.3f}"
             print(*row[:3], times, f"{row.fine_s / row.packets_s - 1:+.1%}", sep=" | ", flush=True)

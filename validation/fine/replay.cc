@@ -2,7 +2,7 @@
 //
 // Standard input, all separated by white space:
 //   nodes links connections transfers tasks window_bytes
-//   for each node:        1 for a GPU, or else 0
+//   for each node:        1 if its ports take turns between connections, or else 0
 //   for each link:        node node bits_per_second delay_ns
 //   for each connection:  first_node hops link...
 //   for each transfer:    messages (connection bytes)...
@@ -89,7 +89,7 @@ struct Task {
 
 NodeContainer nodes;
 std::vector<Ptr<PathRouting>> routing;
-std::vector<bool> is_gpu;
+std::vector<bool> is_fair;
 std::vector<NetDeviceContainer> links;
 std::vector<Connection> connections;
 std::vector<std::vector<std::pair<int, double>>> transfers;
@@ -167,7 +167,7 @@ void ReadNodes(int count) {
   stack.SetIpv6StackInstall(false);
   stack.Install(nodes);
   for (int node = 0; node < count; node++) {
-    is_gpu.push_back(Read());
+    is_fair.push_back(Read());
     routing.push_back(CreateObject<PathRouting>());
     nodes.Get(node)->GetObject<Ipv4>()->SetRoutingProtocol(routing.back());
     Ptr<Socket> listener = Socket::CreateSocket(nodes.Get(node), TcpSocketFactory::GetTypeId());
@@ -178,12 +178,11 @@ void ReadNodes(int count) {
   }
 }
 
-// A GPU's port takes turns between connections, as a NIC does. A switch's port is first in, first
-// out, with acknowledgements ahead of data.
+// A port that does not take turns is first in, first out, with acknowledgements ahead of data.
 void InstallQueue(Ptr<NetDevice> device) {
   TrafficControlHelper queue;
   StringValue endless("10000000p"), never("100s");
-  if (is_gpu[device->GetNode()->GetId()]) {
+  if (is_fair[device->GetNode()->GetId()]) {
     queue.SetRootQueueDisc("ns3::FqCoDelQueueDisc", "MaxSize", endless, "Target", never, "Interval",
                            never, "Flows", UintegerValue(1 << 30));
   } else {

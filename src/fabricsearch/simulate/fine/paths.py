@@ -35,7 +35,7 @@ class Paths(NamedTuple):
 
 
 class Bundles(NamedTuple):
-    """`flows[i]` flows between two different leaves each carry `share[i]` of a message. Sorted by target."""
+    """`flows[i]` flows from one leaf to another each carry `share[i]` of a message. By target."""
 
     source: Indices
     target: Indices
