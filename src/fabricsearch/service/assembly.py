@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
 from fabricsearch.service.breeder.processes import BreederProcesses
@@ -25,6 +25,7 @@ class Server(NamedTuple):
     campaigns: Campaigns
     hub: Hub
     counters: Counters
+    home_of: Callable[[str], str | None]
 
 
 @contextlib.asynccontextmanager
@@ -44,6 +45,8 @@ async def running(
         with sole_error():
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(context.clock.run()), group.create_task(steward.run())]
-                yield Server(campaigns, Hub(context, steward, errands), context.counters)
+                yield Server(
+                    campaigns, Hub(context, steward, errands), context.counters, steward.home_of
+                )
                 for task in tasks:
                     task.cancel()

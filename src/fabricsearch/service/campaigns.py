@@ -16,9 +16,11 @@ from fabricsearch.service.errands import Errands
 from fabricsearch.service.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cable_lists import stored_form
+from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.imports import Import
 from fabricsearch.service.log.records import Assignment, Control, Header, changed, decode, encode
 from fabricsearch.service.log.writes import PAUSE_S, landed
+from fabricsearch.service.reader.index import Wanted
 from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.view import View
 from fabricsearch.simulate.result import SIMULATOR, Result, Stage
@@ -81,13 +83,13 @@ class Campaigns(Readers):
         """The design's result as JSON. If it is new, a worker scores it and it is saved first."""
         header = await self._header(team, campaign)
         design = await stored_form(self._store, campaign, header.exists(campaign), design)
-        index = self._index(campaign)
-        if found := await index.by_design(stage, design):
+        view = await self._fresh_view(team, campaign)
+        if found := await self._find(view, Wanted.design(stage, design)):
             return found
         key = await self._errands.run(campaign, header, Task(stage, design, "user"))
-        if key and (found := await index.by_key(stage, key)):
+        await view.refresh()
+        if key and (found := await self._find(view, Wanted.key(stage, key))):
             return found
-        await self._fresh_view(team, campaign)
         raise Conflict(f"campaign {campaign} takes no more results")
 
     async def extend(self, team: str | None, campaign: str, budget: int) -> Status:
@@ -99,7 +101,7 @@ class Campaigns(Readers):
             if budget == control.budget and control.state in ("running", "done"):
                 return None
             if control.archived:
-                raise Conflict(f"campaign {campaign} is archived")
+                raise Archived(campaign)
             if budget < control.budget:
                 raise Conflict(f"campaign {campaign} already has a budget of {control.budget:,}")
             version = control.version + 1
@@ -192,14 +194,13 @@ class Campaigns(Readers):
             return True
         if control.state == "running":
             raise Conflict(f"campaign {campaign} is still running: cancel it or let it finish")
-        repacked = Guard(layout.named(layout.BREEDERS, campaign), None)
-        if (await self._store.read(Span(repacked.key))).spans[0]:
+        if not control.repacked:
             return False
         summary, guards = await view.write_summary()
         if view.tally.position > upto:
             raise Conflict(f"campaign {campaign} has results after position {upto}: archive again")
         put = (guards[0].key, encode(changed(control, summary=summary, archived=True)))
-        archiving = Transaction([repacked, *guards], [put], [layout.batches(campaign)])
+        archiving = Transaction(guards, [put], [layout.batches(campaign), layout.index(campaign)])
         return view.control == control and await landed(self._store, archiving)
 
 

@@ -15,6 +15,7 @@ from fabricsearch.service.log.records import Control, Progress, changed, decode,
 from fabricsearch.service.log.repack import repack
 from fabricsearch.service.log.writes import PAUSE_S, landed, until_answered
 from fabricsearch.service.protocol import Ask, Tasks, ToBreeder
+from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, read_header
 from fabricsearch.service.timing import wait
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
@@ -134,16 +135,18 @@ class BreederShell:
         return await landed(self._store, Transaction([self._fence, *guards], puts))
 
     async def _put_away(self, view: View) -> bool:
-        """Repack, write the summary and give the campaign up, unless it changes meanwhile."""
+        """Repack, index, summarise and give the campaign up, unless it changes meanwhile."""
         control, gate = view.control, view.cursor.control_guard
         guards = [self._fence, gate]
         for partition in range(view.header.partitions):
             if not await repack(self._store, self._campaign, partition, guards):
                 return False
+        if not await Index(self._store, self._campaign, view.header.partitions).write(guards):
+            return False
         summary, _ = await view.write_summary()
         progress = replace(self._progress, counts=view.tally.counts(), rechecks_pending=0)
         puts = [
-            (gate.key, encode(changed(control, summary=summary))),
+            (gate.key, encode(changed(control, summary=summary, repacked=True))),
             (self._progress_key, encode(progress)),
         ]
         return await landed(self._store, Transaction(guards, puts, [Span(self._fence.key)]))

@@ -22,6 +22,9 @@ PAGE_ROWS = 2048
 class Archived(Conflict):
     """The results are no longer in the store."""
 
+    def __init__(self, campaign: str) -> None:
+        super().__init__(f"campaign {campaign} is archived: only its fronts are kept here")
+
 
 class Source:
     """A batch whose lines are decompressed only if someone wants one."""
@@ -156,7 +159,7 @@ class Cursor:
         [entry] = entries
         self.control, self.control_guard = decode(entry, Control), Guard(entry.key, entry.value)
         if self.control.archived:
-            raise Archived(f"campaign {self.campaign} is archived: only its fronts are kept here")
+            raise Archived(self.campaign)
 
     def _release(self, complete_to: int) -> Page:
         positions = self._held.rows["position"]

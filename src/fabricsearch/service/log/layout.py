@@ -50,6 +50,14 @@ def blob(campaign: str, sha256: str) -> bytes:
     return data(campaign) + named(b"o/", sha256) + b"/"
 
 
+def index_shard(campaign: str, number: int) -> bytes:
+    return data(campaign) + b"x/%02x" % number
+
+
+def index(campaign: str) -> Span:
+    return prefix(data(campaign) + b"x/")
+
+
 def batches(campaign: str) -> Span:
     return prefix(data(campaign) + b"b/")
 

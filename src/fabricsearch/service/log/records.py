@@ -85,6 +85,8 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     finished_at: float | None = None
     summary: str | None = None
     """The hash of a blob that holds its counts and fronts, as of when it was repacked."""
+    repacked: bool = False
+    """Whether the summary and the stored index cover all but users' own results."""
     archived: bool = False
 
 

@@ -1,6 +1,6 @@
 """Who is alive, and who should own what. Every server works this out for itself."""
 
-import zlib
+import hashlib
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -59,7 +59,7 @@ def plan_partitions(owners: Sequence[str], live: Sequence[str]) -> list[str]:
     """An owner for each partition: as even as can be, with the fewest moves."""
     held = Counter(owners)
     share, extra = divmod(len(owners), len(live))
-    richest_first = sorted(live, key=lambda owner: (-held[owner], _spread(owner)))
+    richest_first = sorted(live, key=lambda owner: (-held[owner], spread(owner)))
     room = {owner: share + (rank < extra) for rank, owner in enumerate(richest_first)}
     kept: list[str | None] = []
     for owner in owners:
@@ -81,11 +81,11 @@ def plan_campaigns(owners: Mapping[str, str], able: Mapping[str, Sequence[str]])
         if owner not in able[campaign]:
             free = [server for server in able[campaign] if held[server] < CAMPAIGNS_A_SERVER]
             if free:
-                plan[campaign] = min(free, key=lambda s: (held[s], _spread(s + campaign)))
+                plan[campaign] = min(free, key=lambda s: (held[s], spread(s + campaign)))
                 held[plan[campaign]] += 1
     return plan
 
 
-def _spread(text: str) -> int:
+def spread(text: str) -> bytes:
     """Breaks ties without favouring the servers of one node."""
-    return zlib.crc32(text.encode())
+    return hashlib.blake2b(text.encode(errors="replace"), digest_size=8).digest()

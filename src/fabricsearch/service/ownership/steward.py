@@ -13,7 +13,7 @@ from fabricsearch.service.log.records import Head, Presence, encode
 from fabricsearch.service.log.writes import PAUSE_S
 from fabricsearch.service.ownership.directory import Directory, Post, read_directory
 from fabricsearch.service.ownership.owned import Owned
-from fabricsearch.service.ownership.plan import Liveness, plan_campaigns, plan_partitions
+from fabricsearch.service.ownership.plan import Liveness, plan_campaigns, plan_partitions, spread
 from fabricsearch.service.partition.shell import PartitionShell
 from fabricsearch.service.protocol import Routes
 from fabricsearch.service.timing import wait
@@ -44,6 +44,7 @@ class Steward:
         self._liveness = Liveness()
         self._watched_s = self._watched_at = 0.0
         self._routes_sent_at = 0.0
+        self._live_urls: list[str] = []
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -54,6 +55,14 @@ class Steward:
                     await asyncio.sleep(PAUSE_S)
                 else:
                     await wait(self.hurry, ROUND_S)
+
+    def home_of(self, campaign: str) -> str | None:
+        """The URL of the live server that is best asked about a campaign, unless it is this one.
+
+        Any server can answer, but only by following the campaign's log, which one does for all.
+        """
+        url = max(self._live_urls, key=lambda url: spread(url + campaign), default=None)
+        return None if url == self._context.settings.url else url
 
     async def _round(self, group: asyncio.TaskGroup) -> None:
         settings, store, counters = (
@@ -76,6 +85,7 @@ class Steward:
         self._watched_at = now
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
         live = self._liveness.observe(heartbeats, self._watched_s)
+        self._live_urls = [directory.servers[owner][0].url for owner in live]
         if settings.owner not in live:
             return
         changes = self._takeovers(directory, live) + self._removals(directory)

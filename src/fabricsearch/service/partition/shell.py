@@ -17,8 +17,9 @@ from fabricsearch.store.base import Guard, Span, Transaction
 
 log = logging.getLogger(__name__)
 
-COMMIT_INTERVAL_S = 0.02
-"""The least time between commits. It sets the size of batches, and so the load on the store."""
+INTERVAL_S_A_WRITE = 0.006
+LONGEST_INTERVAL_S = 0.05
+"""The store's load goes with its writes, so a commit of many campaigns earns a longer pause."""
 
 
 class PartitionShell:
@@ -102,7 +103,8 @@ class PartitionShell:
         self._flush()
         counters.commits += 1
         counters.commit_seconds += loop.time() - began
-        await asyncio.sleep(began + COMMIT_INTERVAL_S - loop.time())
+        interval_s = min(len(transaction.puts) * INTERVAL_S_A_WRITE, LONGEST_INTERVAL_S)
+        await asyncio.sleep(began + interval_s - loop.time())
         return ours
 
     async def _commit(self, transaction: Transaction) -> bool:

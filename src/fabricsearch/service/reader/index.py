@@ -1,72 +1,125 @@
-"""Find a saved result by its key or its design."""
+"""Find a saved result by its key or its design.
 
-import zlib
+An index is pairs of numbers: a hash of a result's stage and its key or design, and the place of its
+batch. A running campaign's is built in memory. A repacked one's is in the store, in shards.
+"""
+
 from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.batch import design_column
+from fabricsearch.service.log.batch import SOURCES, design_column
 from fabricsearch.service.log.cursor import Cursor, Page
 from fabricsearch.service.log.lane import Lane
+from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.coalesced import Coalesced
-from fabricsearch.simulate.result import STAGES, Result, Stage
-from fabricsearch.store.base import Store
+from fabricsearch.simulate.result import STAGES, Stage
+from fabricsearch.store.base import Guard, Span, Store, Transaction
+
+SHARDS = 128
+_WORD = np.dtype("<u8")
+
+
+class Wanted(NamedTuple):
+    """One result of a stage: by its key, or by the very design with which it was saved."""
+
+    stage: Stage
+    hash: int
+    text: bytes
+    """Part of its line and of no other's, since a quote inside a string would be escaped."""
+
+    @classmethod
+    def key(cls, stage: Stage, key: str) -> "Wanted":
+        number = int.from_bytes(bytes.fromhex(key)[:8], "little")
+        return cls(stage, number ^ STAGES.index(stage), b'{"key":"%b","stage":' % key.encode())
+
+    @classmethod
+    def design(cls, stage: Stage, design: Design) -> "Wanted":
+        text = b',"design":%b,"needs":' % msgspec.json.encode(design)
+        return cls(stage, design_column(design) ^ STAGES.index(stage), text)
+
+    def among(self, lines: Sequence[bytes]) -> bytes | None:
+        return next((line for line in lines if self.text in line), None)
+
+
+def _hashes(page: Page) -> NDArray[np.uint64]:
+    """Two for each result."""
+    keys = np.ascontiguousarray(page.rows["key"]).view(_WORD)[::2]
+    hashes: NDArray[np.uint64] = np.stack([keys, page.rows["design"]], axis=1)
+    hashes ^= page.rows["stage"][:, None]
+    return hashes
+
+
+async def _fetch(store: Store, campaign: str, places: list[int], wanted: Wanted) -> bytes | None:
+    """A place stays good after repacking: the batch is then in the next one that exists."""
+    for place in places:
+        sequence, partition = divmod(place, 256)
+        [entries] = (await store.read(layout.lane(campaign, partition, sequence, 1))).spans
+        page = Page.of(Lane(campaign, partition, sequence).take(entries))
+        alike = (_hashes(page) == wanted.hash).any(axis=1)
+        alike &= page.rows["stage"] == STAGES.index(wanted.stage)
+        if found := wanted.among(page[alike].lines()):
+            return found
+    return None
 
 
 class Index:
-    """Keeps 20 bytes for each result: hashes that narrow it down to a batch, which is then read."""
+    """The index in memory, of all but users' own results, which a tally holds in full."""
 
     def __init__(self, store: Store, campaign: str, partitions: int) -> None:
         self._store = store
         self._campaign = campaign
         self._cursor = Cursor.at_start(store, campaign, partitions)
         self._refresh = Coalesced(self._catch_up)
-        self._key_hashes = array("I")
-        self._designs = array("Q")
+        self._hashes = array("Q")
         self._places = array("Q")
 
-    async def by_key(self, stage: Stage, key: str) -> bytes | None:
+    async def find(self, wanted: Wanted) -> bytes | None:
         """The result as JSON, if it was saved before this call."""
-        wanted = bytes.fromhex(key)
-        for page in await self._pages(self._key_hashes, zlib.crc32(wanted), stage):
-            if found := page[page.rows["key"] == np.void(wanted)]:
-                return found.lines()[0]
-        return None
-
-    async def by_design(self, stage: Stage, design: Design) -> bytes | None:
-        """The same, if it was saved with this very design."""
-        column = design_column(design)
-        for page in await self._pages(self._designs, column, stage):
-            for line in page[page.rows["design"] == column].lines():
-                if msgspec.json.decode(line, type=Result).design == design:
-                    return line
-        return None
-
-    async def _pages(self, column: "array[int]", value: int, stage: Stage) -> list[Page]:
-        """That stage's part of each batch that may hold the value."""
+        if found := await self._find_known(wanted):
+            return found
         await self._refresh()
-        pages = []
-        for index in np.flatnonzero(np.asarray(column) == value).tolist():
-            sequence, partition, its_stage = self._unpack(self._places[index])
-            if its_stage == stage:
-                span = layout.lane(self._campaign, partition, sequence, 1)
-                [entries] = (await self._store.read(span)).spans
-                page = Page.of(Lane(self._campaign, partition, sequence).take(entries))
-                pages.append(page[page.rows["stage"] == STAGES.index(stage)])
-        return pages
+        return await self._find_known(wanted)
+
+    async def write(self, guards: Sequence[Guard]) -> bool:
+        """Store it. The campaign has ended, so it is the same whoever writes it."""
+        await self._refresh()
+        pairs = np.stack([self._hashes, np.repeat(self._places, 2)], axis=1).astype(_WORD)
+        shards = (pairs[:, 0] % SHARDS).astype(np.uint8)
+        ends = np.cumsum(np.bincount(shards, minlength=SHARDS))
+        puts = [
+            (layout.index_shard(self._campaign, number), encode(part.tobytes()))
+            for number, part in enumerate(
+                np.split(pairs[np.argsort(shards, kind="stable")], ends[:-1])
+            )
+        ]
+        step = max(1, min(SHARDS // 2, 2**19 // max(len(value) for _, value in puts)))
+        for start in range(0, SHARDS, step):
+            if not await landed(self._store, Transaction(guards, puts[start : start + step])):
+                return False
+        return True
+
+    async def _find_known(self, wanted: Wanted) -> bytes | None:
+        hits = np.flatnonzero(np.asarray(self._hashes) == wanted.hash).tolist()
+        places = [self._places[hit // 2] for hit in hits]
+        return await _fetch(self._store, self._campaign, places, wanted)
 
     async def _catch_up(self) -> None:
         async for page in self._cursor.catch_up():
-            self._key_hashes.extend(map(zlib.crc32, page.rows["key"].tolist()))
-            self._designs.extend(page.rows["design"].tolist())
-            self._places.extend(
-                source.sequence << 16 | source.partition << 8 | stage
-                for source, stage in zip(page.sources, page.rows["stage"].tolist(), strict=True)
-            )
+            page = page[page.rows["source"] != SOURCES.index("user")]
+            self._hashes.frombytes(_hashes(page).tobytes())
+            self._places.extend(each.sequence * 256 + each.partition for each in page.sources)
 
-    @staticmethod
-    def _unpack(place: int) -> tuple[int, int, Stage]:
-        return place >> 16, place >> 8 & 0xFF, STAGES[place & 0xFF]
+
+async def find_in_store(store: Store, campaign: str, wanted: Wanted) -> bytes | None:
+    """Use the index that `Index.write` stored."""
+    [entries] = (await store.read(Span(layout.index_shard(campaign, wanted.hash % SHARDS)))).spans
+    pairs = np.frombuffer(b"".join(decode(each, bytes) for each in entries), _WORD).reshape(-1, 2)
+    return await _fetch(store, campaign, pairs[pairs[:, 0] == wanted.hash, 1].tolist(), wanted)

@@ -1,5 +1,6 @@
 """The reads that users make of their campaigns."""
 
+import contextlib
 from collections.abc import AsyncGenerator, Callable
 from functools import lru_cache
 
@@ -13,15 +14,15 @@ from fabricsearch.service.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import is_key
 from fabricsearch.service.log.blobs import read_blob
-from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.service.log.cursor import Archived, Cursor
 from fabricsearch.service.log.records import Control, Header, Progress, decode
-from fabricsearch.service.reader.index import Index
+from fabricsearch.service.reader.index import Index, Wanted, find_in_store
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View, read_header
 from fabricsearch.simulate.result import STAGES, Stage
 from fabricsearch.store.base import Span, prefix
 
-_VIEWS = 256
+_VIEWS = 128
 _INDEXES = 64
 
 _parsed: Callable[[bytes], Campaign] = lru_cache(64)(Campaign.model_validate_json)
@@ -43,7 +44,7 @@ class Readers:
         )
 
     async def statuses(self, team: str | None) -> list[Status]:
-        """Oldest first. The counts are the breeders' last, so they may lag."""
+        """Oldest first. A running campaign's counts are from its breeder's notes, and may lag."""
         kinds = (layout.HEADERS, layout.CONTROLS, layout.PROGRESS)
         headers, controls, notes = (await self._store.read(*map(prefix, kinds))).spans
         noted = {layout.name_in(entry.key): entry for entry in notes}
@@ -53,6 +54,9 @@ class Readers:
             if team in (None, header.team):
                 progress = decode(noted[campaign], Progress) if campaign in noted else Progress()
                 statuses.append(self._status(campaign, header, decode(control, Control), progress))
+                if statuses[-1].finished_at and not decode(control, Control).repacked:
+                    with contextlib.suppress(NotFound):
+                        statuses[-1] = await self.status(team, campaign)
         return sorted(statuses, key=lambda status: status.submitted_at)
 
     async def status(self, team: str | None, campaign: str) -> Status:
@@ -117,8 +121,8 @@ class Readers:
 
     async def lookup(self, team: str | None, campaign: str, stage: Stage, key: str) -> bytes | None:
         """The saved result as JSON."""
-        await self._header(team, campaign)
-        return await self._index(campaign).by_key(stage, key) if is_key(key) else None
+        view = await self._fresh_view(team, campaign)
+        return await self._find(view, Wanted.key(stage, key)) if is_key(key) else None
 
     async def cable_list(self, team: str | None, campaign: str, sha256: str) -> str:
         await self._header(team, campaign)
@@ -136,6 +140,19 @@ class Readers:
         view = self._view(campaign)
         await view.refresh()
         return view
+
+    async def _find(self, view: View, wanted: Wanted) -> bytes | None:
+        part = view.tally.stages[wanted.stage]
+        part.settle()
+        if found := wanted.among(part.front_lines) or wanted.among(part.marked):
+            return found
+        if view.control.repacked:
+            if found := await find_in_store(self._store, view.campaign, wanted):
+                return found
+            await view.refresh()  # It may have been archived or deleted meanwhile.
+        if view.control.archived:
+            raise Archived(view.campaign)
+        return None if view.control.repacked else await self._index(view.campaign).find(wanted)
 
     async def _tally_upto(self, view: View, upto: int) -> Tally:
         tally = Tally.empty(view.header.partitions)
