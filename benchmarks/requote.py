@@ -40,7 +40,12 @@ def padded(results: list[Result], count: int) -> list[Result]:
     draw = random.Random(1)
     copies = itertools.islice(itertools.cycle(results), max(0, count - len(results)))
     keys = (f"{draw.getrandbits(128):032x}" for _ in itertools.count())
-    return results + [replace(copy, key=next(keys), known_as=None) for copy in copies]
+    worse = {
+        "known_as": None,
+        "source": "search",
+        "resilience": -1.0,
+    }  # Or they would join the front.
+    return results + [replace(copy, key=next(keys), **worse) for copy in copies]
 
 
 async def store_campaign(path: Path, campaign: Campaign, results: list[Result]) -> str:

@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 _POLL_S = 0.25
 _SLOW_TIMEOUT_S = 20
 _REUSE_TIMEOUT_S = 300
+_LONG_PATIENCE_S = 3600
 _RESULT = msgspec.json.Decoder(Result)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
 
@@ -81,7 +82,8 @@ class Client:
         if reuse:
             self.campaign(reuse).status()  # Find a live server before trusting it for minutes.
             request = replace(request, timeout_s=_REUSE_TIMEOUT_S)
-        return self.campaign(_decode(self._transport.send(request), type=Status).id)
+        answer = self._transport.send(request, _LONG_PATIENCE_S if reuse else None)
+        return self.campaign(_decode(answer, type=Status).id)
 
     def campaign(self, campaign_id: str) -> "Remote":
         """A campaign that was submitted earlier."""
@@ -168,7 +170,10 @@ class Remote(Source):
             time.sleep(_POLL_S)
 
     def score(
-        self, design: Design | str | Path, stage: Stage = "screen", patience_s: float = 3600
+        self,
+        design: Design | str | Path,
+        stage: Stage = "screen",
+        patience_s: float = _LONG_PATIENCE_S,
     ) -> Result:
         """The stored result of a design, a textbook name or a file. A new one is scored first."""
         self.status()  # Find a live server before trusting it for long.
