@@ -68,18 +68,18 @@ class _Deadline:
 
     def __init__(self) -> None:
         self._slowest_s = 0.0
-        self._failing_since: float | None = None
+        self.failing_since: float | None = None
 
     def seconds(self) -> float:
-        failing_s = time.monotonic() - self._failing_since if self._failing_since else 0.0
+        failing_s = time.monotonic() - self.failing_since if self.failing_since else 0.0
         return min(LONGEST_DEADLINE_S, max(SHORTEST_DEADLINE_S, 4 * self._slowest_s, failing_s / 3))
 
     def answered(self, took_s: float) -> None:
         self._slowest_s = max(took_s, 0.9 * self._slowest_s)
-        self._failing_since = None
+        self.failing_since = None
 
     def missed(self, sent_at: float) -> None:
-        self._failing_since = self._failing_since or sent_at
+        self.failing_since = self.failing_since or sent_at
 
 
 class EtcdStore:
@@ -152,6 +152,8 @@ class EtcdStore:
             endpoint, sent_at = self._endpoints[0], time.monotonic()
             timeout_s = max(deadline.seconds(), sent_at - began)
             try:
+                if deadline.failing_since:
+                    await self._probe(endpoint, timeout_s / 4)
                 reply = await self._gateway.call(
                     f"{endpoint}/v3/{path}", request, answer, timeout_s
                 )
@@ -167,6 +169,13 @@ class EtcdStore:
             else:
                 deadline.answered(time.monotonic() - sent_at)
                 return reply
+
+    async def _probe(self, endpoint: str, timeout_s: float) -> None:
+        """While calls are failing, do not spend a whole deadline on a member that has hung."""
+        try:
+            await self._gateway.call(f"{endpoint}/v3/maintenance/status", {}, Status, timeout_s)
+        except Unavailable as error:
+            raise NotSent(str(error)) from error
 
     def _leave(self, endpoint: str) -> None:
         """Put a member that failed last in line."""
