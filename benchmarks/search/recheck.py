@@ -39,9 +39,7 @@ def run_policy(
             f"{stage}: {len(results):,} results, {cpu_s[stage]:,.0f} core-seconds, "
             f"{len(front_of(results)):,} on the front"
         )
-    print(
-        f"on {workers} workers: {cluster.now_s:.0f} s, screens ending at {screens_ended_s:.0f} s"
-    )
+    print(f"on {workers} workers: {cluster.now_s:.0f} s, screens ending at {screens_ended_s:.0f} s")
     return saved["screen"], saved["fine"]
 
 

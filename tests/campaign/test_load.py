@@ -201,3 +201,10 @@ def test_damaged_files_load_or_are_refused_with_a_line():
             refused += 1
             assert re.match(rb"c\.yaml:\d+: ", str(error).encode())
     assert refused > 300
+
+
+def test_the_manual_names_every_field():
+    schema = Campaign.model_json_schema()
+    fields = {name for part in [schema, *schema["$defs"].values()] for name in part["properties"]}
+    manual = (ROOT / "docs/campaign.md").read_text(encoding="utf-8")
+    assert {name for name in fields if f"`{name}`" not in manual} == set()

@@ -1,0 +1,9 @@
+import subprocess
+import sys
+
+
+def pytest_configure(config):
+    """Compile the kernels once, before a parallel run's processes each try to."""
+    if config.getoption("numprocesses", None) and not hasattr(config, "workerinput"):
+        warm_up = "from fabricsearch.service.pool.engine import prove; prove()"
+        subprocess.run([sys.executable, "-c", warm_up], check=True)
