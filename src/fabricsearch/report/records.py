@@ -46,6 +46,8 @@ class Status(Struct, frozen=True, kw_only=True):
     rechecks_pending: int = 0
     screens_per_s: float | None = None
     """Over the last ten seconds or so, while it is running."""
+    core_seconds: dict[str, float] = {}
+    """Evaluators' time on saved results of each stage, and on `unsaved` ones. Faults lose some."""
     archived: bool = False
     final_position: int | None = None
     submitted_at: float = 0

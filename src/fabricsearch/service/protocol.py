@@ -58,6 +58,9 @@ class Report(_Message, frozen=True):
     key: str = ""
     limit: str = ""
     problem: str = ""
+    cpu_s: float = 0
+    yours: bool = False
+    """Whether that processor time led to the saved result."""
 
 
 class Need(_Message, frozen=True):

@@ -11,7 +11,7 @@ from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.protocol import Ask, Renew, Report, Tasks
 from fabricsearch.service.timing import Terms
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import STAGES, Result, Stage
 
 MOST_TASKS_AN_ASK = 256
 _SWEEP_S = 0.25
@@ -33,6 +33,7 @@ class Breeder:
         self._explorer = explorer
         self._leases: dict[str, _Lease] = {}
         self._granted = 0
+        self._core_seconds = dict.fromkeys((*STAGES, "unsaved"), 0.0)
         self._saved: dict[Stage, set[str]] = {"screen": set(), "fine": set()}
         self._reported: dict[tuple[Stage, str], list[Task]] = {}
         """Tasks whose key is saved, but further on in the log than we have read."""
@@ -82,6 +83,7 @@ class Breeder:
         if (lease := self._leases.pop(report.lease, None)) is None:
             return
         task = lease.task
+        self._core_seconds[task.stage if report.yours else "unsaved"] += report.cpu_s
         if not report.key:
             self._explorer.unbuildable(task, report.limit)
         elif report.key in self._saved[task.stage]:
@@ -117,6 +119,7 @@ class Breeder:
             duplicates=explorer.duplicates,
             rechecks_pending=explorer.rechecks_pending,
             screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
+            core_seconds=dict(self._core_seconds),
             message=explorer.message,
             trust=explorer.trust(),
         )

@@ -39,7 +39,7 @@ class BreederShell:
         self._breeders = breeders
         self._progress_key = layout.named(layout.PROGRESS, campaign)
         self._progress = Progress()
-        self._earlier_duplicates = 0
+        self._inherited = Progress()
         self._driver: Driver | None = None
 
     def receive(self, worker: str, message: ToBreeder) -> None:
@@ -73,7 +73,7 @@ class BreederShell:
 
     async def _breed(self, view: View, campaign_json: bytes) -> None:
         """Returns when the campaign is no longer running."""
-        self._earlier_duplicates = self._progress.duplicates
+        self._inherited = self._progress
         start = Start(self._campaign, view.header.team, self._epoch, campaign_json)
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, view, stepper)
@@ -108,7 +108,11 @@ class BreederShell:
             progress,
             counts=view.tally.counts(),
             started_at=self._progress.started_at or time.time(),
-            duplicates=self._earlier_duplicates + progress.duplicates,
+            duplicates=self._inherited.duplicates + progress.duplicates,
+            core_seconds={
+                use: round(self._inherited.core_seconds.get(use, 0) + seconds, 3)
+                for use, seconds in progress.core_seconds.items()
+            },
         )
 
     async def _write_progress(self, view: View, progress: Progress) -> None:

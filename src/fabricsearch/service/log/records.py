@@ -110,6 +110,7 @@ class Progress(Struct, frozen=True, kw_only=True):
     started_at: float | None = None
     duplicates: int = 0
     rechecks_pending: int = 0
+    core_seconds: dict[str, float] = {}
     screens_per_s: float | None = None
     message: str | None = None
     trust: Trust | None = None

@@ -51,6 +51,8 @@ class Partition:
         self.number = number
         self.answers: list[tuple[str, Answer]] = []
         self.to_read: list[tuple[str, bool]] = []
+        self.has_backlog = False
+        """Whether the last commit was too full to take all that was pending."""
         self.terms = Terms()
         self._head = Head(epoch, 0)
         self._opens_at = opens_at
@@ -122,6 +124,7 @@ class Partition:
             puts.append((batch_key, book.batch_of(results)))
             self._committing[campaign] = _Part(book, results, book.totals())
             self._books[campaign] = self._books.pop(campaign)  # The others go first next time.
+        self.has_backlog = room_bytes <= 0
         return Transaction(guards, puts) if self._committing else None
 
     def committed(self, position: int) -> None:

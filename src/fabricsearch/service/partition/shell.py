@@ -17,9 +17,8 @@ from fabricsearch.store.base import Guard, Span, Transaction
 
 log = logging.getLogger(__name__)
 
-INTERVAL_S_A_WRITE = 0.006
-LONGEST_INTERVAL_S = 0.05
-"""The store's load goes with its writes, so a commit of many campaigns earns a longer pause."""
+COMMITS_PER_S = 400
+"""The most by all partitions together. A commit costs etcd far more than the results in it."""
 
 
 class PartitionShell:
@@ -103,8 +102,10 @@ class PartitionShell:
         self._flush()
         counters.commits += 1
         counters.commit_seconds += loop.time() - began
-        interval_s = min(len(transaction.puts) * INTERVAL_S_A_WRITE, LONGEST_INTERVAL_S)
-        await asyncio.sleep(began + interval_s - loop.time())
+        if not self._machine.has_backlog:
+            await asyncio.sleep(
+                began + self._context.settings.partitions / COMMITS_PER_S - loop.time()
+            )
         return ours
 
     async def _commit(self, transaction: Transaction) -> bool:

@@ -189,6 +189,7 @@ class Readers:
             disagreements=counts.disagreements,
             rechecks_pending=progress.rechecks_pending if running else 0,
             screens_per_s=progress.screens_per_s if running else None,
+            core_seconds=progress.core_seconds,
             final_position=control.final_position,
             archived=control.archived,
             submitted_at=header.submitted_at,

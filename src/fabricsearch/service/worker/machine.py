@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
@@ -201,7 +203,7 @@ class Worker:
             return
         if isinstance(answer, Stored):
             job.granted = False
-            self._end(job, Report(job.campaign, job.lease, job.key))
+            self._end(job, Report(job.campaign, job.lease, job.key, yours=answer.yours))
         elif isinstance(answer, Closed):
             self._end_closed(job)
         elif isinstance(answer, Go | Busy):
@@ -277,7 +279,7 @@ class Worker:
         if job.granted:
             self._send(job, Release(job.campaign, job.task.stage, job.key, job.attempt))
         if report:
-            self.outgoing.append((job.server, report))
+            self.outgoing.append((job.server, replace(report, cpu_s=job.cpu_s)))
 
     def _tell_partition(self, job: Job, now: float) -> None:
         if message := job.message():

@@ -1,0 +1,76 @@
+"""The cursor against the store's own record, while writes and repacking go on under it."""
+
+import asyncio
+import json
+from random import Random
+
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.batch import Batch, compressed, row_and_line
+from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.service.log.records import Control, encode
+from fabricsearch.service.log.repack import repack
+from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.store.base import Transaction
+from tests.service.simulation.loop import run_virtually
+from tests.service.simulation.pool import Physics
+from tests.service.simulation.store import MemoryStore, StoreLink
+
+LANES = 5
+
+
+async def write(link, random):
+    sequences = [0] * LANES
+    for _ in range(150):
+        [lane] = random.choices(range(LANES), weights=[20, 5, 5, 1, 0])
+        keys = [random.randbytes(16).hex() for _ in range(random.choice([0, 1, 1, 2, 9]))]
+        design = CableList(csv='"position":0,\n')
+        pairs = [
+            row_and_line(Physics().result(k, "screen", design, b""), 0, SIMULATOR) for k in keys
+        ]
+        sequences[lane] += 1
+        rows, lines = b"".join(row for row, _ in pairs), [line for _, line in pairs]
+        batch = encode(Batch(sequences[lane], 0, 0, 0, rows, compressed(lines)))
+        await link.commit(Transaction(puts=[(layout.batch("c", lane, sequences[lane]), batch)]))
+
+
+async def keep_repacking(link, random):
+    for _ in range(25):
+        await asyncio.sleep(random.uniform(0, 0.05))
+        await repack(link, "c", random.randrange(LANES), [])
+
+
+async def keep_reading(store, link, random, begin_s):
+    await asyncio.sleep(begin_s)
+    cursor, seen = Cursor.at_start(link, "c", LANES), []
+    for _ in range(8):
+        saved_before = len(store.results["c"])
+        async for page in cursor.catch_up():
+            seen += map(json.loads, page.lines())
+            assert seen == [r for r in store.results["c"] if r["position"] <= seen[-1]["position"]]
+        assert len(seen) >= saved_before
+        guards = cursor.nothing_newer()
+        assert not (guards and all(map(store.holds, guards))) or seen == store.results["c"]
+        await asyncio.sleep(random.uniform(0, 0.2))
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_every_page_extends_a_whole_prefix(seed, monkeypatch):
+    random = Random(seed)
+    monkeypatch.setattr("fabricsearch.service.log.repack.CHUNK_ROWS", random.choice([4, 30]))
+    monkeypatch.setattr("fabricsearch.service.log.cursor.PAGE_ROWS", random.choice([3, 1000]))
+    monkeypatch.setattr("fabricsearch.service.log.lane._MOST_BATCHES", random.choice([2, 20]))
+
+    async def scenario():
+        store, awake = MemoryStore(), asyncio.Event()
+        awake.set()
+        link = StoreLink(store, random, awake)
+        store.apply(
+            Transaction(puts=[(b"c/c", encode(Control(version=1, state="running", budget=1)))])
+        )
+        readers = [keep_reading(store, link, random, begin_s) for begin_s in (0, 0.3, 0.7)]
+        await asyncio.gather(write(link, random), keep_repacking(link, random), *readers)
+
+    run_virtually(scenario())

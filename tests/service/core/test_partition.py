@@ -1,0 +1,147 @@
+"""Races in a partition, as plain lists of events."""
+
+from random import Random
+
+import msgspec
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service.log.records import Control
+from fabricsearch.service.partition.book import Gate
+from fabricsearch.service.partition.machine import Partition
+from fabricsearch.service.protocol import (
+    Busy,
+    Claim,
+    Closed,
+    Go,
+    Hold,
+    Invalid,
+    Release,
+    Stored,
+    Submit,
+)
+from fabricsearch.service.settings import Counters
+from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.store.base import MAX_COMMIT_BYTES, Guard
+
+KEY = "ab" * 16
+
+
+def gate(state="running"):
+    return Gate(Control(version=1, state=state, budget=9), Guard(b"c/c", state.encode()), SIMULATOR)
+
+
+def submit(attempt, key=KEY, **changes):
+    scores = {"step_time_s": 2.0, "resilience": 0.5, "cost": 7, "design": CableList()} | changes
+    result = Result(key=key, stage="screen", simulator=SIMULATOR["screen"], **scores)
+    return Submit("c", "screen", key, attempt, msgspec.Raw(msgspec.json.encode(result)))
+
+
+def about(kind, attempt):
+    return kind("c", "screen", KEY, attempt)
+
+
+class Bench:
+    def __init__(self, opens_at=0):
+        self.counters = Counters()
+        self.partition = Partition(0, 1, opens_at, self.counters)
+        self.gate = gate()
+
+    def send(self, message, now=0, worker="w"):
+        self.partition.receive(worker, message, now)
+        return self.answers(now)
+
+    def answers(self, now=0):
+        while self.partition.to_read:
+            self.partition.gate_read(self.partition.to_read.pop()[0], self.gate, now)
+        answers, self.partition.answers = self.partition.answers, []
+        return [answer for _, answer in answers]
+
+    def commit(self, position):
+        assert self.partition.begin_commit()
+        self.partition.committed(position)
+        return self.answers()
+
+
+def test_nobody_hears_of_a_result_before_its_commit_and_then_everybody_does():
+    bench = Bench()
+    assert bench.send(about(Claim, 1)) == [Go(1)]
+    assert bench.send(submit(1)) == []
+    assert bench.partition.begin_commit()
+    assert bench.send(submit(1)) == []
+    assert bench.send(about(Claim, 2), now=60) == [Busy(2)]
+    bench.partition.committed(40)
+    assert bench.answers() == [Stored(1, 40, True, 2.0, 0.5, 7)]
+    assert bench.send(about(Claim, 2)) == [Stored(2, 40, False, 2.0, 0.5, 7)]
+    assert bench.send(submit(1)) == [Stored(1, 40, True, 2.0, 0.5, 7)]
+    assert bench.partition.begin_commit() is None
+
+
+def test_a_claim_lives_while_it_is_held_and_its_repeat_is_counted_once():
+    bench = Bench()
+    bench.send(about(Claim, 1))
+    bench.send(about(Hold, 1), now=4)
+    assert bench.send(about(Claim, 2), now=8) == [Busy(2)]
+    assert bench.send(about(Claim, 2), now=10) == [Go(2)]
+    bench.send(about(Release, 1), now=10)
+    assert bench.send(about(Claim, 3), now=10) == [Busy(3)]
+    for message in (submit(2), submit(1, cost=8), submit(1, cost=8)):
+        bench.send(message, now=10)
+    assert [answer.cost for answer in bench.commit(5)] == [7, 7]
+    assert (bench.counters.repeats, bench.counters.disagreements) == (1, 1)
+
+
+def test_a_claim_lapses_sooner_if_its_worker_has_hung_up():
+    bench = Bench()
+    bench.send(about(Claim, 1), worker="gone")
+    bench.partition.terms.left("gone", 0.5)
+    assert bench.send(about(Claim, 2), now=1) == [Busy(2)]
+    assert bench.send(about(Claim, 2), now=2.1) == [Go(2)]
+
+
+def test_a_new_owner_hears_of_held_claims_before_it_grants_any():
+    bench = Bench(opens_at=1)
+    assert bench.send(about(Claim, 2), now=0.1) == []
+    bench.send(about(Hold, 1), now=0.5)
+    bench.partition.tick(1)
+    assert bench.answers() == [Busy(2)]
+
+
+def test_once_a_campaign_is_done_only_users_results_commit():
+    bench = Bench()
+    bench.send(submit(1))
+    bench.send(submit(2, "cd" * 16, source="user"))
+    assert gate().guard in bench.partition.begin_commit().guards
+    bench.gate = gate("done")
+    bench.partition.refused()
+    assert bench.answers() == [Closed(1)]
+    assert [answer.attempt for answer in bench.commit(9)] == [2]
+    bench.gate = gate("running")
+    assert bench.send(about(Claim, 1)) == [Go(1)]
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        submit(1, "not a key"),
+        submit(-1),
+        submit(1, outcome="failed"),
+        submit(1, design=CableList(csv="x" * 300_000)),
+        Submit("c", "fine", KEY, 1, submit(1).result),
+        Submit("c", "screen", KEY, 1, msgspec.Raw(b"[]")),
+    ],
+)
+def test_a_malformed_submission_is_refused(message):
+    bench = Bench()
+    assert [type(answer) for answer in bench.send(message)] == [Invalid]
+    assert bench.partition.begin_commit() is None
+
+
+def test_a_backlog_leaves_in_commits_that_the_store_accepts():
+    bench = Bench()
+    for attempt in range(40):
+        bench.send(submit(attempt, f"{attempt:032x}", needs=Random(attempt).randbytes(150_000)))
+    while transaction := bench.partition.begin_commit():
+        assert sum(len(value) for _, value in transaction.puts) < MAX_COMMIT_BYTES
+        bench.partition.committed(2)
+    assert sorted(answer.attempt for answer in bench.answers()) == list(range(40))

@@ -1,0 +1,131 @@
+"""A server with real WebSockets, breeder processes and SQLite."""
+
+import asyncio
+import contextlib
+import resource
+import socket
+from random import Random
+
+import aiohttp
+import psutil
+import pytest
+from aiohttp import web
+
+from fabricsearch.service.assembly import running
+from fabricsearch.service.node.config import WorkerConfig
+from fabricsearch.service.protocol import PATH, VERSION
+from fabricsearch.service.settings import Settings
+from fabricsearch.service.worker.link import work
+from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.store.sqlite import SqliteStore
+from tests.service.simulation.pool import Physics, Pool
+from tests.service.simulation.world import campaign_named
+
+
+class RunningPool(Pool):
+    async def start(self):
+        pass
+
+    async def failure(self):
+        await self.run()
+
+    async def close(self):
+        pass
+
+
+@contextlib.asynccontextmanager
+async def serving(folder, cluster="first", port=0):
+    listener = socket.create_server(("127.0.0.1", port))
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+    store = SqliteStore(folder / f"{cluster}.db")
+    async with running(store, Settings(cluster=cluster, name="s", url=url, partitions=2)) as server:
+        app = web.Application()
+        app.router.add_get(PATH, server.hub.serve)
+        runner = web.AppRunner(app, shutdown_timeout=0.1)
+        await runner.setup()
+        await web.SockSite(runner, listener, backlog=2048).start()
+        try:
+            yield server, url
+        finally:
+            await runner.cleanup()
+    await store.close()
+
+
+@contextlib.asynccontextmanager
+async def working(url, screen_s):
+    physics = Physics(wirings=10**9, awkward_share=0, screen_s=screen_s)
+    config = WorkerConfig(servers=(url + "/",), token="any", ca=None, evaluators=4)
+    task = asyncio.create_task(work(config, lambda told: RunningPool(physics, Random(1), 4, told)))
+    yield
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+async def status_once(server, campaign, condition):
+    while not condition(status := await server.campaigns.status(None, campaign)):
+        await asyncio.sleep(0.05)
+    return status
+
+
+def hello(number, version=VERSION):
+    return {"version": version, "worker": str(number), "simulators": SIMULATOR, "evaluators": 1}
+
+
+async def test_a_campaign_outlives_its_breeders_process(tmp_path):
+    async with serving(tmp_path) as (server, url), working(url, screen_s=0.03):
+        campaign = (await server.campaigns.submit("team", campaign_named("real", 300))).id
+        await status_once(server, campaign, lambda status: status.saved["screen"] > 20)
+        children = psutil.Process().children()
+        breeders = [c for c in children if "fabricsearch.service.breeder.process" in c.cmdline()]
+        for breeder in breeders:
+            breeder.kill()
+        status = await status_once(server, campaign, lambda status: status.state != "running")
+    assert len(breeders) == 2, "the campaign's, and the spare"
+    assert status.state == "done" and status.saved["screen"] >= 300
+
+
+async def test_a_worker_leaves_a_cluster_for_the_one_that_replaces_it(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        async with serving(tmp_path) as (server, url):
+            await stack.enter_async_context(working(url, screen_s=0.005))
+            campaign = (await server.campaigns.submit("team", campaign_named("old", 100_000))).id
+            await status_once(server, campaign, lambda status: status.saved["screen"] > 200)
+        async with serving(tmp_path, "restored", int(url.rpartition(":")[2])) as (server, _):
+            campaign = (await server.campaigns.submit("team", campaign_named("new", 20))).id
+            status = await status_once(server, campaign, lambda status: status.state == "done")
+    assert status.saved["screen"] >= 20
+
+
+async def test_a_thousand_workers_connect_at_once_and_again(tmp_path):
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+    async def connect(session, url, number):
+        link = await session.ws_connect(url + PATH)
+        await link.send_json(hello(number))
+        assert b'"type":"routes"' in await link.receive_bytes()
+        return link
+
+    async with (
+        serving(tmp_path) as (server, url),
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session,
+    ):
+        for _ in range(2):
+            links = await asyncio.gather(*(connect(session, url, n) for n in range(1000)))
+            assert server.counters.workers_connected >= 1000
+            await asyncio.gather(*(link.close() for link in links))
+
+
+@pytest.mark.parametrize("frames", [[hello(1, VERSION + 1)], [hello(1), {"messages": 3}], ["?"]])
+async def test_a_worker_that_speaks_another_protocol_is_told_so(tmp_path, frames):
+    async with (
+        serving(tmp_path) as (_, url),
+        aiohttp.ClientSession() as session,
+        session.ws_connect(url + PATH) as link,
+    ):
+        for frame in frames:
+            await link.send_json(frame)
+        async for _ in link:
+            pass
+        assert link.close_code == aiohttp.WSCloseCode.PROTOCOL_ERROR
