@@ -35,7 +35,7 @@ async def _serve(config: ServerConfig) -> None:
             admin_token=config.admin_token,
             worker_token=config.worker_token,
             listener=listener,
-            tls=config.tls.server_context() if config.tls else None,
+            tls=config.tls,
         )
         await stack.enter_async_context(api)
         await stop.wait()

@@ -1,6 +1,7 @@
 """What callers see when something behind the API fails."""
 
 import asyncio
+import contextlib
 import os
 import socket
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from fabricsearch.client import InputError
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.assembly import Server
 from fabricsearch.service.settings import Counters
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.sqlite import SqliteStore
@@ -42,16 +44,25 @@ async def store(tmp_path):
     await store.close()
 
 
+@contextlib.asynccontextmanager
+async def serving(store, campaigns, home=None):
+    """Gives the URL of a server that takes `home` to be every campaign's home."""
+    hub = SimpleNamespace(serve=hold_open)
+    server = Server(campaigns, hub, Counters(), lambda campaign: home)
+    listener = socket.create_server(("127.0.0.1", 0))
+    async with serve_api(
+        server, store, admin_token="a", worker_token="w", listener=listener, tls=None
+    ):
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def as_admin(url):
+    return aiohttp.ClientSession(url, headers={"Authorization": "Bearer a"})
+
+
 @pytest.fixture
 async def session(store):
-    hub = SimpleNamespace(serve=hold_open)
-    server = SimpleNamespace(campaigns=FailingCampaigns(), hub=hub, counters=Counters())
-    listener = socket.create_server(("127.0.0.1", 0))
-    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-    async with (
-        serve_api(server, store, admin_token="a", worker_token="w", listener=listener, tls=None),
-        aiohttp.ClientSession(url, headers={"Authorization": "Bearer a"}) as session,
-    ):
+    async with serving(store, FailingCampaigns()) as url, as_admin(url) as session:
         yield session
 
 
@@ -92,6 +103,55 @@ async def test_a_worker_is_cut_off_once_its_token_is_revoked(session, monkeypatc
         await session.delete(f"/v1/tokens/{token['id']}")
         await asyncio.wait_for(link.receive(), 60)
         assert link.closed
+
+
+class NamedCampaigns:
+    """Answers with its own name, or fails as told."""
+
+    def __init__(self, name):
+        self.name, self.calls = name, 0
+
+    async def status(self, team, campaign):
+        self.calls += 1
+        if campaign == f"{self.name}-refuses":
+            raise Unavailable("no majority")
+        if campaign == f"{self.name}-hangs":
+            await asyncio.Event().wait()
+        return self.name
+
+    async def campaign(self, team, campaign):
+        return None
+
+    async def evaluate(self, team, campaign, design, stage):
+        return [await self.status(team, campaign), stage]
+
+
+async def test_reads_go_to_the_home_server_once_and_come_back_on_any_trouble(store, monkeypatch):
+    monkeypatch.setattr("fabricsearch.service.api.relay._TIMEOUT_S", 5)
+    monkeypatch.setattr("fabricsearch.service.api.relay._SHUNNED_S", 600)
+    home, body = (
+        NamedCampaigns("home"),
+        {"design": {"kind": "genome", "tiers": []}, "stage": "fine"},
+    )
+    async with (
+        serving(store, NamedCampaigns("third")) as third_url,
+        serving(store, home, third_url) as home_url,
+        serving(store, NamedCampaigns("near"), home_url) as url,
+        as_admin(url) as session,
+    ):
+
+        async def answer(method, path, **options):
+            return await (await session.request(method, f"/v1/campaigns/{path}", **options)).json()
+
+        assert await answer("GET", "c") == "home"
+        assert await answer("POST", "c/evaluations", json=body) == ["home", "fine"]
+        assert "token" in (await answer("GET", "c", headers={"Authorization": "Bearer b"}))["error"]
+        assert await answer("GET", "home-refuses") == "near"
+        assert await answer("POST", "home-refuses/evaluations", json=body) == ["near", "fine"]
+        assert await answer("GET", "home-hangs") == "near"
+        calls = home.calls
+        assert await answer("GET", "c") == "near"
+        assert home.calls == calls
 
 
 def refuse_to_build():

@@ -2,7 +2,6 @@
 
 import contextlib
 import socket
-import ssl
 from collections.abc import AsyncIterator
 from functools import cache
 
@@ -16,12 +15,14 @@ from fabricsearch.service.api.middleware import check_token, json_errors
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.relay import Relay
 from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
 from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.store.base import Span, Store, Unavailable
+from fabricsearch.store.tls import Tls
 
 ADMIN_TEAM = "admin"
 _OFFLOAD_PROCESSES = 4
@@ -37,7 +38,7 @@ async def serve_api(
     admin_token: str,
     worker_token: str,
     listener: socket.socket,
-    tls: ssl.SSLContext | None,
+    tls: Tls | None,
 ) -> AsyncIterator[None]:
     """Answer clients, browsers and workers on a bound socket."""
     bootstrap = {
@@ -46,7 +47,8 @@ async def serve_api(
     }
     metrics = Metrics(lambda: server.counters)
     offload = Offload(_OFFLOAD_PROCESSES)
-    app = web.Application(middlewares=[metrics.observe, json_errors, check_token])
+    relay = Relay(server.home_of, tls.client_context() if tls else None)
+    app = web.Application(middlewares=[metrics.observe, json_errors, relay.pass_on, check_token])
     app[BACKEND] = Backend(server.campaigns, store, Tokens(store, bootstrap), offload)
     app[_METRICS] = metrics
     app.on_response_prepare.append(_add_headers)
@@ -57,10 +59,12 @@ async def serve_api(
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
     await runner.setup()
     try:
-        await web.SockSite(runner, listener, ssl_context=tls, backlog=_BACKLOG).start()
+        context = tls.server_context() if tls else None
+        await web.SockSite(runner, listener, ssl_context=context, backlog=_BACKLOG).start()
         yield
     finally:
         await runner.cleanup()
+        await relay.aclose()
         offload.close()
 
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -72,6 +72,8 @@ class Call:
 
     async def read(self, max_bytes: int) -> bytes:
         """The body. One that is too large is refused without being read to its end."""
+        if is_small(self.request):
+            return await self.request.read()  # This keeps it, in case the relay has read it.
         chunks: list[bytes] = []
         size = 0
         while max(size, self.request.content_length or 0) <= max_bytes:
@@ -85,6 +87,13 @@ class Call:
             size += len(chunk)
         message = f"The body is over the limit of {max_bytes:,} bytes."
         raise web.HTTPRequestEntityTooLarge(max_bytes, size, text=message)
+
+
+def is_small(request: web.Request) -> bool:
+    """Whether the headers show the body to be within every limit."""
+    size = request.content_length
+    plain = hdrs.CONTENT_ENCODING not in request.headers
+    return plain and size is not None and size <= SMALL_BODY_BYTES
 
 
 def decode_body(body: bytes, kind: type[T]) -> T:

@@ -1,5 +1,7 @@
 """The real work of an evaluator process."""
 
+import importlib
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Job, Step
@@ -21,6 +23,7 @@ _evaluators: dict[bytes, Evaluator] = {}
 def prove() -> None:
     """Load every kernel, and raise unless known wirings get their known scores."""
     with_kernels(proof.prove)
+    importlib.import_module("igraph")  # Few wirings need it. Loaded now, evaluators share it.
 
 
 def cpu_limit_s(job: Job) -> float:

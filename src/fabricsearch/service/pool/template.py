@@ -26,6 +26,7 @@ _MAXRSS_BYTES = 1 if sys.platform == "darwin" else 1024
 def main(engine_name: str, control: socket.socket, agent: int, memory_limit_bytes: int) -> None:
     """Report the proof's failure, or None, and then answer requests until the agent hangs up."""
     die_with(agent)
+    sys.modules["matplotlib"] = None  # type: ignore[assignment]  # Or igraph would load it.
     try:
         engine = cast(Engine, importlib.import_module(engine_name))
         engine.prove()
