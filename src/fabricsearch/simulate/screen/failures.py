@@ -46,7 +46,7 @@ def _leaf_failures(
     orbits = {load: symmetries.leaf_orbits(load.rotations).tolist() for load in loads}
     paces: dict[Load, list[Pace]] = {load: [] for load in loads}
     for leaf in range(screen.fabric.network.leaves):
-        new = _paces_without(screen, leaf, [load for load in loads if orbits[load][leaf] == leaf])
+        new = paces_without(screen, leaf, [load for load in loads if orbits[load][leaf] == leaf])
         for load in loads:
             paces[load].append(new.get(load) or paces[load][orbits[load][leaf]])
     found = []
@@ -78,13 +78,13 @@ def _upper_failures(
     for node, factor in zip(nodes[suspect].tolist(), growth[suspect], strict=True):
         open_jobs = [index for index, limit in enumerate(limits) if factor > limit]
         loads = dict.fromkeys(load for index in open_jobs for load in jobs[index].loads)
-        paces = _paces_without(apart, node, loads)
+        paces = paces_without(apart, node, loads)
         for index in open_jobs:
             found[index].append(Failure(jobs[index].step_s(paces.__getitem__), node))
     return found
 
 
-def _paces_without(screen: Screen, node: int, loads: Iterable[Load]) -> dict[Load, Pace]:
+def paces_without(screen: Screen, node: int, loads: Iterable[Load]) -> dict[Load, Pace]:
     outage = None
     paces = {}
     for load in loads:

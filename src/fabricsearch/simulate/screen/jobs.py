@@ -1,6 +1,7 @@
 """A campaign's jobs as the screen uses them. Jobs that have the same traffic share its pattern."""
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.symmetry import Rotation, rotations_of
 from fabricsearch.simulate.workload.compose import step_time_s
 from fabricsearch.simulate.workload.costs import Floats
-from fabricsearch.simulate.workload.job import Job, PhaseTimes
+from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
 
 _GIGABITS_PER_BYTE = 8e-9
@@ -36,7 +37,7 @@ class Transfer(NamedTuple):
     """One load's part in one of a job's phases."""
 
     phase: str
-    """A field of `PhaseTimes`."""
+    """An argument of `step_time_s`."""
     load: Load
     gigabits: Floats
     """For each stage, in all the messages between two GPUs."""
@@ -57,8 +58,7 @@ class ScreenedJob(NamedTuple):
 
     def phase_times(self, pace_of: Callable[[Load], Pace]) -> dict[str, Floats]:
         """Every stage is charged the pace of the slowest, for its own bytes."""
-        stages = self.job.workload.parallel.pp
-        times_s: dict[str, Floats] = {phase: np.zeros(stages) for phase in PhaseTimes._fields}
+        times_s: dict[str, Floats] = defaultdict(lambda: np.zeros(self.job.workload.parallel.pp))
         for phase, load, gigabits, latency_s in self.transfers:
             pace = pace_of(load)
             times_s[phase] += pace.load * gigabits + pace.links * latency_s
@@ -84,16 +84,28 @@ class Loads:
             ("send_backward_s", job.send_backward, 1),
             ("all_to_all_s", job.all_to_all, 1),
         ]
+        parts = [part for part in parts if len(part[1].stage)]
         transfers = []
         for phase, traffic, steps in parts:
             gigabits = np.zeros(job.workload.parallel.pp)
             gigabits[traffic.stage] = traffic.message_bytes * steps * _GIGABITS_PER_BYTE
             latency_s = (gigabits > 0) * (steps * self._campaign.cluster.hop_latency_us * 1e-6)
-            if gigabits.any():
-                transfers.append(
-                    Transfer(phase, self._load(job, (traffic, 1.0)), gigabits, latency_s)
-                )
+            transfers.append(Transfer(phase, self._load(job, (traffic, 1.0)), gigabits, latency_s))
+        if job.all_reduce and job.workload.dp_overlap:
+            transfers.append(self._overlapped(job))
         return ScreenedJob(job, transfers)
+
+    def _overlapped(self, job: Job) -> Transfer:
+        """The early part of the all-reduce, with the last micro-batch's sends and all-to-alls."""
+        workload = job.workload
+        repeats = [(traffic, steps * workload.dp_overlap) for traffic, steps in job.all_reduce]
+        repeats.append((job.send_backward, workload.parallel.virtual_stages))
+        repeats.append((job.all_to_all, job.last_all_to_alls.max()))
+        parts = [(t, float(t.message_bytes.max() * n)) for t, n in repeats if len(t.stage) and n]
+        most_bytes = max(size_bytes for _, size_bytes in parts)
+        load = self._load(job, *((traffic, size / most_bytes) for traffic, size in parts))
+        gigabits = np.full(workload.parallel.pp, most_bytes * _GIGABITS_PER_BYTE)
+        return Transfer("overlapped_s", load, gigabits, np.zeros(len(gigabits)))
 
     def _load(self, job: Job, *parts: tuple[Traffic, float]) -> Load:
         campaign = self._campaign

@@ -1,0 +1,1 @@
+"""The screen against a naive twin, and the max-min solver against SimGrid."""

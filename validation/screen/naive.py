@@ -1,0 +1,174 @@
+"""The screen, written plainly: route every message, and start afresh for every failed switch.
+
+It shares with the product only the workload model, and the formula that turns each link's moments
+into an expected maximum.
+"""
+
+from collections import defaultdict, deque
+from functools import cache
+from itertools import permutations, product
+from math import inf
+
+import numpy as np
+
+from fabricsearch.simulate.routing.network import Network
+from fabricsearch.simulate.screen.collisions import combined, expected_peak, tally_links
+from fabricsearch.simulate.screen.phase import Pace
+
+
+class NaiveFabric:
+    """A graph with at most one switch down. A link is (tail, head, gbps, which parallel one)."""
+
+    def __init__(self, graph, cluster, forwarding, failed=None):
+        self.graph, self.cluster, self.forwarding = graph, cluster, forwarding
+        self.links_from = defaultdict(list)
+        for a, b, gbps, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
+            for copy in range(links if failed not in (a, b) else 0):
+                self.links_from[a].append((a, b, gbps, copy))
+                self.links_from[b].append((b, a, gbps, copy))
+        self.distance_to = cache(self._distance_to)
+        self.chances = cache(self._chances)
+        self.route = cache(self._route)
+        self.apart = cache(self._apart)
+
+    def onward(self, node):
+        """The links by which a switch or a forwarding GPU may pass traffic on."""
+        links = self.links_from[node]
+        return [link for link in links if self.forwarding or link[1] >= self.graph.gpus]
+
+    def _distance_to(self, leaf):
+        distance, queue = defaultdict(lambda: inf, {leaf: 0}), deque([leaf])
+        while queue:
+            node = queue.popleft()
+            for _, head, _, _ in self.onward(node):
+                if distance[head] == inf:
+                    distance[head] = distance[node] + 1
+                    queue.append(head)
+        return distance
+
+    def _chances(self, start, end):
+        """For each link: the chance of crossing it, the sum of its paths' squared chances, and
+        whether there was no choice on the way there."""
+        distance, found = self.distance_to(end), defaultdict(lambda: [0.0, 0.0, False])
+
+        def walk(node, chance, certain):
+            nearer = [link for link in self.onward(node) if distance[link[1]] < distance[node]]
+            for link in nearer:
+                share = chance * link[2] / sum(other[2] for other in nearer)
+                found[link][0] += share
+                found[link][1] += share**2
+                found[link][2] = certain and len(nearer) == 1
+                walk(link[1], share, found[link][2])
+
+        walk(start, 1.0, True)
+        return found
+
+    def _apart(self, sender, receiver):
+        ends = product(self.links_from[sender], self.links_from[receiver])
+        return min((self.distance_to(into[1])[out[1]] for out, into in ends), default=inf)
+
+    def _server_from(self, gpu, rail):
+        """The GPUs of `gpu`'s server, upwards from the rail of GPU `rail`."""
+        size = self.cluster.gpus_per_server
+        return [gpu - gpu % size + (rail + step) % size for step in range(size)]
+
+    def _route(self, sender, receiver):
+        """The GPUs whose ports are used, and the share of each pair of their links."""
+        first, last = (
+            next(other for other in self._server_from(gpu, gpu) if self.links_from[other])
+            for gpu in (sender, receiver)
+        )
+        options = [(first, last, 0)]
+        options += [(out, last, 1) for out in self._server_from(first, last)]
+        options += [(first, into, 1) for into in self._server_from(last, first)]
+        options += [
+            (out, into, 2)
+            for out in self._server_from(first, first)
+            for into in self._server_from(last, out)
+        ]
+        out, into, _ = min(options, key=lambda option: self.apart(*option[:2]) + option[2])
+        return out, into, self._pairing(self.links_from[out], self.links_from[into])
+
+    def _pairing(self, outs, intos):
+        ranked = defaultdict(list)
+        for order in permutations(intos + [None] * (len(outs) - len(intos)), len(outs)):
+            pairs = [(a, b) for a, b in zip(outs, order, strict=True) if b]
+            pairs = [(a, b) for a, b in pairs if self.distance_to(b[1])[a[1]] < inf]
+            lengths = [self.distance_to(b[1])[a[1]] for a, b in pairs]
+            unevenness = sum(n * n for n in lengths) * (-1 if self.forwarding else 1)
+            gbps = sum(min(a[2], b[2]) for a, b in pairs)
+            ranked[-gbps, sum(lengths), unevenness].append(pairs)
+        best = min(ranked)
+        shares = defaultdict(float)
+        for pairs in ranked[best]:
+            for a, b in pairs:
+                shares[a, b] += min(a[2], b[2]) / -best[0] / len(ranked[best])
+        return shares
+
+    def loads(self, messages):
+        """Each link's four moments, the highest load a Gbps in a server, and the longest route."""
+        moments, scale_up, longest = defaultdict(lambda: np.zeros(4)), defaultdict(float), 0
+        size = self.cluster.gpus_per_server
+        for sender, receiver, amount in messages:
+            hops, shares = [(sender, receiver)], {}
+            if sender // size != receiver // size:
+                out, into, shares = self.route(sender, receiver)
+                hops = [(a, b) for a, b in ((sender, out), (into, receiver)) if a != b]
+            for a, b in hops:
+                scale_up["out", a] += amount
+                scale_up["in", b] += amount
+            for (port, (gpu, leaf, *rest)), share in shares.items():
+                flow = amount * share
+                longest = max(longest, self.distance_to(leaf)[port[1]] + 2 + len(hops))
+                moments[port][0] += flow
+                moments[leaf, gpu, *rest][0] += flow
+                for link, (chance, squared, certain) in self.chances(port[1], leaf).items():
+                    uncertain = 0, flow * chance, flow**2 * chance, flow**2 * squared
+                    moments[link] += (flow, 0, 0, 0) if certain else uncertain
+        host = defaultdict(float)
+        for (tail, head, _, _), row in moments.items():
+            if min(tail, head) < self.graph.gpus:
+                host[min(tail, head), tail < head] += row[0] + row[1]
+        inside = [load / self.cluster.host_gbps for load in host.values()]
+        inside += [load / self.cluster.scale_up_gbps for load in scale_up.values()]
+        return moments, max(inside), longest
+
+
+def messages_of(pattern, gpus_per_server):
+    """Every (sender, receiver, size) of a pattern."""
+    return [
+        (
+            int(source * gpus_per_server + pattern.sender[message]),
+            int(target * gpus_per_server + pattern.receiver[message]),
+            float(pattern.size[message]),
+        )
+        for source, target, motif in zip(pattern.source, pattern.target, pattern.motif, strict=True)
+        for message in range(pattern.first[motif], pattern.first[motif + 1])
+    ]
+
+
+def naive_paces(graph, cluster, forwarding, loads, switches):
+    """Each load's pace with nothing down (key None), and with each of `switches` down."""
+    healthy = NaiveFabric(graph, cluster, forwarding)
+    leaf_gbps = np.full(graph.gpus + graph.switches, inf)
+    for leaf in set(graph.b[graph.a < graph.gpus].tolist()):
+        leaf_gbps[leaf] = sum(link[2] for link in healthy.onward(leaf)) or inf
+    messages = {load: messages_of(load.pattern, cluster.gpus_per_server) for load in loads}
+    paces, floors = {}, {}
+    for failed in (None, *switches):
+        fabric, paces[failed] = NaiveFabric(graph, cluster, forwarding, failed), {}
+        for load in loads:
+            moments, inside, longest = fabric.loads(messages[load])
+            tally = _tally(moments, leaf_gbps, load.flows)
+            floor = max(tally.floor, inside)
+            floor = max(floor, floors.setdefault(load, floor))
+            pace = Pace(expected_peak(tally.sums, floor, 1.0), longest)
+            paces[failed][load] = Pace(*map(max, pace, paces[None].get(load, pace)))
+    return paces
+
+
+def _tally(moments, leaf_gbps, flows):
+    tail, head, gbps, _ = np.array(list(moments), np.int32).reshape(-1, 4).T.copy()
+    links = Network(len(leaf_gbps), tail, tail, tail, head, gbps, np.ones_like(tail))
+    rows, table = np.arange(len(tail), dtype=np.int32), np.array([*moments.values()]).reshape(-1, 4)
+    return combined(tally_links(links, leaf_gbps, rows, table, flows, 1.0))

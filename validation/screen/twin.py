@@ -1,0 +1,90 @@
+"""Hold the screen against its naive twin: python -m validation.screen.twin [--wirings 1000]."""
+
+import argparse
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+
+from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.routing.fabric import fabric_of
+from fabricsearch.simulate.screen.failures import paces_without, worst_failures
+from fabricsearch.simulate.screen.jobs import Loads
+from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from validation.screen.cases import random_case
+from validation.screen.naive import naive_paces
+
+TOLERANCE = 1e-7
+
+
+def differences(case):
+    """The largest relative difference in healthy paces, in failed paces, and in the worst step."""
+    (campaign, graph), cluster = case, case.campaign.cluster
+    forwarding, cut_off = connectivity(graph, campaign)
+    screen = Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
+    loads = Loads(campaign)
+    packed, scattered = (
+        loads.screened(place_job(campaign.workloads[0], cluster, shuffle))
+        for shuffle in (None, SCATTERED)
+    )
+    switches = [] if cut_off.any() else range(graph.gpus, graph.gpus + graph.switches)
+    naive = naive_paces(graph, cluster, forwarding, packed.loads, switches)
+    healthy = naive[None] | naive_paces(graph, cluster, forwarding, scattered.loads, [])[None]
+    gaps = {"healthy": _gap([screen.pace(load) for load in healthy], list(healthy.values()))}
+    if switches:
+        nodes = screen.fabric.network.node_of[switches]
+        ours = [
+            paces_without(screen.with_apart(node), node[0], packed.loads)
+            for node in nodes.reshape(-1, 1)
+        ]
+        gaps["each failure"] = _gap(
+            [paces[load] for paces in ours for load in packed.loads],
+            [naive[switch][load] for switch in switches for load in packed.loads],
+        )
+        worst_s = max(packed.step_s(naive[switch].__getitem__) for switch in switches)
+        gaps["worst failure"] = _gap(worst_failures(screen, [packed])[0][0].step_s, worst_s)
+    return gaps
+
+
+def _gap(ours, theirs):
+    return float(np.max(np.abs(np.subtract(ours, theirs)) / np.maximum(theirs, 1e-30), initial=0))
+
+
+def _check(seed):
+    campaign, graph = case = random_case(seed)
+    leaves = np.unique(graph.b[graph.a < graph.gpus])
+    features = {
+        campaign.routing: True,
+        "odd size": graph.gpus & (graph.gpus - 1) != 0,
+        "several ports": np.sum(graph.a < graph.gpus) > graph.gpus,
+        "forwarding": campaign.limits.gpu_forwarding,
+        "links between leaves": (np.isin(graph.a, leaves) & np.isin(graph.b, leaves)).any(),
+    }
+    return differences(case), [name for name, present in features.items() if present]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--wirings", type=int, default=1000)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--cores", type=int, default=None)
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.wirings)
+    _check(1)  # Forked processes inherit the kernels.
+    largest, seen, wrong = Counter(), Counter(), 0
+    with ProcessPoolExecutor(options.cores) as pool:
+        for seed, (gaps, features) in zip(seeds, pool.map(_check, seeds), strict=True):
+            largest |= Counter(gaps)
+            seen.update([*features, *gaps])
+            if max(gaps.values()) > TOLERANCE:
+                wrong += 1
+                print(f"seed {seed} differs: {gaps}", flush=True)
+    print(f"{len(seeds) - wrong} of {len(seeds)} wirings agree within {TOLERANCE:g}")
+    print("wirings with each feature:", dict(seen))
+    print("largest relative differences:", dict(largest))
+    raise SystemExit(wrong > 0)
+
+
+if __name__ == "__main__":
+    main()
