@@ -12,8 +12,9 @@ from math import inf
 import numpy as np
 
 from fabricsearch.simulate.routing.network import Network
-from fabricsearch.simulate.screen.collisions import combined, expected_peak, tally_links
+from fabricsearch.simulate.screen.collisions import expected_peak, no_tally, retallied
 from fabricsearch.simulate.screen.phase import Pace
+from fabricsearch.simulate.screen.rows import Rows
 
 
 class NaiveFabric:
@@ -125,11 +126,12 @@ class NaiveFabric:
                 for link, (chance, squared, certain) in self.chances(port[1], leaf).items():
                     uncertain = 0, flow * chance, flow**2 * chance, flow**2 * squared
                     moments[link] += (flow, 0, 0, 0) if certain else uncertain
-        host = defaultdict(float)
-        for (tail, head, _, _), row in moments.items():
+        host, inside = defaultdict(float), []
+        for (tail, head, gbps, _), row in moments.items():
             if min(tail, head) < self.graph.gpus:
                 host[min(tail, head), tail < head] += row[0] + row[1]
-        inside = [load / self.cluster.host_gbps for load in host.values()]
+                inside.append((row[0] + row[1]) / gbps)
+        inside += [load / self.cluster.host_gbps for load in host.values()]
         inside += [load / self.cluster.scale_up_gbps for load in scale_up.values()]
         return moments, max(inside), longest
 
@@ -170,5 +172,6 @@ def naive_paces(graph, cluster, forwarding, loads, switches):
 def _tally(moments, leaf_gbps, flows):
     tail, head, gbps, _ = np.array(list(moments), np.int32).reshape(-1, 4).T.copy()
     links = Network(len(leaf_gbps), tail, tail, tail, head, gbps, np.ones_like(tail))
-    rows, table = np.arange(len(tail), dtype=np.int32), np.array([*moments.values()]).reshape(-1, 4)
-    return combined(tally_links(links, leaf_gbps, rows, table, flows, 1.0))
+    edges, sums = np.arange(len(tail), dtype=np.int32), np.array([*moments.values()]).reshape(-1, 4)
+    rows = Rows(np.array([len(edges)], np.int32), edges + 1, edges, sums)
+    return retallied(no_tally(), links, leaf_gbps, np.zeros_like(sums), rows, flows)

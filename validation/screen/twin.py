@@ -8,7 +8,7 @@ import numpy as np
 
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.routing.fabric import fabric_of
-from fabricsearch.simulate.screen.failures import paces_without, worst_failures
+from fabricsearch.simulate.screen.failures import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
@@ -35,7 +35,7 @@ def differences(case):
     if switches:
         nodes = screen.fabric.network.node_of[switches]
         ours = [
-            paces_without(screen.with_apart(node), node[0], packed.loads)
+            screen.with_apart(node).paces_without(node[0], packed.loads)
             for node in nodes.reshape(-1, 1)
         ]
         gaps["each failure"] = _gap(

@@ -34,6 +34,15 @@ def inline_kernel(function: F) -> F:
     return _compile(function, inline="always")
 
 
+def inner_kernel(function: F) -> F:
+    """A kernel that only kernels may call, and that neither makes an array nor returns a new one.
+
+    It counts no array references, which can cost more than a small function's own work.
+    """
+    options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    return cast(F, numba.njit(error_model="numpy", **options)(function))
+
+
 def _compile(function: F, inline: str) -> F:
     # numba checks only a kernel's own file, so it would keep a stale copy of a callee from another
     # file. Each module therefore caches under a digest of all the source that it can reach.

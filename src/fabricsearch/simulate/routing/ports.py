@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.jit import inline_kernel, kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -38,6 +39,11 @@ def gpu_ports(graph: Graph, network: Network, gpus_per_server: int) -> Ports:
     gbps = np.zeros_like(leaf)
     leaf[gpu, port], gbps[gpu, port] = network.node_of[graph.b[row]], graph.gbps[row]
     return Ports(gpus_per_server, bool(network.node_of[0] != NONE), leaf, gbps)
+
+
+def host_gbps(ports: Ports, cluster: Cluster) -> int:
+    """A GPU's host link. It is cut to what can bind, so that no score depends on the rest."""
+    return min(cluster.host_gbps, int(ports.gbps.sum(axis=1).max()))
 
 
 class ServerPair(NamedTuple):
@@ -117,24 +123,32 @@ def pair_ports(ports: Ports, distance: Distances, sender: int, receiver: int, ou
     """
     count = len(out)
     if count == 1:
-        out[0, 0] = _merit(ports, distance, sender, receiver, 0, 0) > 0
-        return
-    merit = np.empty((count, count), np.int64)
-    for i in range(count):
-        for j in range(count):
-            merit[i, j] = _merit(ports, distance, sender, receiver, i, j)
-    _count_best_pairings(merit, out)
+        out[0, 0] = 1.0
+    elif count == 2:
+        lead = 0
+        for i in range(count):
+            for j in range(count):
+                lead += _merit(ports, distance, sender, receiver, i, j) * (1 if i == j else -1)
+        out[0, 0] = out[1, 1] = lead >= 0
+        out[0, 1] = out[1, 0] = lead <= 0
+    else:
+        merit = np.empty((count, count), np.int64)
+        for i in range(count):
+            for j in range(count):
+                merit[i, j] = _merit(ports, distance, sender, receiver, i, j)
+        _count_best_pairings(merit, out)
     total = 0.0
     for i in range(count):
         for j in range(count):
-            out[i, j] *= min(ports.gbps[sender, i], ports.gbps[receiver, j]) * (merit[i, j] > 0)
+            joined = _merit(ports, distance, sender, receiver, i, j) > 0
+            out[i, j] *= min(ports.gbps[sender, i], ports.gbps[receiver, j]) * joined
             total += out[i, j]
     for i in range(count):
         for j in range(count):
             out[i, j] /= max(total, 1.0)
 
 
-@inline_kernel
+@inner_kernel
 def _merit(ports: Ports, distance: Distances, sender: int, receiver: int, i: int, j: int) -> int:
     start, end = ports.leaf[sender, i], ports.leaf[receiver, j]
     if start == NONE or end == NONE or distance[start, end] == UNREACHABLE:

@@ -9,10 +9,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Indices, Network
-from fabricsearch.simulate.screen.keys import Keys, mix, number_keys
+from fabricsearch.simulate.screen.keys import Keys, empty_table, mix
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN, SQUARE, SQUARED_MEAN
+from fabricsearch.simulate.screen.rows import Rows
 from fabricsearch.simulate.workload.costs import Floats
 
 _LINKS = 4
@@ -32,62 +33,90 @@ class Tally(NamedTuple):
     """The four sums of `links`, a Gbps and added over the kind's links; then their number."""
 
 
+class _Kinds(NamedTuple):
+    table: Indices
+    keys: Keys
+    sums: Floats
+
+
+def no_tally() -> Tally:
+    """Of no links."""
+    return Tally(0.0, np.zeros(0, np.int64), np.zeros((0, 5)))
+
+
 @kernel
-def tally_links(
-    network: Network, leaf_gbps: Floats, edges: Indices, moments: Floats, flows: int, sign: float
+def retallied(
+    tally: Tally, network: Network, leaf_gbps: Floats, old: Floats, new: Rows, flows: int
 ) -> Tally:
-    """Tally `sign` times the links of some edges. Each message is `flows` flows; 0 is spraying.
+    """A tally after some edges' loads have gone from `old` to `new`. The floor never falls.
 
-    A flow must enter its last leaf by one of that leaf's links, which total `leaf_gbps`, so there
-    its chance is taken to be at least the link's share of them.
+    Each message is `flows` flows, and 0 is spraying. A flow must enter its last leaf by one of that
+    leaf's links, which total `leaf_gbps`, so there its chance is at least the link's share of them.
     """
-    keys, sums = np.empty(len(edges), np.int64), np.empty((len(edges), 5))
-    floor, count = 0.0, 0
-    for row in range(len(edges)):
-        gbps, head = float(network.gbps[edges[row]]), network.head[edges[row]]
-        certain, mean = moments[row, CERTAIN] / gbps, moments[row, MEAN] / gbps
-        square, squared_mean = moments[row, SQUARE], moments[row, SQUARED_MEAN]
-        if head < network.leaves:
+    room = len(tally.keys) + (2 * new.used[0] if flows else 0)
+    kinds = _Kinds(empty_table(room), np.empty(room, np.int64), np.empty((room, 5)))
+    count = 0
+    for row in range(len(tally.keys)):
+        kind, count = _kind_for(kinds, count, tally.keys[row])
+        for column in range(5):
+            kinds.sums[kind, column] = tally.sums[row, column]
+    count, floor = _retally(kinds, count, network, leaf_gbps, old, new, flows)
+    return Tally(max(floor, tally.floor), kinds.keys[:count], kinds.sums[:count])
+
+
+@inner_kernel
+def _retally(
+    kinds: _Kinds,
+    count: int,
+    network: Network,
+    leaf_gbps: Floats,
+    old: Floats,
+    new: Rows,
+    flows: int,
+) -> tuple[int, float]:
+    floor = 0.0
+    for change in range(2 * new.used[0]):
+        edge, added = new.items[change >> 1], change & 1
+        moments = new.sums[change >> 1] if added else old[edge]
+        gbps, head = float(network.gbps[edge]), network.head[edge]
+        square, squared_mean = moments[SQUARE], moments[SQUARED_MEAN]
+        if flows and head < network.leaves:
             squared_mean = max(squared_mean, square * gbps / leaf_gbps[head])
-        if flows == 0 or moments[row, MEAN] < _ROUNDING or squared_mean > square * (1 - _ROUNDING):
-            floor = max(floor, certain + mean)
+        if flows == 0 or moments[MEAN] < _ROUNDING or squared_mean > square * (1 - _ROUNDING):
+            if moments[CERTAIN] + moments[MEAN] > floor * gbps:
+                floor = (moments[CERTAIN] + moments[MEAN]) / gbps
             continue
-        square, squared_mean = square / (gbps * gbps * flows), squared_mean / (gbps * gbps * flows)
-        key = mix(_bucket(certain + mean, 7), _bucket(mean, 3))
-        key = mix(mix(key, _bucket(square - squared_mean, 3)), _bucket(squared_mean, 2))
-        if count == 0 or keys[count - 1] != key:
-            keys[count] = key
-            for column in range(5):
-                sums[count, column] = 0.0
-            count += 1
-        links = sign * network.links[edges[row]]
+        scale, square_scale = 1 / gbps, 1 / (gbps * gbps * flows)
+        certain, mean = moments[CERTAIN] * scale, moments[MEAN] * scale
+        square, squared_mean = square * square_scale, squared_mean * square_scale
+        key = _bucket(certain + mean, 7) << 42 | _bucket(mean, 3) << 28
+        key |= _bucket(square - squared_mean, 3) << 14 | _bucket(squared_mean, 2)
+        kind, count = _kind_for(kinds, count, key)
+        links = network.links[edge] * (2.0 * added - 1)
         for column, value in enumerate((certain, mean, square, squared_mean, 1.0)):
-            sums[count - 1, column] += links * value
-    return Tally(floor, keys[:count], sums[:count])
+            kinds.sums[kind, column] += links * value
+    return count, floor
 
 
-@kernel
+@inner_kernel
 def _bucket(value: float, bits: int) -> int:
     """The value's exponent and first bits. The offset keeps round numbers off the boundaries."""
-    return int(np.float64(value * 1.0031415926).view(np.int64) >> (52 - bits))
+    return int(np.float64(abs(value) * 1.0031415926).view(np.int64) >> (52 - bits))
 
 
-def combined(*tallies: Tally) -> Tally:
-    """The sum of some tallies, with one row for each kind."""
-    keys = np.concatenate([tally.keys for tally in tallies])
-    sums = np.concatenate([tally.sums for tally in tallies])
-    return Tally(max(tally.floor for tally in tallies), *_by_kind(keys, sums))
-
-
-@kernel
-def _by_kind(keys: Keys, sums: Floats) -> tuple[Keys, Floats]:
-    kind, example = number_keys(keys)
-    distinct, totals = np.empty(len(example), np.int64), np.zeros((len(example), 5))
-    for row in range(len(keys)):
-        distinct[kind[row]] = keys[row]
+@inner_kernel
+def _kind_for(kinds: _Kinds, count: int, key: int) -> tuple[int, int]:
+    """The key's row, and the count of rows now."""
+    table, mask = kinds.table, len(kinds.table) - 1
+    slot = mix(key, key) & mask
+    while table[slot] and kinds.keys[table[slot] - 1] != key:
+        slot = (slot + 1) & mask
+    if not table[slot]:
+        kinds.keys[count], table[slot] = key, count + 1
         for column in range(5):
-            totals[kind[row], column] += sums[row, column]
-    return distinct, totals
+            kinds.sums[count, column] = 0.0
+        count += 1
+    return table[slot] - 1, count
 
 
 @kernel
@@ -120,7 +149,7 @@ def expected_peak(sums: Floats, floor: float, growth: float) -> float:
     return peak
 
 
-@kernel
+@inner_kernel
 def _fit(sums: Floats, growth: float) -> tuple[float, float, float, float]:
     """The load as base + size x Binomial(trials, chance).
 
@@ -137,7 +166,7 @@ def _fit(sums: Floats, growth: float) -> tuple[float, float, float, float]:
     return sums[CERTAIN] / sums[_LINKS] + mean - size * trials * chance, size, trials, chance
 
 
-@kernel
+@inner_kernel
 def _add_steps(
     fit: Floats, links: int, floor: float, ceiling: float, chances: Floats, cells: Floats
 ) -> None:
@@ -157,7 +186,7 @@ def _add_steps(
             break
 
 
-@kernel
+@inner_kernel
 def _binomial(trials: float, chance: float, out: Floats) -> tuple[int, int]:
     """Write a multiple of the distribution function; return its first count and its length.
 
@@ -176,7 +205,7 @@ def _binomial(trials: float, chance: float, out: Floats) -> tuple[int, int]:
     return lowest, len(out)
 
 
-@kernel
+@inner_kernel
 def _power(base: float, exponent: int) -> float:
     result = 1.0
     while exponent:

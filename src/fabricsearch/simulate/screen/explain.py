@@ -48,13 +48,9 @@ def explain_job(
 
 def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
     """What some jobs need of the routing."""
-    routes = [screen.phase(load).offered.access.routes for job in jobs for load in job.loads]
-    return RoutingNeeds(
-        scale_up_hops=any(route.relayed for route in routes),
-        non_minimal_paths=any(route.indirect for route in routes),
-        gpu_forwarding=screen.fabric.ports.forwarding,
-        longest_route=max((route.longest for route in routes), default=0),
-    )
+    needs = [screen.phase(load).needs for job in jobs for load in job.loads]
+    longest, relayed, indirect = np.max([(0, 0, 0), *needs], axis=0).tolist()
+    return RoutingNeeds(bool(relayed), bool(indirect), screen.fabric.ports.forwarding, longest)
 
 
 def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
@@ -80,6 +76,8 @@ def _bottlenecks(screen: Screen, job: ScreenedJob) -> Iterator[Bottleneck]:
             collisions = round(phase.healthy.load / busiest.load, 6)
             if collisions > 1.01 and resources[-1].kind == "switch link":
                 busiest = resources[-1]
+            if name == "send_backward":
+                busiest = busiest._replace(ends=busiest.ends[::-1])
             yield Bottleneck(name, float(times[f"{name}_s"].max()), *busiest[1:], collisions)
 
 
@@ -95,7 +93,8 @@ def _busiest_resources(screen: Screen, phase: Phase) -> Iterator[_Busiest]:
     """One of each kind. Loads are shaded so that a tie goes to the kind that comes first."""
     (graph, network, ports), cluster = screen.fabric, screen.cluster
     size, count = ports.gpus_per_server, ports.leaf.shape[1]
-    out, scale_up, into = np.split(phase.server_loads, [size * count, size * (count + 2)], axis=1)
+    servers = phase.loaded.servers[phase.wired.pairs.proxy]
+    out, scale_up, into = np.split(servers, [size * count, size * (count + 2)], axis=1)
     port_loads = np.stack([out, into]).reshape(2, graph.gpus, count)
     load, equals, (way, gpu, port) = _peak(port_loads / np.maximum(ports.gbps, 1))
     if (leaf := ports.leaf[gpu, port]) != NONE:
@@ -111,7 +110,7 @@ def _busiest_resources(screen: Screen, phase: Phase) -> Iterator[_Busiest]:
         yield _Busiest(load * (1 - 1e-9), kind, (gpu,), gbps, equals)
     between = np.flatnonzero(np.maximum(network.tail, network.head) < graph.switches)
     if len(between):
-        moments = phase.moments[screen.core.merged.edges_for(network)[between]]
+        moments = phase.loaded.links[screen.merged.edges_for(network)[between]]
         loads = (moments[:, CERTAIN] + moments[:, MEAN]) / network.gbps[between]
         load, equals, (link,) = _peak(np.repeat(loads, network.links[between]))
         edge = np.repeat(between, network.links[between])[link]

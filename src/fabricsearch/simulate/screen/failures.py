@@ -4,21 +4,28 @@ Every switch is covered. Its failure is simulated, or is shown to equal one that
 a bound to be no worse than one that is.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from typing import NamedTuple
 
 import numpy as np
+from moocore import is_nondominated
 
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.jobs import Load, ScreenedJob
-from fabricsearch.simulate.screen.keys import number_keys
+from fabricsearch.simulate.screen.keys import number_keys, row_keys
 from fabricsearch.simulate.screen.merging import Merged, merge_twins, refined
-from fabricsearch.simulate.screen.outage import load_growth, outage_of, shortest_paths
+from fabricsearch.simulate.screen.outage import load_growth, shortest_paths
 from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.symmetry import Symmetries
 from fabricsearch.simulate.workload.costs import Floats
+
+_GROWTH_STEPS = 64
+"""Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
+
+_Orbits = dict[Load, Indices]
+"""For each load and node of the merged network, the lowest node that is just like it."""
 
 
 class Failure(NamedTuple):
@@ -31,98 +38,120 @@ class Failure(NamedTuple):
 def worst_failures(screen: Screen, jobs: Sequence[ScreenedJob]) -> list[list[Failure]]:
     """For each job, unlike failures with the worst first. No switch may cut GPUs off."""
     loads = list(dict.fromkeys(load for job in jobs for load in job.loads))
-    found = _leaf_failures(screen, jobs, loads)
+    if not loads:
+        return [[Failure(job.step_s(screen.pace), 0)] for job in jobs]
+    symmetries = Symmetries(screen.fabric.ports, screen.servers.class_of, screen.merged)
+    orbits = {load: symmetries.orbits(load.rotations) for load in loads}
+    paces = _leaf_paces(screen, orbits)
+    found = [_undominated(job, paces) for job in jobs]
     if screen.fabric.graph.switches > screen.fabric.network.leaves:
-        worst_s = [max(failures).step_s for failures in found]
-        for failures, more in zip(found, _upper_failures(screen, jobs, worst_s), strict=True):
-            failures += more
+        uppers = _UpperSwitches(screen, orbits)
+        suspects = [uppers.suspects(job, max(f).step_s) for job, f in zip(jobs, found, strict=True)]
+        for job, failures, more in zip(jobs, found, uppers.set_apart(suspects), strict=True):
+            failures += uppers.worse_than(job, max(failures).step_s, more)
     return [sorted(failures, key=lambda f: (-f.step_s, f.node)) for failures in found]
 
 
-def _leaf_failures(
-    screen: Screen, jobs: Sequence[ScreenedJob], loads: list[Load]
-) -> list[list[Failure]]:
-    symmetries = Symmetries(screen.fabric.ports, screen.core.merged)
-    orbits = {load: symmetries.leaf_orbits(load.rotations).tolist() for load in loads}
-    paces: dict[Load, list[Pace]] = {load: [] for load in loads}
-    for leaf in range(screen.fabric.network.leaves):
-        new = paces_without(screen, leaf, [load for load in loads if orbits[load][leaf] == leaf])
-        for load in loads:
-            paces[load].append(new.get(load) or paces[load][orbits[load][leaf]])
-    found = []
-    for job in jobs:
-        unlike: dict[tuple[Pace, ...], int] = {}
-        for leaf, row in enumerate(zip(*(paces[load] for load in job.loads), strict=True)):
-            unlike.setdefault(row, leaf)
-        cases = [(dict(zip(job.loads, row, strict=True)), leaf) for row, leaf in unlike.items()]
-        found.append(
-            [Failure(job.step_s(pace.__getitem__), leaf) for pace, leaf in cases or [({}, 0)]]
-        )
-    return found
+def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
+    """For each load, its pace with each leaf down."""
+    leaves = np.arange(screen.fabric.network.leaves)
+    first = {load: orbit[leaves] == leaves for load, orbit in orbits.items()}
+    paces = {load: np.empty((len(leaves), 2)) for load in orbits}
+    for leaf in np.flatnonzero(np.any(list(first.values()), axis=0)).tolist():
+        for load, pace in screen.paces_without(leaf, [k for k in first if first[k][leaf]]).items():
+            paces[load][leaf] = pace
+    return {load: paces[load][orbit[leaves]] for load, orbit in orbits.items()}
 
 
-def _upper_failures(
-    screen: Screen, jobs: Sequence[ScreenedJob], worst_s: list[float]
-) -> list[list[Failure]]:
-    """The failures of switches without GPUs that may be worse than `worst_s`."""
-    twins = merge_twins(screen.fabric.network)
-    nodes, growth = _upper_growth(screen, twins)
-    limits = [
-        _harmless_growth(screen, job, growth, limit_s)
-        for job, limit_s in zip(jobs, worst_s, strict=True)
-    ]
-    suspect = np.flatnonzero(growth > min(limits))
-    suspect = suspect[_unlike(screen, twins, nodes[suspect])]
-    apart = screen.with_apart(nodes[suspect])
-    found: list[list[Failure]] = [[] for _ in jobs]
-    for node, factor in zip(nodes[suspect].tolist(), growth[suspect], strict=True):
-        open_jobs = [index for index, limit in enumerate(limits) if factor > limit]
-        loads = dict.fromkeys(load for index in open_jobs for load in jobs[index].loads)
-        paces = paces_without(apart, node, loads)
-        for index in open_jobs:
-            found[index].append(Failure(jobs[index].step_s(paces.__getitem__), node))
-    return found
+def _undominated(job: ScreenedJob, paces: dict[Load, Floats]) -> list[Failure]:
+    """The leaves for which no other leaf is as bad in every phase."""
+    if not job.loads:
+        return [Failure(job.step_s(lambda _: Pace(0, 0)), 0)]
+    table = np.hstack([paces[load] for load in job.loads])
+    failures = []
+    for leaf in np.flatnonzero(is_nondominated(table.round(15), maximise=True)).tolist():
+        failed = {load: Pace(*paces[load][leaf]) for load in job.loads}
+        failures.append(Failure(job.step_s(failed.__getitem__), leaf))
+    return failures
 
 
-def paces_without(screen: Screen, node: int, loads: Iterable[Load]) -> dict[Load, Pace]:
-    outage = None
-    paces = {}
-    for load in loads:
-        outage = outage or outage_of(screen.core.paths, int(screen.core.merged.cell_of[node]))
-        paces[load] = screen.phase(load).during(outage)
-    return paces
+class _UpperSwitches:
+    """The switches that have no GPUs. Those that are alike for every load count once."""
+
+    def __init__(self, screen: Screen, orbits: _Orbits) -> None:
+        network, merged = screen.fabric.network, screen.merged
+        self._screen = self._apart = screen
+        self._twins = merge_twins(network)
+        example = number_keys(self._twins.cell_of.astype(np.int64))[1]
+        leaves, switches = np.searchsorted(example, [network.leaves, screen.fabric.graph.switches])
+        nodes = example[leaves:switches]
+        # An automorphism of the merged network says nothing of one member of a cell, unless the
+        # members are twins.
+        cells = merged.cell_of[nodes]
+        all_twins = merged.sizes[cells] == self._twins.sizes[self._twins.cell_of[nodes]]
+        like = np.stack([np.where(all_twins, o[cells], -nodes) for o in orbits.values()], axis=1)
+        unlike = number_keys(row_keys(like))[1]
+        self._nodes, self._all_twins = nodes[unlike], all_twins[unlike]
+        self._like = dict(zip(orbits, like[unlike].T.tolist(), strict=True))
+        paths = shortest_paths(network, screen.distance.take(merged.cell_of, axis=1))
+        growth = load_growth(paths, self._nodes, example[:leaves])
+        self._growth = np.ceil(growth * _GROWTH_STEPS) / _GROWTH_STEPS
+        self._bound = cache(lambda load, factor: screen.phase(load).bound(factor))
+        self._paces: dict[tuple[Load, int], Pace] = {}
+
+    def suspects(self, job: ScreenedJob, limit_s: float) -> Indices:
+        """The places of those whose growth may take a job's step past a limit, by bisection."""
+        factors = [1.0, *np.unique(self._growth[self._growth < np.inf]).tolist()]
+        low, high = 0, len(factors)
+        while high - low > 1:
+            middle = (low + high) // 2
+            harmless = job.step_s(self._bounds(job, factors[middle]).__getitem__) <= limit_s
+            low, high = (middle, high) if harmless else (low, middle)
+        return np.flatnonzero(self._growth > factors[low]).astype(np.int32)
+
+    def set_apart(self, suspects: list[Indices]) -> Iterator[Indices]:
+        """Get ready to fail each job's suspects, and drop those that are like another."""
+        places = np.unique(np.concatenate(suspects))
+        keys = self._nodes[places].astype(np.int64)
+        mixed = ~self._all_twins[places]
+        keys[mixed] = _remainder_keys(self._screen.merged, self._twins, self._nodes[places[mixed]])
+        places = places[number_keys(keys)[1]]
+        self._apart = self._screen.with_apart(self._nodes[places])
+        return (np.intersect1d(of_job, places) for of_job in suspects)
+
+    def worse_than(self, job: ScreenedJob, limit_s: float, places: Indices) -> Iterator[Failure]:
+        """Simulate one load after another, until the bounds on the rest clear the switch."""
+        step_s = cache(lambda paces: job.step_s(dict(paces).__getitem__))
+        loads = sorted(job.loads, key=lambda load: -job.sensitivity_s(self._screen.pace, load))
+        for place in places[np.argsort(-self._growth[places], kind="stable")].tolist():
+            paces = self._bounds(job, self._growth[place])
+            for load in loads:
+                if len(paces) == len(loads) and step_s(tuple(paces.items())) <= limit_s:
+                    break
+                paces[load] = self._pace(load, place)
+            if (failed_s := step_s(tuple(paces.items()))) > limit_s:
+                limit_s = failed_s
+                yield Failure(failed_s, int(self._nodes[place]))
+
+    def _bounds(self, job: ScreenedJob, growth: float) -> dict[Load, Pace]:
+        return {load: self._bound(load, growth) for load in job.loads if growth < np.inf}
+
+    def _pace(self, load: Load, place: int) -> Pace:
+        key = load, self._like[load][place]
+        if key not in self._paces:
+            self._paces[key] = self._apart.paces_without(self._nodes[place], [load])[load]
+        return self._paces[key]
 
 
-def _upper_growth(screen: Screen, twins: Merged) -> tuple[Indices, Floats]:
-    """One of each set of twin switches without GPUs, and its `load_growth`."""
-    network, core = screen.fabric.network, screen.core
-    example = number_keys(twins.cell_of.astype(np.int64))[1]
-    leaves, switches = np.searchsorted(example, [network.leaves, screen.fabric.graph.switches])
-    paths = shortest_paths(network, core.paths.distance.take(core.merged.cell_of, axis=1))
-    return example[leaves:switches], load_growth(paths, example[leaves:switches], example[:leaves])
-
-
-def _harmless_growth(screen: Screen, job: ScreenedJob, growth: Floats, limit_s: float) -> float:
-    """The largest of some growths that cannot take a job's step past `limit_s`, by bisection."""
-    factors = [1.0, *sorted(set(growth[growth < np.inf].tolist()))]
-    low, high = 0, len(factors)
-    while high - low > 1:
-        middle = (low + high) // 2
-        bound = cache(lambda load, factor=factors[middle]: screen.phase(load).bound(factor))
-        low, high = (middle, high) if job.step_s(bound) <= limit_s else (low, middle)
-    return factors[low]
-
-
-def _unlike(screen: Screen, twins: Merged, nodes: Indices) -> Indices:
-    """Where in `nodes` to find one for each merged network that their failures leave."""
-    merged = screen.core.merged
+def _remainder_keys(merged: Merged, twins: Merged, nodes: Indices) -> list[int]:
+    """For each node, a key for the merged network that is left without it."""
     colours = np.zeros(len(twins.sizes), np.int64)
     colours[twins.cell_of] = merged.cell_of
     colours[: twins.network.leaves] = -1 - np.arange(twins.network.leaves)
     colours = colours * len(merged.cell_of) + twins.sizes
-    keys = nodes.astype(np.int64)
-    for index in np.flatnonzero(merged.sizes[merged.cell_of[nodes]] > 1):
+    keys = []
+    for cell in twins.cell_of[nodes]:
         marked = colours.copy()
-        marked[twins.cell_of[nodes[index]]] ^= 1 << 62
-        keys[index] = refined(twins.network, marked).sum()
-    return number_keys(keys)[1]
+        marked[cell] ^= 1 << 62
+        keys.append(int(refined(twins.network, marked).sum()))
+    return keys

@@ -1,31 +1,46 @@
 """When GPUs forward, a port carries its GPU's own traffic and that of others."""
 
-import numpy as np
-
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Network
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import packed
-from fabricsearch.simulate.screen.links import CERTAIN, MEAN
+from fabricsearch.simulate.screen.links import CERTAIN, MEAN, first_edge
+from fabricsearch.simulate.screen.rows import Rows, row_for
 from fabricsearch.simulate.workload.costs import Floats
 
 
-class Forwarders:
-    """Which edge of a network each GPU port is, out and in."""
+@kernel
+def join_forwarded(network: Network, ports: Ports, servers: Rows, links: Rows) -> None:
+    """Add to servers what their GPUs forward, and to GPUs' edges their own traffic."""
+    own = servers.sums[: servers.used[0]].copy()
+    _charge_servers(network, ports, servers, links)
+    _charge_edges(network, ports, servers, own, links)
 
-    def __init__(self, network: Network, ports: Ports) -> None:
-        gpu, port = np.nonzero(ports.leaf != NONE)
-        node, leaf, gbps = network.node_of[gpu], ports.leaf[gpu, port], ports.gbps[gpu, port]
-        gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
-        wanted = np.append(packed(node, leaf, gbps), packed(leaf, node, gbps))
-        self._edge = np.searchsorted(packed(network.tail, network.head, network.gbps), wanted)
-        self._links = network.links[self._edge]
-        out = gpu % gpus * count + port
-        self._slot = np.tile(gpu // gpus, 2), np.append(out, out + gpus * (count + 2))
 
-    def joined(self, moments: Floats, server_loads: Floats) -> tuple[Floats, Floats]:
-        """Link moments with the GPUs' own traffic, and server loads with what they forward."""
-        own = np.bincount(self._edge, server_loads[self._slot] / self._links, len(moments))
-        moments, server_loads = moments.copy(), server_loads.copy()
-        server_loads[self._slot] += moments[self._edge, CERTAIN] + moments[self._edge, MEAN]
-        moments[:, CERTAIN] += own
-        return moments, server_loads
+@inner_kernel
+def _charge_servers(network: Network, ports: Ports, servers: Rows, links: Rows) -> None:
+    gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
+    for row in range(links.used[0]):
+        edge = links.items[row]
+        tail, head = network.tail[edge], network.head[edge]
+        gpu, leaf = max(tail, head) - network.node_of[0], min(tail, head)
+        for port in range(count if gpu >= 0 else 0):
+            if ports.leaf[gpu, port] == leaf and ports.gbps[gpu, port] == network.gbps[edge]:
+                slot = (tail == leaf) * gpus * (count + 2) + gpu % gpus * count + port
+                forwarded = links.sums[row, CERTAIN] + links.sums[row, MEAN]
+                servers.sums[row_for(servers, gpu // gpus), slot] += forwarded
+
+
+@inner_kernel
+def _charge_edges(network: Network, ports: Ports, servers: Rows, own: Floats, links: Rows) -> None:
+    gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
+    for row in range(len(own)):
+        for slot in range(gpus * count):
+            gpu, port = servers.items[row] * gpus + slot // count, slot % count
+            node, leaf = network.node_of[gpu], ports.leaf[gpu, port]
+            for way in range(2 if leaf != NONE else 0):
+                load = own[row, way * gpus * (count + 2) + slot]
+                if load != 0:
+                    edge = first_edge(network, leaf if way else node, node if way else leaf)
+                    while network.gbps[edge] != ports.gbps[gpu, port]:
+                        edge += 1
+                    links.sums[row_for(links, edge), CERTAIN] += load / network.links[edge]

@@ -68,6 +68,11 @@ class ScreenedJob(NamedTuple):
         """The step's time. It never falls when a pace's load or links rise."""
         return step_time_s(self.job, **self.phase_times(pace_of))
 
+    def sensitivity_s(self, pace_of: Callable[[Load], Pace], load: Load) -> float:
+        """The step's time if one load alone were a tenth slower."""
+        slower = pace_of(load)._replace(load=1.1 * pace_of(load).load)
+        return self.step_s(lambda other: slower if other is load else pace_of(other))
+
 
 class Loads:
     """The distinct loads of one campaign's jobs."""
@@ -77,7 +82,7 @@ class Loads:
         self._known: dict[tuple[bytes, int], Load] = {}
 
     def screened(self, job: Job) -> ScreenedJob:
-        """A job in terms of these loads."""
+        """A job in terms of these loads. Backward sends mirror forward ones, at their pace."""
         parts = [("all_reduce_s", traffic, steps) for traffic, steps in job.all_reduce]
         parts += [
             ("send_forward_s", job.send_forward, 1),
@@ -90,7 +95,8 @@ class Loads:
             gigabits = np.zeros(job.workload.parallel.pp)
             gigabits[traffic.stage] = traffic.message_bytes * steps * _GIGABITS_PER_BYTE
             latency_s = (gigabits > 0) * (steps * self._campaign.cluster.hop_latency_us * 1e-6)
-            transfers.append(Transfer(phase, self._load(job, (traffic, 1.0)), gigabits, latency_s))
+            routed = job.send_forward if traffic is job.send_backward else traffic
+            transfers.append(Transfer(phase, self._load(job, (routed, 1.0)), gigabits, latency_s))
         if job.all_reduce and job.workload.dp_overlap:
             transfers.append(self._overlapped(job))
         return ScreenedJob(job, transfers)

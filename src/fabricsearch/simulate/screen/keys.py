@@ -3,15 +3,15 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Indices
 
 Keys = NDArray[np.int64]
 
 
-@kernel
+@inner_kernel
 def mix(key: int, value: int) -> int:
-    """A key for `value` appended to `key`. Only for kernels, whose integers wrap around."""
+    """A key for `value` appended to `key`."""
     key = (key + 0x2545F4914F6CDD1D) * 0x5851F42D4C957F2D + value
     key = (key ^ (key >> 32 & 0xFFFFFFFF)) * 0x369DEA0F31A53F85
     return key ^ (key >> 29 & 0x7FFFFFFFF)

@@ -10,108 +10,116 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import (
     UNREACHABLE,
     Distances,
+    Groups,
     Indices,
     Network,
     group_by,
 )
 from fabricsearch.simulate.screen.access import Demand
+from fabricsearch.simulate.screen.rows import Rows, row_for
 from fabricsearch.simulate.workload.costs import Floats
 
 CERTAIN, MEAN, SQUARE, SQUARED_MEAN, _CERTAIN_SQUARE = range(5)
+MOMENTS = 4
 
 
-class LinkLoads(NamedTuple):
-    """Row i is for one of the parallel links of `edges[i]`, for i below `used[0]`."""
+class _Front(NamedTuple):
+    """The traffic on its way to one leaf, and scratch space."""
 
-    used: Indices
-    row_of: Indices
-    """For each edge, 1 + its row, or 0."""
-    edges: Indices
-    moments: Floats
-
-
-def no_loads(network: Network) -> LinkLoads:
-    """Loads to add to."""
-    edges = len(network.head)
-    rows = np.zeros(edges, np.int32), np.empty(edges, np.int32), np.empty((edges, 4))
-    return LinkLoads(np.zeros(1, np.int32), *rows)
+    held: Floats
+    """By node: the four sums, then that of w^2 over the flows that have had no choice."""
+    waiting: Indices
+    """By distance: 1 + a node there that holds traffic, or 0."""
+    behind: Indices
+    """By node: 2 + the next such node, 1 if it is the last, and 0 if it holds none."""
+    hops: Indices
 
 
 @kernel
 def spread(
-    network: Network, merged: Indices, distance: Distances, demand: Demand, loads: LinkLoads
+    network: Network, merged: Indices, distance: Distances, demand: Demand, loads: Rows
 ) -> None:
-    """Add a demand to `loads`. Node u stands for `merged[u]` switches that carry equal loads.
+    """Add a demand to each edge's row, which is for one of its links.
 
-    All traffic to one leaf moves together, farthest nodes first. `waiting[d]` starts the list of
-    the nodes at distance d that hold some, which `behind` continues; both hold 1 + the node.
+    Node u stands for `merged[u]` switches that carry equal loads.
     """
     nodes = distance.shape[1]
-    held, is_listed = np.zeros((nodes, 5)), np.zeros(nodes, np.int32)
-    waiting, behind = np.zeros(nodes + 1, np.int32), np.zeros(nodes, np.int32)
-    hops = np.empty(len(network.head), np.int32)
-    first, members = group_by(demand.target, network.leaves)
+    lists = np.zeros(nodes + 1, np.int32), np.zeros(nodes, np.int32)
+    front = _Front(np.zeros((nodes, 5)), *lists, np.empty(len(network.head), np.int32))
+    _spread(
+        network, merged, distance, demand, group_by(demand.target, network.leaves), front, loads
+    )
+
+
+@inner_kernel
+def _spread(
+    network: Network,
+    merged: Indices,
+    distance: Distances,
+    demand: Demand,
+    by_target: Groups,
+    front: _Front,
+    loads: Rows,
+) -> None:
+    """All traffic to one leaf moves together, from the farthest nodes first."""
+    held, waiting, behind, hops = front
     for leaf in range(network.leaves):
         away, farthest = distance[leaf], 0
-        for index in range(first[leaf], first[leaf + 1]):
-            row = members[index]
+        for row in by_target.members[by_target.first[leaf] : by_target.first[leaf + 1]]:
             node = demand.source[row]
             if away[node] != UNREACHABLE:
-                _enlist(node, away[node], is_listed, waiting, behind)
+                if not behind[node]:
+                    behind[node], waiting[away[node]] = waiting[away[node]] + 1, node + 1
                 held[node, CERTAIN] += demand.sizes[row, 0]
                 held[node, _CERTAIN_SQUARE] += demand.sizes[row, 1]
                 farthest = max(farthest, away[node])
         for length in range(farthest, 0, -1):
             while waiting[length]:
                 node = waiting[length] - 1
-                waiting[length], is_listed[node] = behind[node], 0
+                waiting[length], behind[node] = behind[node] - 1, 0
                 count = _next_hops(network, away, node, leaf, hops)
                 _pass_on(network, merged[node], node, hops, count, held, loads)
                 for index in range(count if length > 1 else 0):
-                    _enlist(network.head[hops[index]], length - 1, is_listed, waiting, behind)
-        for column in range(5):
+                    below = network.head[hops[index]]
+                    if not behind[below]:
+                        behind[below], waiting[length - 1] = waiting[length - 1] + 1, below + 1
+        for column in range(5 if farthest else 0):
             held[leaf, column] = 0.0
 
 
-@kernel
-def _enlist(node: int, length: int, is_listed: Indices, waiting: Indices, behind: Indices) -> None:
-    if not is_listed[node]:
-        is_listed[node], behind[node], waiting[length] = 1, waiting[length], node + 1
+@inner_kernel
+def first_edge(network: Network, tail: int, head: int) -> int:
+    """The slowest of the edges between two neighbours."""
+    edge, width = network.first[tail], network.first[tail + 1] - network.first[tail]
+    while width > 1:
+        half = width >> 1
+        edge += half * (network.head[edge + half - 1] < head)
+        width -= half
+    return int(edge)
 
 
-@kernel
+@inner_kernel
 def _next_hops(network: Network, away: Distances, node: int, leaf: int, hops: Indices) -> int:
-    start, stop = network.first[node], network.first[node + 1]
-    count = 0
+    stop, count = network.first[node + 1], 0
     if away[node] == 1:
-        width = stop - start
-        while width > 1:
-            half = width // 2
-            start += half * (network.head[start + half - 1] < leaf)
-            width -= half
+        start = first_edge(network, node, leaf)
         while start + count < stop and network.head[start + count] == leaf:
             hops[count] = start + count
             count += 1
         return count
-    for edge in range(start, stop):
+    for edge in range(network.first[node], stop):
         hops[count] = edge
         count += away[network.head[edge]] < away[node]
     return count
 
 
-@kernel
+@inner_kernel
 def _pass_on(
-    network: Network,
-    merged: int,
-    node: int,
-    hops: Indices,
-    count: int,
-    held: Floats,
-    loads: LinkLoads,
+    network: Network, merged: int, node: int, hops: Indices, count: int, held: Floats, loads: Rows
 ) -> None:
     certain, certain_square = held[node, CERTAIN], held[node, _CERTAIN_SQUARE]
     mean, square, squared_mean = held[node, MEAN], held[node, SQUARE], held[node, SQUARED_MEAN]
@@ -119,26 +127,20 @@ def _pass_on(
         held[node, column] = 0.0
     if count > 1 or network.links[hops[0]] > merged:
         mean, square = mean + certain, square + certain_square
-        squared_mean, certain, certain_square = squared_mean + certain_square, 0.0, 0.0
-    total_gbps = 0.0
+        squared_mean += certain_square
+    else:
+        loads.sums[row_for(loads, hops[0]), CERTAIN] += certain / merged
+        held[network.head[hops[0]], CERTAIN] += certain
+        held[network.head[hops[0]], _CERTAIN_SQUARE] += certain_square
+    total_gbps = 0
     for index in range(count):
-        total_gbps += float(network.gbps[hops[index]]) * network.links[hops[index]]
+        total_gbps += network.gbps[hops[index]] * network.links[hops[index]]
+    share_per_gbps = 1 / total_gbps
     for index in range(count):
         edge = hops[index]
-        if not loads.row_of[edge]:
-            loads.edges[loads.used[0]] = edge
-            for column in range(4):
-                loads.moments[loads.used[0], column] = 0.0
-            loads.used[0] += 1
-            loads.row_of[edge] = loads.used[0]
-        row, below, links = loads.row_of[edge] - 1, network.head[edge], network.links[edge]
-        share = network.gbps[edge] / total_gbps
-        loads.moments[row, CERTAIN] += certain * share
-        loads.moments[row, MEAN] += mean * share
-        loads.moments[row, SQUARE] += square * share
-        loads.moments[row, SQUARED_MEAN] += squared_mean * share * share * merged
-        held[below, CERTAIN] += certain
-        held[below, _CERTAIN_SQUARE] += certain_square
-        held[below, MEAN] += mean * share * links
-        held[below, SQUARE] += square * share * links
-        held[below, SQUARED_MEAN] += squared_mean * share * share * merged * links
+        share, links = network.gbps[edge] * share_per_gbps, float(network.links[edge])
+        crossing = mean * share, square * share, squared_mean * merged * share * share
+        on_link, below = loads.sums[row_for(loads, edge)], held[network.head[edge]]
+        for column in range(3):
+            on_link[MEAN + column] += crossing[column]
+            below[MEAN + column] += crossing[column] * links

@@ -3,10 +3,9 @@
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.routing.network import UNREACHABLE, Distances, Indices, Network
+from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
 from fabricsearch.simulate.workload.costs import Floats
 
 
@@ -42,20 +41,41 @@ def shortest_paths(network: Network, distance: Distances) -> Paths:
     return Paths(network, distance, np.zeros(distance.shape))
 
 
+class Outages:
+    """Fails one node after another. Each outage is good until the next, as they share a table."""
+
+    def __init__(self, paths: Paths) -> None:
+        self._paths, self._changed = paths, np.zeros(len(paths.distance), np.int32)
+        self._outage = Outage(NONE, paths.distance, paths.distance.copy(), self._changed)
+
+    def of(self, node: int) -> Outage:
+        """The distances with this node down."""
+        if (mended := self._outage.node) != node:
+            stretched = _fail(self._paths, mended, node, self._outage.after, self._changed)
+            self._outage = self._outage._replace(node=node, stretched=stretched)
+        return self._outage
+
+
 @kernel
-def outage_of(paths: Paths, node: int) -> Outage:
-    """Fail a node. Only the distances of nodes that it strands are worked out again."""
-    after, stretched = paths.distance.copy(), np.zeros(len(paths.distance), np.int32)
+def _fail(paths: Paths, mended: int, node: int, after: Distances, changed: Indices) -> Indices:
+    """Only stranded nodes are measured again. `changed` marks the rows of `after` that have some."""
+    before, stretched = paths.distance, np.zeros(len(after), np.int32)
     walk = _new_walk(after.shape[1])
     for leaf in range(len(after)):
+        after[leaf, mended] = before[leaf, mended]
+        for other in range(after.shape[1] * changed[leaf]):
+            after[leaf, other] = before[leaf, other]
+        changed[leaf] = leaf == node
         if leaf == node:
-            after[leaf].fill(UNREACHABLE)
-        elif after[leaf, node] != UNREACHABLE:
+            for other in range(after.shape[1]):
+                after[leaf, other] = UNREACHABLE
+        elif before[leaf, node] != UNREACHABLE:
             count = _strand(paths, leaf, node, walk)[0]
-            _measure_again(paths.network, after[leaf], walk.stranded[:count])
+            _measure_again(paths.network, after, leaf, walk.stranded, count)
             for index in range(1, count):
+                changed[leaf] = 1
                 stretched[leaf] |= walk.stranded[index] < len(after)
-    return Outage(node, paths.distance, after, stretched)
+    return stretched
 
 
 @kernel
@@ -80,7 +100,7 @@ def _new_walk(nodes: int) -> _Walk:
     return _Walk(np.empty(nodes, np.int32), np.empty(nodes, np.int32), np.zeros(nodes))
 
 
-@kernel
+@inner_kernel
 def _strand(paths: Paths, leaf: int, node: int, walk: _Walk) -> tuple[int, float]:
     """List `node`, then the nodes whose every shortest path to `leaf` crosses it, nearest first.
 
@@ -103,7 +123,7 @@ def _strand(paths: Paths, leaf: int, node: int, walk: _Walk) -> tuple[int, float
         done = count
         for above in touched[:upstream]:
             if paths.onward_gbps[leaf, above] == 0:
-                paths.onward_gbps[leaf, above] = _onward_gbps(network, distance[leaf], above)
+                paths.onward_gbps[leaf, above] = _onward_gbps(network, distance, leaf, above)
             onward_gbps = paths.onward_gbps[leaf, above]
             if lost_gbps[above] == onward_gbps:
                 stranded[count] = above
@@ -115,24 +135,26 @@ def _strand(paths: Paths, leaf: int, node: int, walk: _Walk) -> tuple[int, float
     return count, growth
 
 
-@kernel
-def _onward_gbps(network: Network, distance: NDArray[np.int16], node: int) -> float:
-    total_gbps = 0.0
+@inner_kernel
+def _onward_gbps(network: Network, distance: Distances, leaf: int, node: int) -> float:
+    total_gbps = 0
     for edge in range(network.first[node], network.first[node + 1]):
-        if distance[network.head[edge]] < distance[node]:
-            total_gbps += float(network.gbps[edge]) * network.links[edge]
-    return total_gbps
+        nearer = distance[leaf, network.head[edge]] < distance[leaf, node]
+        total_gbps += nearer * network.gbps[edge] * network.links[edge]
+    return float(total_gbps)
 
 
-@kernel
-def _measure_again(network: Network, distance: NDArray[np.int16], stranded: Indices) -> None:
+@inner_kernel
+def _measure_again(
+    network: Network, distance: Distances, leaf: int, stranded: Indices, count: int
+) -> None:
     """Relax the distances of the stranded nodes, but for the failed one, until none shortens."""
-    for node in stranded:
-        distance[node] = UNREACHABLE
+    for index in range(count):
+        distance[leaf, stranded[index]] = UNREACHABLE
     shortened = True
     while shortened:
         shortened = False
-        for node in stranded[1:]:
+        for node in stranded[1:count]:
             for edge in range(network.first[node], network.first[node + 1]):
-                if distance[network.head[edge]] + 1 < distance[node]:
-                    distance[node], shortened = distance[network.head[edge]] + 1, True
+                if distance[leaf, network.head[edge]] + 1 < distance[leaf, node]:
+                    distance[leaf, node], shortened = distance[leaf, network.head[edge]] + 1, True

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, packed, row_keys
@@ -28,14 +28,24 @@ class Servers(NamedTuple):
 
 
 class Pairs(NamedTuple):
-    """Exchanges that have the same source class, target class and motif."""
+    """Exchanges that have the same source class, target class and motif.
 
-    exchanges: Groups
+    Servers of one class that take the same parts in the same pairs have the same loads, whatever
+    fails. Only the first of them, their proxy, is followed.
+    """
+
     source: Indices
     target: Indices
-    motif: Indices
+    example: Indices
+    """One of its exchanges."""
+    exchanges: Indices
+    """How many it has."""
     signature: Keys
     """Equal if the motif, the shapes and the distances are, and so the routes between places."""
+    proxy: Indices
+    """Indexed by server."""
+    proxies: Groups
+    """Group 2p + side has the source (0) or target (1) of each exchange of pair p, if a proxy."""
 
 
 def server_classes(ports: Ports, leaves: int) -> Servers:
@@ -63,13 +73,40 @@ def _list_leaves(leaf: Indices, leaves: int) -> tuple[Indices, Indices, Indices]
     return count, listed, place
 
 
-def class_pairs(pattern: Pattern, servers: Servers, distance: Distances) -> Pairs:
-    """Sort a pattern's exchanges into pairs of classes."""
+def class_pairs(pattern: Pattern, servers: Servers, distance: Distances, alone: bool) -> Pairs:
+    """Sort a pattern's exchanges into pairs of classes. With `alone`, every server is a proxy."""
     source, target = servers.class_of[pattern.source], servers.class_of[pattern.target]
     pair_of, example = number_keys(packed(pattern.motif, source, target))
-    source, target, motif = source[example], target[example], pattern.motif[example]
-    signature = _signatures(servers, distance, source, target, motif)
-    return Pairs(group_by(pair_of, len(example)), source, target, motif, signature)
+    source, target = source[example], target[example]
+    signature = _signatures(servers, distance, source, target, pattern.motif[example])
+    start = np.arange(len(servers.class_of)) if alone else servers.class_of.astype(np.int64)
+    number, first = number_keys(_parts_taken(pattern, pair_of, start))
+    proxies = _proxies(pattern, pair_of, len(example), first[number])
+    exchanges = np.bincount(pair_of).astype(np.int32)
+    return Pairs(source, target, example, exchanges, signature, first[number], proxies)
+
+
+@kernel
+def _parts_taken(pattern: Pattern, pair_of: Indices, keys: Keys) -> Keys:
+    for exchange in range(len(pair_of)):
+        key = mix(pair_of[exchange], pair_of[exchange])
+        keys[pattern.source[exchange]] += key
+        keys[pattern.target[exchange]] += mix(key, key)
+    return keys
+
+
+@kernel
+def _proxies(pattern: Pattern, pair_of: Indices, pairs: int, proxy: Indices) -> Groups:
+    group, server_of = np.empty(2 * len(pair_of), np.int32), np.empty(2 * len(pair_of), np.int32)
+    count = 0
+    for exchange in range(len(pair_of)):
+        for side, server in enumerate((pattern.source[exchange], pattern.target[exchange])):
+            group[count], server_of[count] = 2 * pair_of[exchange] + side, server
+            count += proxy[server] == server
+    first, members = group_by(group[:count], 2 * pairs)
+    for index in range(count):
+        members[index] = server_of[members[index]]
+    return Groups(first, members)
 
 
 @kernel
@@ -83,7 +120,7 @@ def _signatures(
     return signature
 
 
-@kernel
+@inner_kernel
 def _distances_key(servers: Servers, distance: Distances, source: int, target: int) -> int:
     key = 0
     for i in range(servers.places[source]):
@@ -110,10 +147,22 @@ def disturbed_pairs(servers: Servers, pairs: Pairs, outage: Outage) -> tuple[Ind
         source, target = pairs.source[pair], pairs.target[pair]
         lengths = 0
         if stretched[source] and stretched[target]:
-            lengths = _distances_key(servers, outage.after, source, target)
-            lengths -= _distances_key(servers, outage.before, source, target)
+            lengths = _stretch_key(servers, outage, source, target)
         if lengths or place[source] or place[target]:
             key = mix(mix(pairs.signature[pair], place[source]), place[target])
             chosen[count], keys[count] = pair, mix(key, lengths)
             count += 1
     return chosen[:count], keys[:count]
+
+
+@inner_kernel
+def _stretch_key(servers: Servers, outage: Outage, source: int, target: int) -> int:
+    """A key for how much farther apart two classes' live leaves are, and 0 if none is."""
+    key = 0
+    for i in range(servers.places[source]):
+        start = servers.leaves[source, i]
+        for j in range(servers.places[target] * outage.stretched[start]):
+            end = servers.leaves[target, j]
+            if outage.after[start, end] != outage.before[start, end] and end != outage.node:
+                key += mix(i * servers.places[target] + j, outage.after[start, end])
+    return key

@@ -1,50 +1,71 @@
 """One wiring under the screen: the pace of any load on it, worked out once."""
 
+from collections.abc import Iterable
+from functools import cached_property
+
 import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.simulate.routing.fabric import Fabric
-from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.routing.network import Indices, distances
+from fabricsearch.simulate.routing.ports import host_gbps
 from fabricsearch.simulate.screen.jobs import Load
 from fabricsearch.simulate.screen.merging import merge_alike
-from fabricsearch.simulate.screen.phase import Core, Offered, Pace, Phase, offer
-from fabricsearch.simulate.screen.servers import server_classes
+from fabricsearch.simulate.screen.outage import Outages, shortest_paths
+from fabricsearch.simulate.screen.phase import Core, Pace, Phase
+from fabricsearch.simulate.screen.plans import Wired
+from fabricsearch.simulate.screen.servers import class_pairs, server_classes
 
 _NO_NODES: Indices = np.zeros(0, np.int32)
 
 
 class Screen:
-    """The healthy phases of a fabric. The nodes `apart` are merged with no others."""
+    """The phases of a fabric. The nodes `apart` are merged with no others."""
 
     def __init__(self, fabric: Fabric, cluster: Cluster, apart: Indices = _NO_NODES) -> None:
         self.fabric, self.cluster = fabric, cluster
-        network, ports = fabric.network, fabric.ports
-        if ports.forwarding:
-            apart = np.arange(len(network.first) - 1, dtype=np.int32)
-        self.core = Core(merge_alike(network, apart), ports)
-        self._servers = server_classes(ports, network.leaves)
-        self._offered: dict[Load, Offered] = {}
+        if fabric.ports.forwarding:
+            apart = np.arange(len(fabric.network.first) - 1, dtype=np.int32)
+        self.merged = merge_alike(fabric.network, apart)
+        network = self.merged.network
+        self.distance = distances(network)
+        self.servers = server_classes(fabric.ports, network.leaves)
+        capacity_gbps = network.gbps.astype(np.float64) * network.links
+        leaf_gbps = np.bincount(network.head, capacity_gbps, network.leaves).astype(np.float64)
+        server_gbps = float(host_gbps(fabric.ports, cluster)), float(cluster.scale_up_gbps)
+        self._core = Core(network, self.merged.sizes, leaf_gbps, *server_gbps)
         self._phases: dict[Load, Phase] = {}
+        self._paces: dict[Load, Pace] = {}
 
     def phase(self, load: Load) -> Phase:
         """A load's phase, which is kept so that switches can be failed under it."""
         if load not in self._phases:
-            if load not in self._offered:
-                self._offered[load] = offer(
-                    load.pattern, self.fabric.ports, self._servers, self.core
-                )
-            self._phases[load] = Phase(self._offered[load], self.core, self.cluster, load.flows)
+            self._phases[load] = self._new_phase(load)
         return self._phases[load]
 
     def pace(self, load: Load) -> Pace:
         """A load's pace with every switch up."""
-        return self.phase(load).healthy
+        if load not in self._paces:
+            self._paces[load] = (self._phases.get(load) or self._new_phase(load)).healthy
+        return self._paces[load]
+
+    def paces_without(self, node: int, loads: Iterable[Load]) -> dict[Load, Pace]:
+        """Some loads' paces with a node down, which must be merged with no other."""
+        outage = self._outages.of(int(self.merged.cell_of[node]))
+        return {load: self.phase(load).during(outage) for load in loads}
 
     def with_apart(self, nodes: Indices) -> "Screen":
         """The same, with some nodes on their own so that they can be failed."""
-        merged = self.core.merged
-        if (merged.sizes[merged.cell_of[nodes]] == 1).all():
+        if (self.merged.sizes[self.merged.cell_of[nodes]] == 1).all():
             return self
-        screen = Screen(self.fabric, self.cluster, nodes)
-        screen._offered = self._offered
-        return screen
+        return Screen(self.fabric, self.cluster, nodes)
+
+    def _new_phase(self, load: Load) -> Phase:
+        ports = self.fabric.ports
+        pairs = class_pairs(load.pattern, self.servers, self.distance, alone=ports.forwarding)
+        wired = Wired(ports, self.servers, load.pattern, pairs)
+        return Phase(wired, self._core, self.distance, load.flows)
+
+    @cached_property
+    def _outages(self) -> Outages:
+        return Outages(shortest_paths(self.merged.network, self.distance))

@@ -1,4 +1,4 @@
-"""Leaves whose failures must slow a phase equally, shown by verified automorphisms.
+"""Switches whose failures must slow a phase equally, shown by verified automorphisms.
 
 The candidates are rotations of servers within blocks, and of GPUs within servers. One counts if it
 maps the phase's traffic onto itself and some renaming of the switches then restores the wiring.
@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, group_by
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.keys import Keys, mix, number_keys
@@ -47,38 +47,46 @@ def _divisors(number: int) -> list[int]:
 class Symmetries:
     """The automorphisms of one wiring, each looked for when it first promises to be of use."""
 
-    def __init__(self, ports: Ports, merged: Merged) -> None:
-        self._ports, self._network = ports, merged.network
+    def __init__(self, ports: Ports, class_of: Indices, merged: Merged) -> None:
+        self._ports, self._class_of, self._network = ports, class_of, merged.network
         self._blank = merged.sizes.astype(np.int64)
         self._colours = _leaf_colours(ports, _STILL, self._blank)
-        self._turned: dict[Rotation, tuple[Keys, Indices]] = {}
+        self._turned: dict[Rotation, tuple[Keys, Indices] | None] = {}
         self._verified: dict[Rotation, Indices] = {}
         self._swaps: list[Indices] = []
         self._failed_swaps = 0
         number, example = number_keys(self._colours[: merged.network.leaves])
         self._same_gpus = example[number]
 
-    def leaf_orbits(self, rotations: list[Rotation]) -> Indices:
-        """For each leaf, the lowest that these rotations and swaps of switches map it to."""
-        orbit = np.arange(self._network.leaves, dtype=np.int32)
+    def orbits(self, rotations: list[Rotation]) -> Indices:
+        """For each node, the lowest that these rotations and swaps of switches map it to."""
+        orbit = np.arange(len(self._blank), dtype=np.int32)
         for swap in self._swaps:
             _join(orbit, swap)
         for rotation in rotations:
             if rotation not in self._turned:
-                colours = _leaf_colours(self._ports, rotation, self._blank)
-                self._turned[rotation] = colours, _match_by_rank(colours, self._colours)
-            colours, guess = self._turned[rotation]
-            if rotation not in self._verified and _join(orbit.copy(), guess):
-                self._verified[rotation] = _automorphism(self._network, colours, self._colours)
-            if rotation in self._verified:
-                _join(orbit, self._verified[rotation])
+                self._turned[rotation] = self._turn(rotation)
+            if turned := self._turned[rotation]:
+                colours, guess = turned
+                if rotation not in self._verified and _join(orbit.copy(), guess):
+                    self._verified[rotation] = _automorphism(self._network, colours, self._colours)
+                if rotation in self._verified:
+                    _join(orbit, self._verified[rotation])
         self._swap_copies(orbit)
         return orbit
+
+    def _turn(self, rotation: Rotation) -> tuple[Keys, Indices] | None:
+        """The colours after a rotation, and where they suggest that it takes each leaf."""
+        if not rotation.turn and not _exchanges_classes(self._class_of, *rotation[:2]):
+            return None
+        colours, leaves = _leaf_colours(self._ports, rotation, self._blank), self._network.leaves
+        guess = _match_by_rank(colours[:leaves], self._colours[:leaves])
+        return (colours, guess) if len(guess) else None
 
     def _swap_copies(self, orbit: Indices) -> None:
         """Join leaves that have the same GPUs, as in two planes."""
         while self._failed_swaps < _MAX_FAILED_SWAPS:
-            apart = np.flatnonzero(orbit != orbit[self._same_gpus])
+            apart = np.flatnonzero(orbit[: len(self._same_gpus)] != orbit[self._same_gpus])
             if not len(apart):
                 return
             leaf = apart[-self._failed_swaps]
@@ -91,10 +99,21 @@ class Symmetries:
                 self._failed_swaps += 1
 
 
+@inner_kernel
+def _rotated(server: int, block: int, step: int) -> int:
+    return server + step - block * (server % block + step >= block)
+
+
 @kernel
-def _rotated(server: int, rotation: Rotation) -> int:
-    place = server % rotation.block
-    return server - place + (place + rotation.step) % rotation.block
+def _exchanges_classes(class_of: Indices, block: int, step: int) -> bool:
+    """Whether a rotation takes every class of servers into one class, and some into another."""
+    image, moves = np.zeros(len(class_of), np.int32), False
+    for server in range(len(class_of)):
+        old, new = class_of[server], class_of[_rotated(server, block, step)]
+        if image[old] and image[old] != new + 1:
+            return False
+        image[old], moves = new + 1, moves or old != new
+    return moves
 
 
 @kernel
@@ -109,7 +128,10 @@ def _pattern_key(pattern: Pattern, gpus_per_server: int, rotation: Rotation) -> 
     key = 0
     for exchange in range(len(pattern.source)):
         source, target = pattern.source[exchange], pattern.target[exchange]
-        ends = mix(_rotated(source, rotation), _rotated(target, rotation))
+        ends = mix(
+            _rotated(source, rotation.block, rotation.step),
+            _rotated(target, rotation.block, rotation.step),
+        )
         key += mix(ends, motif_key[pattern.motif[exchange]])
     return key
 
@@ -119,7 +141,7 @@ def _leaf_colours(ports: Ports, rotation: Rotation, blank: Keys) -> Keys:
     """Add to each leaf's colour a key for its GPUs, after a rotation, and their links' speeds."""
     colours, gpus = blank.copy(), ports.gpus_per_server
     for server in range(len(ports.leaf) // gpus):
-        moved = _rotated(server, rotation) * gpus
+        moved = _rotated(server, rotation.block, rotation.step) * gpus
         for gpu in range(gpus):
             turned = moved + gpu + rotation.turn - gpus * (gpu + rotation.turn >= gpus)
             for port in range(ports.leaf.shape[1]):
@@ -180,14 +202,14 @@ def _automorphism(network: Network, before: Keys, after: Keys) -> Indices:
 
 @kernel
 def _join(orbit: Indices, image: Indices) -> bool:
-    """Put each leaf in the orbit of its image, if there is a map. Says whether any were apart."""
+    """Put each node that has an image in that image's orbit. Says whether any were apart."""
     joined = False
-    for leaf in range(min(len(orbit), len(image))):
-        one, other = leaf, image[leaf]
+    for node in range(len(image)):
+        one, other = node, image[node]
         while orbit[one] != one or orbit[other] != other:
             one, other = orbit[one], orbit[other]
         if one != other:
             orbit[max(one, other)], joined = min(one, other), True
-    for leaf in range(len(orbit)):
-        orbit[leaf] = orbit[orbit[leaf]]
+    for node in range(len(orbit)):
+        orbit[node] = orbit[orbit[node]]
     return joined
