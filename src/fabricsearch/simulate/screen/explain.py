@@ -40,7 +40,7 @@ def explain_job(
         if gpus_cut_off[switch]
     ]
     worst += [
-        SwitchFailure(_graph_node(screen, failure.node), failure.step_s / step_s)
+        SwitchFailure(_graph_node(screen, failure.nodes[0]), failure.step_s / step_s)
         for failure in failures[:_FAILURES_SHOWN]
     ]
     return WorkloadExplanation(step_s, _parts(screen, job), list(_bottlenecks(screen, job)), worst)
@@ -49,7 +49,7 @@ def explain_job(
 def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
     """What some jobs need of the routing."""
     needs = [screen.phase(load).needs for job in jobs for load in job.loads]
-    longest, relayed, indirect = np.max([(0, 0, 0), *needs], axis=0).tolist()
+    longest, relayed, indirect = np.reshape(needs, (-1, 3)).max(axis=0, initial=0).tolist()
     return RoutingNeeds(bool(relayed), bool(indirect), screen.fabric.ports.forwarding, longest)
 
 

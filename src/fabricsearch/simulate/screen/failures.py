@@ -21,6 +21,8 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.symmetry import Symmetries
 from fabricsearch.simulate.workload.costs import Floats
 
+_NOISE_BITS = 12
+"""Paces that differ only in this many last bits differ by rounding error."""
 _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
 
@@ -29,27 +31,34 @@ _Orbits = dict[Load, Indices]
 
 
 class Failure(NamedTuple):
-    """A job's step time with one node of the network down."""
+    """A job with any one of some nodes of the network down."""
 
     step_s: float
-    node: int
+    nodes: tuple[int, ...]
+    paces: dict[Load, Pace]
 
 
-def worst_failures(screen: Screen, jobs: Sequence[ScreenedJob]) -> list[list[Failure]]:
-    """For each job, unlike failures with the worst first. No switch may cut GPUs off."""
+def worst_failures(
+    screen: Screen, jobs: Sequence[ScreenedJob], every_leaf: bool = False
+) -> list[list[Failure]]:
+    """For each job, unlike failures with the worst first. No switch may cut GPUs off.
+
+    Unless `every_leaf` is asked for, a leaf is left out if another is as bad in every phase.
+    """
     loads = list(dict.fromkeys(load for job in jobs for load in job.loads))
-    if not loads:
-        return [[Failure(job.step_s(screen.pace), 0)] for job in jobs]
     symmetries = Symmetries(screen.fabric.ports, screen.servers.class_of, screen.merged)
     orbits = {load: symmetries.orbits(load.rotations) for load in loads}
     paces = _leaf_paces(screen, orbits)
-    found = [_undominated(job, paces) for job in jobs]
-    if screen.fabric.graph.switches > screen.fabric.network.leaves:
+    found = [list(_unlike_leaves(job, paces, every_leaf)) for job in jobs]
+    if loads and screen.fabric.graph.switches > screen.fabric.network.leaves:
         uppers = _UpperSwitches(screen, orbits)
-        suspects = [uppers.suspects(job, max(f).step_s) for job, f in zip(jobs, found, strict=True)]
-        for job, failures, more in zip(jobs, found, uppers.set_apart(suspects), strict=True):
-            failures += uppers.worse_than(job, max(failures).step_s, more)
-    return [sorted(failures, key=lambda f: (-f.step_s, f.node)) for failures in found]
+        limits_s = [max(failure.step_s for failure in failures) for failures in found]
+        suspects = uppers.set_apart(list(map(uppers.suspects, jobs, limits_s)))
+        for failures, worse in zip(
+            found, map(uppers.worse_than, jobs, limits_s, suspects), strict=True
+        ):
+            failures += worse
+    return [sorted(failures, key=lambda f: (-f.step_s, f.nodes)) for failures in found]
 
 
 def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
@@ -63,16 +72,17 @@ def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
     return {load: paces[load][orbit[leaves]] for load, orbit in orbits.items()}
 
 
-def _undominated(job: ScreenedJob, paces: dict[Load, Floats]) -> list[Failure]:
-    """The leaves for which no other leaf is as bad in every phase."""
+def _unlike_leaves(job: ScreenedJob, paces: dict[Load, Floats], every: bool) -> Iterator[Failure]:
     if not job.loads:
-        return [Failure(job.step_s(lambda _: Pace(0, 0)), 0)]
+        yield Failure(job.step_s({}.__getitem__), (0,), {})
+        return
     table = np.hstack([paces[load] for load in job.loads])
-    failures = []
-    for leaf in np.flatnonzero(is_nondominated(table.round(15), maximise=True)).tolist():
+    kind, example = number_keys(row_keys((table.view(np.int64) >> _NOISE_BITS).view(np.int32)))
+    worth_it = every | is_nondominated(table[example], maximise=True)
+    for leaf in example[worth_it].tolist():
         failed = {load: Pace(*paces[load][leaf]) for load in job.loads}
-        failures.append(Failure(job.step_s(failed.__getitem__), leaf))
-    return failures
+        alike = np.flatnonzero(kind == kind[leaf]).tolist()
+        yield Failure(job.step_s(failed.__getitem__), tuple(alike), failed)
 
 
 class _UpperSwitches:
@@ -131,7 +141,7 @@ class _UpperSwitches:
                 paces[load] = self._pace(load, place)
             if (failed_s := step_s(tuple(paces.items()))) > limit_s:
                 limit_s = failed_s
-                yield Failure(failed_s, int(self._nodes[place]))
+                yield Failure(failed_s, (int(self._nodes[place]),), paces)
 
     def _bounds(self, job: ScreenedJob, growth: float) -> dict[Load, Pace]:
         return {load: self._bound(load, growth) for load in job.loads if growth < np.inf}

@@ -58,7 +58,7 @@ class Outages:
 
 @kernel
 def _fail(paths: Paths, mended: int, node: int, after: Distances, changed: Indices) -> Indices:
-    """Only stranded nodes are measured again. `changed` marks the rows of `after` that have some."""
+    """Only stranded nodes are measured again. `changed` marks the rows that have some."""
     before, stretched = paths.distance, np.zeros(len(after), np.int32)
     walk = _new_walk(after.shape[1])
     for leaf in range(len(after)):

@@ -109,7 +109,7 @@ def _failed(
 
 @kernel
 def _link_changes(core: Core, healthy: Demand, change: Demand, outage: Outage) -> Rows:
-    """Move the demand that has the failed node on one of its paths. Other paths are as they were."""
+    """Move the demand that has the failed node on a path. Other paths are as they were."""
     before, node = outage.before, outage.node
     room = len(healthy.source) + len(change.source)
     source, target = np.empty(room, np.int32), np.empty(room, np.int32)
