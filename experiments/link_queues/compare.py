@@ -17,7 +17,7 @@ def one_flow_a_link(flows):
     totals = defaultdict(lambda: np.zeros(2))
     for flow in flows:
         for hop, part in flow.hops:
-            totals[hop] += part * flow.share, part * flow.size_bytes
+            totals[hop] += part * flow.weight, part * flow.size_bytes
     longest = max((flow.fabric_links for flow in flows), default=0)
     return [Flow(*total, [(hop, 1.0)], longest) for hop, total in totals.items()]
 

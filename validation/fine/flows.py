@@ -25,8 +25,8 @@ class Hop(NamedTuple):
 
 
 class Flow(NamedTuple):
-    share: float
-    """Of its message."""
+    weight: float
+    """Its share of all that its sender sends in this transfer."""
     size_bytes: float
     hops: list
     """Each hop in order, with the part of the flow that takes it: 1 unless it is sprayed."""
@@ -65,7 +65,8 @@ class _Speller:
             for (place, sender), ahead in product(enumerate(senders), range(len(receivers))):
                 if sender != (receiver := receivers[(place + ahead) % len(receivers)]):
                     for share, hops, links in self._message(sender, receiver, index, numbered):
-                        yield Flow(share, share * size_bytes, hops, links)
+                        weight = share / max(1, len(receivers) - 1)
+                        yield Flow(weight, share * size_bytes, hops, links)
 
     def _message(self, sender, receiver, index, numbered):
         case, distance = self._case, self._paths.distance

@@ -1,7 +1,7 @@
 """Hold the fine stage against ns-3, packet by packet, on the same tasks, flows and paths.
 
-NICs take turns between connections. Switches are first in, first out, with no congestion control,
-unless `--fair` gives them the equal shares that congestion control aims at.
+NICs share a port between connections by their weights. Switches are first in, first out, with no congestion control,
+unless `--fair` gives them the fair shares that congestion control aims at.
 Needs g++ and Debian's libns3-dev. Each case takes one to five minutes of one core.
 """
 
@@ -97,7 +97,7 @@ def _driver_input(case, fair):
                 scale_up = "server" in (tail[0], head[0])
                 path.append(cables.setdefault((*ends, *kind, scale_up), len(cables)))
             transfers[-1] += [len(connections), flow.size_bytes]
-            connections.append([nodes[flow.hops[0][0].tail], len(path), *path])
+            connections.append([flow.weight, nodes[flow.hops[0][0].tail], len(path), *path])
     plan, hop_ns = case.plan, 1000 * case.campaign.cluster.hop_latency_us
     yield len(nodes), len(cables), len(connections), len(transfers), len(plan.size), WINDOW_BYTES
     yield [int(fair or kind == "gpu") for kind, _ in nodes]

@@ -1,10 +1,10 @@
-// Replays a training step packet by packet, over ns-3's own TCP, queues and point-to-point links.
+// Replays a training step packet by packet, over ns-3's own TCP, IP and point-to-point links.
 //
 // Standard input, all separated by white space:
 //   nodes links connections transfers tasks window_bytes
-//   for each node:        1 if its ports take turns between connections, or else 0
+//   for each node:        1 if its ports are shared by weight, or else 0
 //   for each link:        node node bits_per_second delay_ns
-//   for each connection:  first_node hops link...
+//   for each connection:  weight first_node hops link...
 //   for each transfer:    messages (connection bytes)...
 //   for each task:        transfer size steps followers follower...
 // A task with transfer -1 computes for `size` seconds. Any other sends that share of each of the
@@ -21,6 +21,7 @@
 #include <deque>
 #include <iomanip>
 #include <iostream>
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -34,6 +35,7 @@ constexpr uint8_t kLowDelay = 0x10;
 constexpr uint16_t kPort = 4791;
 constexpr uint32_t kFirstAddress = 0x0a000000;  // Connection c runs from +2c to +2c+1.
 constexpr uint32_t kFirstInterfaceAddress = 0x64000000;
+const char* const kEndless = "10000000p";
 const char* const kHandshakesEnd = "10ms";
 
 // Forwards by destination address alone, so that each connection keeps its given path.
@@ -77,6 +79,7 @@ class PathRouting : public Ipv4RoutingProtocol {
 
 struct Connection {
   Ptr<Socket> sender;
+  double weight;
   uint64_t unsent = 0, queued = 0, received = 0;
   std::deque<std::pair<uint64_t, int>> awaited;  // A message's last byte, and its task.
 };
@@ -178,17 +181,56 @@ void ReadNodes(int count) {
   }
 }
 
-// A port that does not take turns is first in, first out, with acknowledgements ahead of data.
-void InstallQueue(Ptr<NetDevice> device) {
-  TrafficControlHelper queue;
-  StringValue endless("10000000p"), never("100s");
-  if (is_fair[device->GetNode()->GetId()]) {
-    queue.SetRootQueueDisc("ns3::FqCoDelQueueDisc", "MaxSize", endless, "Target", never, "Interval",
-                           never, "Flows", UintegerValue(1 << 30));
-  } else {
-    queue.SetRootQueueDisc("ns3::PfifoFastQueueDisc", "MaxSize", endless);
+// Self-clocked fair queueing between connections, with acknowledgements ahead of data.
+class FairQueueDisc : public QueueDisc {
+ public:
+  FairQueueDisc() : QueueDisc(QueueDiscSizePolicy::NO_LIMITS) {}
+
+ private:
+  struct Lane {
+    Ptr<InternalQueue> queue;
+    double finish = 0;
+  };
+
+  bool DoEnqueue(Ptr<QueueDiscItem> item) override {
+    uint32_t end = StaticCast<Ipv4QueueDiscItem>(item)->GetHeader().GetSource().Get() - kFirstAddress;
+    bool is_data = end % 2 == 0;
+    Lane& lane = lanes_[is_data ? end : 1];
+    if (!lane.queue) {
+      lane.queue = CreateObject<DropTailQueue<QueueDiscItem>>();
+      lane.queue->SetMaxSize(QueueSize(kEndless));
+      AddInternalQueue(lane.queue);
+    }
+    if (is_data) {
+      lane.finish = std::max(clock_, lane.finish) + item->GetSize() / connections[end / 2].weight;
+    }
+    turns_.emplace(lane.finish, &lane);
+    return lane.queue->Enqueue(item);
   }
-  queue.Install(device);
+
+  Ptr<QueueDiscItem> DoDequeue() override {
+    if (turns_.empty()) return nullptr;
+    auto [finish, lane] = *turns_.begin();
+    turns_.erase(turns_.begin());
+    clock_ = std::max(clock_, finish);
+    return lane->queue->Dequeue();
+  }
+
+  bool CheckConfig() override { return true; }
+  void InitializeParams() override {}
+
+  std::unordered_map<uint32_t, Lane> lanes_;
+  std::multimap<double, Lane*> turns_;
+  double clock_ = 0;
+};
+
+// A port that is not fair is first in, first out, with acknowledgements ahead of data.
+void InstallQueue(Ptr<NetDevice> device) {
+  Ptr<QueueDisc> queue = CreateObject<FairQueueDisc>();
+  if (!is_fair[device->GetNode()->GetId()]) {
+    queue = CreateObjectWithAttributes<PfifoFastQueueDisc>("MaxSize", StringValue(kEndless));
+  }
+  device->GetNode()->GetObject<TrafficControlLayer>()->SetRootQueueDiscOnDevice(device, queue);
 }
 
 void ReadLink() {
@@ -215,8 +257,9 @@ void Connect(Connection* connection, uint32_t destination) {
 }
 
 void ReadConnection(uint32_t index) {
-  uint32_t source = kFirstAddress + 2 * index, node = Read();
   Connection* connection = &connections[index];
+  connection->weight = Read<double>();
+  uint32_t source = kFirstAddress + 2 * index, node = Read();
   connection->sender = Socket::CreateSocket(nodes.Get(node), TcpSocketFactory::GetTypeId());
   connection->sender->SetSendCallback(MakeBoundCallback(&Push, connection));
   for (int hops = Read(); hops > 0; hops--) {

@@ -43,7 +43,7 @@ class _Replay:
         flows = [flow for transfer in by_transfer for flow in transfer]
         self._uses, self._capacity = _uses(flows, cluster.host_gbps)
         self._first = np.cumsum([0, *map(len, by_transfer)])
-        self._share = np.array([flow.share for flow in flows])
+        self._weight = np.array([flow.weight for flow in flows])
         self._size_bytes = np.array([flow.size_bytes for flow in flows])
         self._latency_s = np.array([f.fabric_links * cluster.hop_latency_us / 1e6 for f in flows])
         self._left_bytes, self._arrives_s = np.zeros((2, len(flows)))
@@ -54,7 +54,7 @@ class _Replay:
         self._advance(START)
         while self._timers or self._sending:
             active = np.flatnonzero(self._left_bytes)
-            weight = np.where(self._left_bytes > 0, self._share, 0.0)
+            weight = np.where(self._left_bytes > 0, self._weight, 0.0)
             rate = max_min_rates(self._uses, weight, self._capacity)[active]
             ends_s = self._now_s + self._left_bytes[active] / rate
             next_s = ends_s.min(initial=self._timers[0][0] if self._timers else np.inf)

@@ -43,7 +43,7 @@ def test_a_gigabyte_over_400_gbps_takes_20_ms_plus_latency():
 def test_rates_change_as_transfers_start_and_end():
     """A needs 3 s of one link. B needs 1 s of it from t = 1, and has half until t = 3."""
     uses = Uses(np.array([0, 1, 2], np.int32), np.zeros(2, np.int32), np.array([3.0, 1.0]))
-    loads = Loads(uses, 1, message_bytes=np.array([3.0, 1.0]), latency_s=np.zeros(2))
+    loads = Loads(uses, 1, sender_bytes=np.array([3.0, 1.0]), latency_s=np.zeros(2))
 
     def last_end_s(after_b_s):
         transfer = np.array([COMPUTE, 0, COMPUTE, 1, COMPUTE], np.int32)

@@ -24,10 +24,10 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     score = times.workloads[0]
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
-        "0x1.0f30eea39abe3p-3",
-        "0x1.3263083247d8fp-3",
-        "0x1.24eae0ba6ba67p-3",
-        "0x1.c4adb1991dd65p-11",
+        "0x1.10cc2e19676d5p-3",
+        "0x1.346cfbda6683fp-3",
+        "0x1.23db78357bf04p-3",
+        "0x1.ba4ec028da79cp-11",
     ]
 
 

@@ -25,6 +25,7 @@ class Blocks(NamedTuple):
     all_to_all: bool
     """Does each sender send to every receiver, or only to the one in its own place?"""
     message_bytes: float
+    messages_per_sender: int
 
 
 def server_blocks(traffic: Traffic, gpus_per_server: int) -> Blocks:
@@ -55,6 +56,7 @@ def server_blocks(traffic: Traffic, gpus_per_server: int) -> Blocks:
         np.array([gpu for team in teams for gpu in team], np.int32),
         width > 1,
         float(traffic.message_bytes.max(initial=1e-9)),
+        max(1, width - 1),
     )
 
 

@@ -81,7 +81,7 @@ class RoutedJob:
         flows_per_pair: int,
     ) -> None:
         self._fabric, self._transfers, self._flows_per_pair = fabric, transfers, flows_per_pair
-        self._message_bytes = np.array([blocks.message_bytes for blocks in transfers])
+        self._sender_bytes = np.array([b.message_bytes * b.messages_per_sender for b in transfers])
         self._latency_s = np.zeros(len(transfers))
         self._fixed: list[_Sparse] = []
         self._hashed: list[Bundles | None] = []
@@ -120,11 +120,11 @@ class RoutedJob:
                 self._fixed[index],
                 fabric.forwarded,
                 fabric.bytes_per_s,
-                self._message_bytes[index],
+                self._transfers[index].message_bytes,
                 busy_s,
                 first[index],
             )
-        return Loads(busy_s, len(fabric.bytes_per_s), self._message_bytes, self._latency_s)
+        return Loads(busy_s, len(fabric.bytes_per_s), self._sender_bytes, self._latency_s)
 
     def _split(
         self, gpu_messages: Floats, bundles: Bundles, routing: Routing

@@ -31,7 +31,8 @@ class Loads(NamedTuple):
     busy_s: Uses
     """How long it occupies each resource."""
     resources: int
-    message_bytes: Floats
+    sender_bytes: Floats
+    """All that one GPU sends."""
     latency_s: Floats
 
 
@@ -41,7 +42,7 @@ class Contention(NamedTuple):
     alone_s: Floats
     """A step of each transfer, with the fabric to itself."""
     weight: Floats
-    """Every message weighs the same, so this is the pace at which each moves a byte a second."""
+    """Every sender weighs the same, so this is the pace at which each sends a byte a second."""
     usage: NDArray[np.float32]
     """At pace 1, indexed by transfer and contended resource."""
     span: Indices
@@ -74,7 +75,7 @@ def start_sharing(loads: Loads) -> tuple[Contention, Memory]:
     column[contended] = np.arange(len(contended))
     contention = Contention(
         alone_s,
-        alone_s / loads.message_bytes,
+        alone_s / loads.sender_bytes,
         np.zeros((transfers, len(contended)), np.float32),
         np.empty((transfers, 2), np.int32),
         np.empty(len(contended), np.float32),
