@@ -121,13 +121,13 @@ class Legal:
         return min(MAX_SWITCHES, _FEW_SWITCHES + 11 * largest)
 
     def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
-        """Switches above a block, from the fewest that have the ports to four for each uplink.
+        """Switches above a block: enough for its links, and so few that any two below share one.
 
-        A multiple of the uplinks is left out, as it splits the block into planes.
+        With more, healthy traffic would bounce down and up again, or the block would fall apart
+        into planes.
         """
         links = block * uplinks
-        fitting = counts(ceil_div(links, self.free_ports((), gbps)), min(4 * uplinks, links // 2))
-        return tuple([count for count in fitting if count == uplinks or count % uplinks])
+        return counts(ceil_div(links, self.free_ports((), gbps)), min(2 * uplinks - 1, links // 2))
 
     def dimension_strides(self, tier_size: int, unit: int) -> Values:
         """Distances between the members of a dimension."""
