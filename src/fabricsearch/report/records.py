@@ -35,6 +35,8 @@ class Status(Struct, frozen=True, kw_only=True):
     message: str | None = None
     """Why it is waiting, or why its front is empty."""
     budget: int
+    spent: int = 0
+    """Screen results that count toward the budget: not reused ones, nor users' own."""
     saved: dict[Stage, int]
     failed: int = 0
     duplicates: int = 0

@@ -6,6 +6,7 @@ import math
 
 from msgspec.structs import replace
 
+from fabricsearch.store.base import prefix
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
 from tests.service.simulation.world import campaign_named
@@ -171,10 +172,15 @@ async def test_saving_resumes_in_every_partition_within_five_seconds_of_a_death(
     world.servers["server-1"].kill()
     world.store.has_majority = False
     await asyncio.sleep(1.5)
-    world.store.has_majority = True
-    await asyncio.sleep(2.9)
-    revision = world.store.revision
-    await asyncio.sleep(0.6)
-    heads = [world.store.entries[b"h/%d" % number] for number in range(world.partitions)]
-    assert all(head.revision > revision for head in heads)
-    assert all(world.store.results[c][-1]["position"] > revision for c in campaigns)
+    world.store.has_majority, majority_back_at = True, world.store.revision
+    await asyncio.sleep(3.5)
+    dead = b"server-1/"
+    assert not [
+        e for kind in (b"o/", b"a/") for e in world.store.select(prefix(kind)) if dead in e.value
+    ]
+    for number in range(world.partitions):
+        taken_at = world.store.entries[b"o/%d" % number].revision
+        assert world.store.entries[b"h/%d" % number].revision > max(taken_at, majority_back_at)
+    for campaign in campaigns:
+        taken_at = world.store.entries[b"a/%b" % campaign.encode()].revision
+        assert world.store.results[campaign][-1]["position"] > max(taken_at, majority_back_at)

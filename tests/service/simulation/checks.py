@@ -70,6 +70,7 @@ async def check_done(world, campaign, exactly):
     assert spent == status.budget if exactly else spent >= status.budget
     rechecked = {result["key"] for result in saved if result["stage"] == "fine"}
     assert {member["key"] for member in naive_front(screens)} <= rechecked
+    assert status.spent == spent
     assert status.disagreements == 0
     assert status.saved == Counter(screen=0, fine=0) | Counter(
         result["stage"] for result in world.store.results[campaign]

@@ -15,7 +15,7 @@ class Driver:
 
     def __init__(self, context: Context, view: View, stepper: Stepper) -> None:
         self.caught_up = False
-        self.in_flight = 0
+        self.ran_short = asyncio.Event()
         self.left: list[str] = []
         self.reported = asyncio.Event()
         self._context = context
@@ -61,7 +61,8 @@ class Driver:
             outcome = self._failure or await self._stepper(step)
             if outcome.error:
                 self._failure = outcome
-        self.in_flight = outcome.in_flight
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
+            if not answer.leases:
+                self.ran_short.set()
         return outcome

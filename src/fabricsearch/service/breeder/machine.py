@@ -62,7 +62,6 @@ class Breeder:
         stopped_because = explorer.stopped_because
         return Outcome(
             answers=answers,
-            in_flight=len(self._leases),
             stopped_because=stopped_because,
             progress=self._progress(step.now) if step.wants_progress or stopped_because else None,
         )

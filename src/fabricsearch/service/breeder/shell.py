@@ -21,8 +21,9 @@ from fabricsearch.service.timing import wait
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 
 _QUIET_S = 0.25
-_FOLLOW_S_A_TASK = 1e-4
-"""The log is read less often when many tasks are out, as each then matters less."""
+_FOLLOW_S = 0.1
+_FOLLOW_CLOSELY_S = 0.02
+"""Between reads of the log while workers are turned away, since each result frees a task."""
 
 
 class BreederShell:
@@ -80,7 +81,8 @@ class BreederShell:
             serving = group.create_task(driver.serve())
             try:
                 while await until_answered(lambda: self._follow(view, driver)):
-                    await asyncio.sleep(min(0.1, 0.005 + driver.in_flight * _FOLLOW_S_A_TASK))
+                    await asyncio.sleep(_FOLLOW_CLOSELY_S)
+                    await wait(driver.ran_short, _FOLLOW_S)
                     await wait(driver.reported, _QUIET_S)
             except NotFound:
                 pass

@@ -35,7 +35,6 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """What to do about it."""
 
     answers: list[tuple[str, Tasks]] = []
-    in_flight: int = 0
     stopped_because: str | None = None
     """Set if the campaign is done, provided that the log holds nothing newer."""
     progress: Progress | None = None

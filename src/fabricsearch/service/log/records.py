@@ -99,6 +99,7 @@ class Counts(Struct, frozen=True, kw_only=True):
 
     saved: dict[Stage, int]
     failed: dict[Stage, int]
+    spent: int = 0
     repeated: int = 0
     disagreements: int = 0
 

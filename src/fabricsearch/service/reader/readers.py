@@ -182,6 +182,7 @@ class Readers:
             stopped_because=control.stopped_because,
             message="; ".join(filter(None, problems)) or None,
             budget=control.budget,
+            spent=counts.spent,
             saved=counts.saved,
             failed=sum(counts.failed.values()),
             duplicates=progress.duplicates,

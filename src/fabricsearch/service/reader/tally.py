@@ -9,6 +9,8 @@ from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.simulate.result import STAGES, Stage
 
+_BUDGETED = [SOURCES.index("search"), SOURCES.index("textbook")]
+
 
 class StageTally(Struct, dict=True):
     """One stage's share. Pages wait until the front is wanted, or until they are many."""
@@ -72,6 +74,7 @@ class Tally(Struct):
     """That of the newest result."""
     searched_to: int = 0
     """That of the newest result that is not a user's own."""
+    spent: int = 0
 
     @classmethod
     def empty(cls, partitions: int) -> "Tally":
@@ -83,6 +86,8 @@ class Tally(Struct):
         self.position = int(positions.max(initial=self.position))
         searched = positions[page.rows["source"] != SOURCES.index("user")]
         self.searched_to = int(searched.max(initial=self.searched_to))
+        budgeted = np.isin(page.rows["source"], _BUDGETED)
+        self.spent += int((budgeted & (page.rows["stage"] == STAGES.index("screen"))).sum())
         for number, stage in enumerate(STAGES):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part)
@@ -91,6 +96,7 @@ class Tally(Struct):
         return Counts(
             saved={stage: tally.saved for stage, tally in self.stages.items()},
             failed={stage: tally.failed for stage, tally in self.stages.items()},
+            spent=self.spent,
             repeated=sum(mark.repeated for mark in self.marks),
             disagreements=sum(mark.disagreements for mark in self.marks),
         )

@@ -28,8 +28,18 @@ class Supply:
     text: bytes | None = None
     needed_at: float = -math.inf
     queue: deque[Job] = field(default_factory=deque)
-    quiet_until: float = 0
-    back_off_s: float = _BACK_OFF_S[0]
+    supplied_at: float = -math.inf
+    ran_short_at: float = -math.inf
+    slow_until: float = -math.inf
+
+    def is_open(self, hungry: bool, now: float) -> bool:
+        """A campaign that is short of tasks is left to workers with an idle evaluator.
+
+        They ask again soon, and less often the longer that it has given them nothing.
+        """
+        least_s, most_s = _BACK_OFF_S
+        back_off_s = min(most_s, least_s + (now - self.supplied_at) / 4) if hungry else most_s
+        return bool(self.breeder) and now >= max(self.slow_until, self.ran_short_at + back_off_s)
 
     def weight_s(self) -> float:
         """What a waiting task counts for in the backlog."""
@@ -62,7 +72,7 @@ class Demand:
         ready = [each for each in self.supplies.values() if each.queue and each.text is not None]
         return min(ready, key=self._rank).queue.popleft() if ready else None
 
-    def asks(self, fine_held: int, now: float) -> list[tuple[str, Ask]]:
+    def asks(self, held: int, fine_held: int, now: float) -> list[tuple[str, Ask]]:
         """No more re-checks are held than there are evaluators, so none waits for another."""
         wanted_s = target_s = self._evaluators * BACKLOG_S
         wanted_s -= sum(len(s.queue) * s.weight_s() for s in self.supplies.values() if s.queue)
@@ -70,7 +80,8 @@ class Demand:
         if wanted_s < target_s / 4:
             return []
         fine = self._evaluators - fine_held - sum(a.ask.fine for a in self._asked.values())
-        open_now = [s for s in self.supplies.values() if s.breeder and now >= s.quiet_until]
+        hungry = held + sum(a.ask.count for a in self._asked.values()) <= self._evaluators
+        open_now = [supply for supply in self.supplies.values() if supply.is_open(hungry, now)]
         asks = []
         while open_now and wanted_s > 0:
             supply = min(open_now, key=self._rank)
@@ -87,16 +98,18 @@ class Demand:
     def answered(self, campaign: str, ask: int, tasks: int, now: float) -> None:
         self._settle(ask)
         if supply := self.supplies.get(campaign):
-            supply.quiet_until = now if tasks else now + supply.back_off_s
-            doubled_s = min(2 * supply.back_off_s, _BACK_OFF_S[1])
-            supply.back_off_s = _BACK_OFF_S[0] if tasks else doubled_s
+            supply.slow_until = now
+            if tasks:
+                supply.supplied_at = now
+            else:
+                supply.ran_short_at = now
 
     def tick(self, now: float) -> None:
         """A breeder that is slow to answer is left alone for a while, and others are asked."""
         self.shares.fade([supply.account for supply in self.supplies.values()], now)
         for number, asked in list(self._asked.items()):
             if now > asked.at + _SLOW_ANSWER_S:
-                asked.supply.quiet_until = now + RENEW_S
+                asked.supply.slow_until = now + RENEW_S
                 self._settle(number)
 
     def _settle(self, ask: int) -> None:

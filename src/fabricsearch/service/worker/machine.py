@@ -133,7 +133,7 @@ class Worker:
             self._pooled.add(job.attempt)
             self._pool.key(job.attempt, text, job.design)
         if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
-            self.outgoing += self._demand.asks(self._fine_held, now)
+            self.outgoing += self._demand.asks(len(self._pooled), self._fine_held, now)
 
     def abandon(self) -> None:
         """Take every job out of the pool, for good."""
