@@ -13,6 +13,10 @@ class Serverless(Site):
         return []
 
 
-if __name__ == "__main__":
+def main():
     configure_logging("node")
     run_node(Serverless.load(Path(sys.argv[1])))
+
+
+if __name__ == "__main__":
+    main()

@@ -34,6 +34,8 @@ async def until(holds):
 class Nodes:
     """A cluster whose servers are left out, so that tests talk to the store themselves."""
 
+    module = "tests.service.node.bare_node"
+
     def __init__(self, folder):
         self.folder = folder
         self.processes = {}
@@ -59,7 +61,7 @@ class Nodes:
         for name in names or self.plan.nodes:
             with (self.folder / f"{name}.log").open("wb") as log:
                 self.processes[name] = subprocess.Popen(
-                    [sys.executable, "-m", "tests.service.node.bare_node", self.folder / name],
+                    [sys.executable, "-m", self.module, self.folder / name],
                     env=os.environ | {MARKS_VARIABLE: str(self.folder / f"{name}.memory")},
                     cwd=Path(__file__).parents[3],
                     stderr=log,
