@@ -1,0 +1,117 @@
+"""The commands. docs/guarantees.md shows how they fit together."""
+
+import asyncio
+import os
+import shutil
+import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from ruamel.yaml import YAML
+
+from faults import relay as relaying
+from faults.access import Access
+from faults.checker import PROMISES, no_waste, violations
+from faults.clients import Api, Clients, Load
+from faults.figures import summary
+from faults.history import History
+from faults.network import ISOLATED
+from faults.record import Recorder, read_record
+from faults.rig import HARNESS, Rig, Shape, StalledError
+from faults.scenarios import SCENARIOS
+from faults.trial import REQUEST_TIMEOUT_S, run_trial, small_campaign
+from faults.worker import Worker
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+Record = Annotated[Path, typer.Option(help="The .jsonl file to append to.")]
+Budget = Annotated[int, typer.Option(help="Of each campaign. 0 is endless, until cancelled.")]
+
+
+def _load(campaign: Path | None, budget: int, seed: int) -> Load:
+    text = YAML(typ="safe").load(campaign) if campaign else small_campaign()
+    return Load(text, budget or 1_000_000, seed=seed, endless=not budget)
+
+
+@app.command()
+def run(
+    scenarios: Annotated[list[str], typer.Argument(help=", ".join(SCENARIOS))],
+    out: Annotated[Path, typer.Option(help="A new folder for the record and the logs.")],
+    nodes: int = 3,
+    servers: int = 1,
+    workers: int = 2,
+    real_agents: bool = False,
+    budget: Budget = 150,
+    campaign: Path | None = None,
+    hold_s: float = 0.0,
+    seed: int = 1,
+    isolated: Annotated[bool, typer.Option(hidden=True)] = False,
+) -> None:
+    """Run faults against a cluster on this machine, and check the record."""
+    if unknown := set(scenarios) - set(SCENARIOS):
+        raise typer.BadParameter(f"no such scenario: {', '.join(unknown)}")
+    if not isolated:
+        os.execvp(ISOLATED[0], [*ISOLATED, *HARNESS, *sys.argv[1:], "--isolated"])
+    clocks = bool({"clocks", "jump_clocks"} & set(scenarios))
+    shape = Shape(nodes, servers, workers, real_agents, fake_clocks=clocks, hold_s=hold_s)
+    rig = Rig(out.resolve(), shape, seed)
+    steps = [step for name in scenarios for step in SCENARIOS[name]]
+    with suppress(StalledError):
+        asyncio.run(run_trial(rig, _load(campaign, budget, seed), steps))
+    check(rig.records)
+    shutil.rmtree(rig.cluster, ignore_errors=True)
+
+
+@app.command()
+def load(
+    servers: Annotated[str, typer.Option(envvar="FABRICSEARCH_SERVERS")],
+    token: Annotated[str, typer.Option(envvar="FABRICSEARCH_TOKEN")],
+    record: Record,
+    seconds: Annotated[float, typer.Option(help="After this, no campaign is started.")],
+    ca: Annotated[Path | None, typer.Option(envvar="FABRICSEARCH_CA")] = None,
+    budget: Budget = 5000,
+    campaign: Path | None = None,
+    seed: int = 1,
+) -> None:
+    """Keep ten campaigns running on a cluster and read them, and then record the final logs."""
+
+    async def drive(access: Access) -> None:
+        async with access.session(REQUEST_TIMEOUT_S) as session:
+            api = Api(session, Recorder(record))
+            clients = Clients(api, access.servers, _load(campaign, budget, seed))
+            asyncio.get_running_loop().call_later(seconds, clients.ending.set)
+            await clients.run()
+            await clients.read_everything()
+
+    asyncio.run(drive(Access(servers.split(","), token, ca)))
+
+
+@app.command()
+def relay(folder: Path, relayed_folder: Path, record: Record) -> None:
+    """Record the real agents that are run as `fabricsearch worker RELAYED_FOLDER`."""
+    asyncio.run(relaying.relay(folder, relayed_folder, Recorder(record)))
+
+
+@app.command()
+def worker(
+    folder: Path, record: Record, slots: int = 16, task_s: float = 0.1, rival_share: float = 0.1
+) -> None:
+    """Be a recording worker with invented scores. Never point it at a cluster that is in use."""
+    asyncio.run(Worker(Recorder(record), slots, task_s, rival_share).run(Access.of_worker(folder)))
+
+
+@app.command()
+def check(folder: Path, skew_s: float = 0.0, faultless: bool = False) -> None:
+    """Hold the records under a folder against the promises. Exit status 1 if one is broken."""
+    history = History(read_record(folder), skew_s)
+    print(*summary(history), sep="\n")
+    broken = violations(history, (*PROMISES, no_waste) if faultless else PROMISES)
+    for promise, evidence in broken.items():
+        print(f"BROKEN {promise}, {len(evidence)} times:", *evidence[:5], sep="\n  ")
+    if broken:
+        raise typer.Exit(1)
+    print("every promise was kept")
+
+
+app()

@@ -1,0 +1,253 @@
+"""Holds a record against each promise of docs/guarantees.md. Each check yields its violations."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from urllib.parse import urlsplit
+
+from faults.history import History
+from faults.record import (
+    Acknowledged,
+    Attempt,
+    Created,
+    Evaluation,
+    Exchange,
+    Extended,
+    Fault,
+    FinalLog,
+    Front,
+    Granted,
+    Listing,
+    Lookup,
+    Refusal,
+    Row,
+    Scores,
+    Stall,
+    Status,
+    Stream,
+    Submitted,
+)
+
+STAGES = ("screen", "fine")
+
+
+def durable(history: History) -> Iterator[str]:
+    """Whatever was acknowledged or shown is in the final log, unchanged, at the same position."""
+    for ack in history.all(Acknowledged):
+        row = history.logs[ack.campaign].by_key.get((ack.stage, ack.key))
+        if row is None or (row.position, row.scores) != (ack.position, ack.scores):
+            yield f"{ack}, but the log has {row}"
+    for event, shown in history.shown():
+        row = history.logs[event.campaign].by_key.get((shown.stage, shown.key))
+        if row != shown:
+            yield f"{_name(event)} showed {shown}, but the log has {row}"
+
+
+def saved_once(history: History) -> Iterator[str]:
+    """A key has one result, and one attempt is told that it supplied it."""
+    for final in history.all(FinalLog):
+        counts = Counter((row.stage, row.key) for row in final.rows)
+        yield from (f"{final.campaign} has {key} {n} times" for key, n in counts.items() if n > 1)
+    suppliers: dict[tuple[str, str, str], int] = {}
+    for ack in history.all(Acknowledged):
+        if ack.yours and suppliers.setdefault(_subject(ack), ack.attempt) != ack.attempt:
+            yield f"{ack}, after attempt {suppliers[_subject(ack)]} was told the same"
+
+
+def genuine(history: History) -> Iterator[str]:
+    """Saved scores are a worker's, for that campaign and key. Only real disagreements alarm."""
+    offers: dict[tuple[str, str, str], dict[int, Scores]] = defaultdict(dict)
+    for offer in history.all(Submitted):
+        offers[_subject(offer)][offer.attempt] = offer.scores
+    for campaign, log in history.logs.items():
+        for row in log.rows:
+            if row.scores not in offers[campaign, row.stage, row.key].values():
+                yield f"{campaign} has {row}, which no worker submitted"
+    for ack in history.all(Acknowledged):
+        if ack.yours and offers[_subject(ack)].get(ack.attempt, ()) != ack.scores:
+            yield f"{ack}, but that attempt submitted something else"
+    disputed = {subject[0] for subject, made in offers.items() if len(set(made.values())) > 1}
+    for status in _last_statuses(history):
+        if status.disagreements and status.campaign not in disputed:
+            yield f"{status}, but all workers agreed"
+
+
+def stored_score(history: History) -> Iterator[str]:
+    """A design always gets the same result, and a lookup finds whatever was known before it."""
+    answers: dict[tuple[str, str, str], Row] = {}
+    for asked in history.all(Evaluation):
+        first = answers.setdefault((asked.campaign, asked.row.stage, asked.design), asked.row)
+        if first != asked.row:
+            yield f"{asked}, but earlier {first}"
+    for lookup in history.all(Lookup):
+        row = history.logs[lookup.campaign].by_key.get((lookup.stage, lookup.key))
+        known = history.told_before(lookup.campaign, lookup.stage, lookup.sent)
+        if row != lookup.row and (lookup.row or (row and row.position <= known)):
+            yield f"{lookup}, but the log has {row}, and {known} was known"
+
+
+def exact_fronts(history: History) -> Iterator[str]:
+    """A front is the non-dominated set of the prefix that it names, ties included."""
+    reached: dict[tuple[str, str], tuple[int, int, list[Row]]] = defaultdict(lambda: (0, 0, []))
+    for front in sorted(history.all(Front), key=lambda front: front.upto):
+        log = history.logs[front.campaign]
+        after, failed, members = reached[front.campaign, front.stage]
+        added = [row for row in log.between(after, front.upto) if row.stage == front.stage]
+        failed += sum(row.scores is None for row in added)
+        members = non_dominated(added, members)
+        reached[front.campaign, front.stage] = front.upto, failed, members
+        counts = log.count(front.stage, front.upto), failed
+        if (front.saved, front.failed) != counts:
+            yield f"{_name(front)} counts {front.saved, front.failed} to {front.upto}, not {counts}"
+        if Counter(front.members) != Counter(members):
+            yield f"{_name(front)} to {front.upto} errs on {set(front.members) ^ set(members)}"
+        if front.asked_upto and log.count(front.stage, front.asked_upto) != counts[0]:
+            yield f"{_name(front)} is up to {front.upto}, not {front.asked_upto} as asked"
+
+
+def fresh_reads(history: History) -> Iterator[str]:
+    """A front or status includes everything that anybody had been told before the request."""
+    for front in history.all(Front):
+        known = history.told_before(front.campaign, front.stage, front.sent)
+        if front.asked_upto is None and front.upto < known:
+            yield f"{_name(front)} ends at {front.upto}, but {known} was known"
+    for status in history.all(Status):
+        log = history.logs[status.campaign]
+        for stage in STAGES:
+            least = log.count(stage, history.told_before(status.campaign, stage, status.sent))
+            if not least <= status.saved[stage] <= log.count(stage, 2**63):
+                yield f"{status}, but {least} at stage {stage} were known"
+
+
+def whole_streams(history: History) -> Iterator[str]:
+    """Results come in order with no gap, up to a whole and fresh position, or visibly break."""
+    for event in [*history.all(FinalLog), *history.all(Stream)]:
+        positions = [row.position for row in event.rows]
+        if positions != sorted(positions):
+            yield f"{_name(event)} is out of order"
+    for stream in history.all(Stream):
+        end = stream.rows[-1].position if stream.rows else stream.after
+        if stream.whole:
+            end = max(end, *(history.told_before(stream.campaign, s, stream.sent) for s in STAGES))
+        else:
+            end -= 1
+        expected = history.logs[stream.campaign].between(stream.after, end)
+        rows = [row for row in stream.rows if row.position <= end]
+        if Counter(rows) != Counter(expected):
+            yield f"{_name(stream)} has {len(rows)} of {len(expected)} in ({stream.after}, {end}]"
+
+
+def one_campaign(history: History) -> Iterator[str]:
+    """An idempotency key makes one campaign, which lasts."""
+    for listing in history.all(Listing):
+        counts = Counter(listing.names.values())
+        yield from (f"{name} made {n} campaigns" for name, n in counts.items() if n > 1)
+        for created in history.all(Created):
+            if listing.names.get(created.campaign) != created.name:
+                yield f"{created}, but it is not listed"
+
+
+def complete(history: History) -> Iterator[str]:
+    """`done` means that the budget is saved and the screen's front re-checked, and it is final."""
+    last = {status.campaign: status for status in _last_statuses(history)}
+    for extended in history.all(Extended):
+        if last[extended.campaign].budget < extended.budget:
+            yield f"{extended}, but it ended as {last[extended.campaign]}"
+    for status in {(s.campaign, s.final_position): s for s in history.all(Status)}.values():
+        if status.state == "failed":
+            yield str(status)
+        if status.state != "done":
+            continue
+        log = history.logs[status.campaign]
+        rows = log.between(0, status.final_position or 0)
+        if status.stopped_because != "exhausted" and _spent(rows) < status.budget:
+            yield f"{status}, with only {_spent(rows)} saved"
+        rechecked = {row.key for row in rows if row.stage == "fine"}
+        for member in non_dominated(row for row in rows if row.stage == "screen"):
+            if member.key not in rechecked:
+                yield f"{status}, but {member} was not re-checked"
+        late = [row for row in log.rows[len(rows) :] if row.source != "user"]
+        if late and status.budget == last[status.campaign].budget:
+            yield f"{status}, but then came {late[0]}"
+
+
+def refuses(history: History) -> Iterator[str]:
+    """Without a majority nothing succeeds. The only refusal is a 503 that gives a reason."""
+    for refusal in history.all(Refusal):
+        if refusal.status != 503 or not refusal.reason:
+            yield str(refusal)
+    successes = [
+        event
+        for event in history.all(Exchange)
+        if not isinstance(event, Attempt | Refusal) or getattr(event, "yours", False)
+    ]
+    for fault in history.all(Fault):
+        start, end = fault.sent + history.skew_s, fault.answered - history.skew_s
+        for event in successes:
+            inside = start < event.sent and event.answered < end
+            if inside and urlsplit(event.server).hostname in fault.without_majority:
+                yield f"{_name(event)} succeeded during {fault}"
+
+
+def resumes(history: History) -> Iterator[str]:
+    """Saving came back after each fault, and every campaign came to its end."""
+    yield from map(str, history.all(Stall))
+    if not (history.all(Listing) and history.all(Acknowledged) and history.all(Front)):
+        yield "the record lacks acknowledgements, fronts or the final listing"
+    for status in _last_statuses(history):
+        if status.state in ("queued", "running"):
+            yield f"{status} at the end"
+
+
+def no_waste(history: History) -> Iterator[str]:
+    """With no faults, each key is computed once and a campaign saves exactly its budget."""
+    grants = Counter(_subject(grant) for grant in history.all(Granted))
+    yield from (f"{subject} was granted {n} times" for subject, n in grants.items() if n > 1)
+    for status in _last_statuses(history):
+        spent = _spent(history.logs[status.campaign].rows)
+        if status.repeated or (status.stopped_because == "budget" and spent != status.budget):
+            yield f"{status}, with {spent} saved"
+
+
+Check = Callable[[History], Iterator[str]]
+PROMISES: tuple[Check, ...] = (
+    durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, whole_streams,
+    one_campaign, complete, refuses, resumes,
+)  # fmt: skip
+
+
+def violations(history: History, promises: Iterable[Check] = PROMISES) -> dict[str, list[str]]:
+    """The evidence against each promise that was broken."""
+    found = {promise.__name__: list(promise(history)) for promise in promises}
+    return {name: evidence for name, evidence in found.items() if evidence}
+
+
+def non_dominated(rows: Iterable[Row], front: Iterable[Row] = ()) -> list[Row]:
+    """A front with more rows offered to it, by plain comparison of pairs."""
+    members = list(front)
+    for row in rows:
+        if row.scores and not any(_dominates(member, row) for member in members):
+            members = [member for member in members if not _dominates(row, member)] + [row]
+    return members
+
+
+def _dominates(one: Row, other: Row) -> bool:
+    ours, theirs = one.scores, other.scores
+    assert ours and theirs
+    return ours[0] <= theirs[0] and ours[1] >= theirs[1] and ours[2] <= theirs[2] and ours != theirs
+
+
+def _spent(rows: Iterable[Row]) -> int:
+    return sum(row.stage == "screen" and row.source in ("search", "textbook") for row in rows)
+
+
+def _last_statuses(history: History) -> Iterable[Status]:
+    by_request = sorted(history.all(Status), key=lambda status: status.sent)
+    return {status.campaign: status for status in by_request}.values()
+
+
+def _subject(step: Attempt) -> tuple[str, str, str]:
+    return step.campaign, step.stage, step.key
+
+
+def _name(event: Exchange) -> str:
+    return f"{type(event).__name__} of {event.campaign} from {event.server} at {event.sent:.3f}"

@@ -1,0 +1,229 @@
+"""Users of the HTTP API: teams that keep campaigns running, and readers. All keep a record."""
+
+import asyncio
+import itertools
+import json
+import random
+import secrets
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from faults import record as events
+from faults.access import NETWORK_ERRORS
+from faults.record import Json, Recorder, Row
+
+Answer = TypeVar("Answer")
+POLL_S = 0.3
+
+
+@dataclass(frozen=True)
+class Reply:
+    when: tuple[float, float, str, str]
+    """The fields that every exchange begins with."""
+    status: int
+    body: bytes
+    whole: bool
+
+    def json(self) -> Any:
+        return json.loads(self.body)
+
+
+@dataclass
+class Api:
+    """Each method makes one request to one server and records it. None means that it failed."""
+
+    session: aiohttp.ClientSession
+    record: Recorder
+    refused_at: float = 0.0
+    """When the latest request that got a 503 was sent."""
+
+    async def call(
+        self, server: str, campaign: str, request: str, missing: bool = False, **options: Any
+    ) -> Reply | None:
+        """`request` is a method and what follows the campaign in the path."""
+        method, _, tail = request.partition(" ")
+        url = "/".join(filter(None, (server, "v1/campaigns", campaign, tail)))
+        sent, status, body, whole = time.time(), 0, bytearray(), True
+        try:
+            async with self.session.request(method, url, **options) as response:
+                status = response.status
+                async for chunk in response.content.iter_any():
+                    body += chunk
+        except NETWORK_ERRORS:
+            if (status, tail) != (200, "results"):
+                return None
+            whole = False
+        reply = Reply((sent, time.time(), server, campaign), status, bytes(body), whole)
+        if status == 200 or (missing and status == 404):
+            return reply
+        reason = reply.json().get("error", "") if body.startswith(b"{") else ""
+        self.record(events.Refusal(*reply.when, request, status, reason))
+        self.refused_at = max(self.refused_at, sent if status == 503 else 0)
+        return None
+
+    async def submit(self, server: str, campaign: Json) -> str | None:
+        headers = {"Idempotency-Key": campaign["name"]}
+        if not (reply := await self.call(server, "", "POST", json=campaign, headers=headers)):
+            return None
+        created = events.Created(*reply.when[:3], reply.json()["id"], campaign["name"])
+        self.record(created)
+        return created.campaign
+
+    async def status(self, server: str, campaign: str) -> events.Status | None:
+        if not (reply := await self.call(server, campaign, "GET")):
+            return None
+        context = dict(zip(events.Exchange.__struct_fields__, reply.when, strict=True))
+        status = msgspec.convert(reply.json() | context, events.Status)
+        self.record(status)
+        return status
+
+    async def extend(self, server: str, campaign: str, budget: int) -> Reply | None:
+        if reply := await self.call(server, campaign, "POST extend", json={"budget": budget}):
+            self.record(events.Extended(*reply.when, budget))
+        return reply
+
+    async def front(
+        self, server: str, campaign: str, stage: str, upto: int | None = None
+    ) -> Reply | None:
+        query = {"stage": stage} | ({"upto": str(upto)} if upto else {})
+        if reply := await self.call(server, campaign, "GET front", params=query):
+            front = reply.json()
+            counts = front["upto"], front["saved"], front["failed"]
+            members = [Row.of(member) for member in front["members"]]
+            self.record(events.Front(*reply.when, stage, upto, *counts, members))
+        return reply
+
+    async def results(
+        self, server: str, campaign: str, after: int = 0, final: bool = False
+    ) -> list[Json] | None:
+        if not (reply := await self.call(server, campaign, "GET results", params={"after": after})):
+            return None
+        results = [json.loads(line) for line in reply.body.split(b"\n")[:-1]]
+        rows = [Row.of(result) for result in results]
+        if final and reply.whole:
+            self.record(events.FinalLog(*reply.when, rows))
+        else:
+            self.record(events.Stream(*reply.when, after, rows, reply.whole))
+        return results if reply.whole else None
+
+    async def lookup(self, server: str, campaign: str, stage: str, key: str) -> None:
+        request, query = f"GET results/{key}", {"stage": stage}
+        if reply := await self.call(server, campaign, request, missing=True, params=query):
+            row = Row.of(reply.json()) if reply.status == 200 else None
+            self.record(events.Lookup(*reply.when, stage, key, row))
+
+    async def evaluate(self, server: str, campaign: str, stage: str, design: Json) -> None:
+        body = {"design": design, "stage": stage}
+        if reply := await self.call(server, campaign, "POST evaluations", json=body):
+            row = Row.of(reply.json())
+            self.record(events.Evaluation(*reply.when, events.digest_of(design), row))
+
+
+@dataclass(frozen=True)
+class Load:
+    campaign: Json
+    """A campaign file, whose name, seed and budget are replaced."""
+    budget: int
+    teams: int = 10
+    reads_per_s: float = 30
+    seed: int = 1
+    endless: bool = False
+    """The budget is out of reach, so the campaigns are cancelled at the end."""
+
+
+@dataclass
+class Clients:
+    api: Api
+    servers: list[str]
+    load: Load
+    ending: asyncio.Event = field(default_factory=asyncio.Event)
+    """Once it is set, teams start nothing new."""
+    campaigns: list[str] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self._dice = random.Random(self.load.seed)
+        self._seen: dict[str, deque[Json]] = defaultdict(lambda: deque(maxlen=50))
+
+    async def run(self) -> None:
+        """Loads the cluster until the last campaign has ended."""
+        async with asyncio.TaskGroup() as tasks:
+            teams = [tasks.create_task(self._team(team)) for team in range(self.load.teams)]
+            while not all(team.done() for team in teams):
+                if self.campaigns:
+                    tasks.create_task(self._read())
+                await asyncio.sleep(self._dice.expovariate(self.load.reads_per_s))
+
+    async def read_everything(self) -> None:
+        """The final log of each campaign, and what every server then says of it."""
+        listing = await self._persist(self.api.call, "", "GET")
+        names = {status["id"]: status["name"] for status in listing.json()}
+        for campaign in self.campaigns:
+            await self._persist(self.api.results, campaign, 0, True)
+            await self._persist(self.api.status, campaign)
+            await asyncio.gather(
+                self.api.results(self._server(), campaign),
+                *(
+                    self.api.front(server, campaign, stage)
+                    for server, stage in itertools.product(self.servers, ("screen", "fine"))
+                ),
+            )
+        self.api.record(events.Listing(*listing.when[:2], names))
+
+    async def _team(self, team: int) -> None:
+        """Submits each campaign twice at once, and extends every third."""
+        for number in itertools.count(team):
+            search = {"evaluations": self.load.budget, "seed": self.load.seed + 100 * team + number}
+            text = self.load.campaign | {"name": secrets.token_hex(8), "search": search}
+            campaign, _ = await asyncio.gather(
+                self._persist(self.api.submit, text), self._persist(self.api.submit, text)
+            )
+            self.campaigns.append(campaign)
+            await self._await_end(campaign)
+            if number % 3 == 0 and not self.ending.is_set():
+                await self._persist(self.api.extend, campaign, 2 * self.load.budget)
+                await self._await_end(campaign)
+            if self.ending.is_set():
+                return
+
+    async def _await_end(self, campaign: str) -> None:
+        while (await self._persist(self.api.status, campaign)).state in ("queued", "running"):
+            if self.load.endless and self.ending.is_set():
+                await self._persist(self.api.call, campaign, "POST cancel")
+            await asyncio.sleep(POLL_S)
+
+    async def _read(self) -> None:
+        """One request to any server, mostly about one of the newest campaigns."""
+        dice, server = self._dice, self._server()
+        recent = self.campaigns[-self.load.teams :]
+        campaign = dice.choice(recent if dice.random() < 0.9 else self.campaigns)
+        seen, stage, kind = self._seen[campaign], dice.choice(("screen", "fine")), dice.random()
+        if kind < 0.5:
+            await self.api.front(server, campaign, stage)
+        elif kind < 0.75 or not seen:
+            after = seen[-1]["position"] if seen else 0
+            seen.extend(await self.api.results(server, campaign, after) or ())
+        elif kind < 0.85:
+            await self.api.front(server, campaign, stage, dice.choice(seen)["position"])
+        elif kind < 0.97:
+            await self.api.lookup(server, campaign, stage, dice.choice(seen)["key"])
+        elif scored := [result for result in seen if result["outcome"] == "scored"]:
+            design, target = dice.choice(scored)["design"], dice.choice(recent)
+            await asyncio.gather(
+                *(self.api.evaluate(self._server(), target, stage, design) for _ in range(2))
+            )
+
+    async def _persist(
+        self, request: Callable[..., Coroutine[Any, Any, Answer | None]], *arguments: object
+    ) -> Answer:
+        while (answer := await request(self._server(), *arguments)) is None:
+            await asyncio.sleep(POLL_S)
+        return answer
+
+    def _server(self) -> str:
+        return self._dice.choice(self.servers)

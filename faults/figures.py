@@ -1,0 +1,57 @@
+"""What a record says about speed: how long saving took to resume after each fault."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+from faults.history import History
+from faults.record import Acknowledged, Created, Fault, FinalLog, Granted, Status, partition_of
+
+SETTLE_S = 0.5
+"""Work claimed sooner than this after a fault may have been leased before it, so is not counted."""
+
+
+def resumed_after_s(history: History, since: float) -> tuple[float, float]:
+    """The time until the last partition, and the last running campaign, saved new work."""
+    by_partition: dict[int, float] = {}
+    by_campaign: dict[str, float] = {}
+    saves = [ack for ack in history.all(Acknowledged) if ack.yours]
+    for ack in saves:
+        if ack.sent > since + SETTLE_S:
+            by_partition.setdefault(partition_of(ack.key), ack.answered - since)
+            by_campaign.setdefault(ack.campaign, ack.answered - since)
+    started = {ack.campaign for ack in saves if ack.answered < since}
+    ended = {s.campaign for s in history.all(Status) if s.state == "done"}
+    return (
+        max(by_partition.values(), default=math.inf),
+        max((by_campaign.get(name, math.inf) for name in started - ended), default=math.nan),
+    )
+
+
+def elapsed_s(history: History) -> float:
+    """From the first submission until the last campaign was seen to be done."""
+    ends: dict[str, float] = {}
+    for status in history.all(Status):
+        if status.state == "done":
+            ends.setdefault(status.campaign, status.answered)
+    return max(ends.values()) - min(created.sent for created in history.all(Created))
+
+
+def summary(history: History) -> Iterator[str]:
+    kinds = Counter(type(event).__name__ for event in history.events)
+    yield ", ".join(f"{count} {kind}" for kind, count in sorted(kinds.items()))
+    saved = sum(len(final.rows) for final in history.all(FinalLog))
+    grants = Counter((grant.campaign, grant.stage, grant.key) for grant in history.all(Granted))
+    counted = sum({status.campaign: status.repeated for status in history.all(Status)}.values())
+    yield f"{saved} results; {grants.total() - len(grants)} granted again, {counted} repeated"
+    for fault in history.all(Fault):
+        since, word = (fault.answered, "mended") if fault.stops_saving else (fault.sent, "made")
+        partitions_s, campaigns_s = resumed_after_s(history, since)
+        yield (
+            f"{fault.name:52} saving in all partitions {partitions_s:4.1f} s, "
+            f"in all campaigns {campaigns_s:4.1f} s after it was {word}"
+        )
+    times = [ack.answered for ack in history.all(Acknowledged) if ack.yours]
+    silences = [f"{a:.1f} for {b - a:.1f} s" for a, b in pairwise(times) if b - a > 2]
+    yield f"nothing was saved from {', '.join(silences)}" if silences else "saving never stopped"

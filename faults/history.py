@@ -1,0 +1,65 @@
+"""A record, indexed for the checker."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import accumulate
+from typing import TypeVar
+
+from faults.record import Acknowledged, Entry, Evaluation, FinalLog, Front, Lookup, Row, Stream
+
+Kind = TypeVar("Kind", bound=Entry)
+
+
+class Log:
+    """One campaign's final results: the truth that everything said earlier must agree with."""
+
+    def __init__(self, rows: Iterable[Row]) -> None:
+        self.rows = sorted(rows, key=lambda row: row.position)
+        self.by_key = {(row.stage, row.key): row for row in self.rows}
+        self._positions = [row.position for row in self.rows]
+        self._stage_positions: dict[str, list[int]] = defaultdict(list)
+        for row in self.rows:
+            self._stage_positions[row.stage].append(row.position)
+
+    def between(self, after: int, upto: int) -> list[Row]:
+        return self.rows[bisect_right(self._positions, after) : bisect_right(self._positions, upto)]
+
+    def count(self, stage: str, upto: int) -> int:
+        return bisect_right(self._stage_positions[stage], upto)
+
+
+class History:
+    """`skew_s` is the most by which the clocks of two recording machines may differ."""
+
+    def __init__(self, events: Iterable[Entry], skew_s: float = 0.0) -> None:
+        self.skew_s = skew_s
+        self.events = sorted(events, key=lambda event: event.answered)
+        self.logs: dict[str, Log] = defaultdict(lambda: Log([]))
+        self.logs.update({final.campaign: Log(final.rows) for final in self.all(FinalLog)})
+        told: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
+        for ack in self.all(Acknowledged):
+            told[ack.campaign, ack.stage].append((ack.answered, ack.position))
+        for event, row in self.shown():
+            told[event.campaign, row.stage].append((event.answered, row.position))
+        self._times, self._highest = {}, {}
+        for name, pairs in told.items():
+            times, positions = zip(*sorted(pairs), strict=True)
+            self._times[name], self._highest[name] = times, list(accumulate(positions, max))
+
+    def all(self, kind: type[Kind]) -> list[Kind]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def shown(self) -> Iterator[tuple[Front | Stream | Lookup | Evaluation, Row]]:
+        """Every result that a client was shown."""
+        for event in self.events:
+            match event:
+                case Front(members=rows) | Stream(rows=rows):
+                    yield from ((event, row) for row in rows)
+                case Lookup(row=Row() as row) | Evaluation(row=row):
+                    yield event, row
+
+    def told_before(self, campaign: str, stage: str, time: float) -> int:
+        """The highest position of which anybody had been told before a time, or 0."""
+        earlier = bisect_left(self._times.get((campaign, stage), ()), time - self.skew_s)
+        return self._highest[campaign, stage][earlier - 1] if earlier else 0

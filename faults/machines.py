@@ -1,0 +1,111 @@
+"""Nodes and workers as real processes, and what can be done to their disks and clocks."""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+FABRICSEARCH = [sys.executable, "-m", "fabricsearch"]
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+
+def send(processes: Iterable[psutil.Process], number: signal.Signals) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+class Program:
+    """A command and all that it starts, in a process group of its own."""
+
+    def __init__(self, command: list[str], log: Path) -> None:
+        self.command, self.log = command, log
+        self.environment = dict(os.environ)
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        """Starts it, unless it is running."""
+        if self._process is None:
+            with self.log.open("ab") as log:
+                self._process = subprocess.Popen(
+                    self.command, stdout=log, stderr=log, env=self.environment, process_group=0
+                )
+
+    def processes(self, word: str = "") -> list[psutil.Process]:
+        """Its live processes whose command line contains a word."""
+        found = []
+        for process in psutil.process_iter():
+            with suppress(psutil.NoSuchProcess, ProcessLookupError):
+                ours = self._process and os.getpgid(process.pid) == self._process.pid
+                if ours and (line := " ".join(process.cmdline())) and word in line:
+                    found.append(process)
+        return found
+
+    def signal(self, number: signal.Signals) -> None:
+        if self._process:
+            os.killpg(self._process.pid, number)
+
+    async def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        while self.processes():
+            await asyncio.sleep(0.02)
+        if self._process:
+            await asyncio.to_thread(self._process.wait)
+        self._process = None
+
+
+class Node(Program):
+    def __init__(self, host: str, prefix: list[str], folder: Path, log: Path) -> None:
+        super().__init__([*prefix, *FABRICSEARCH, "node", str(folder)], log)
+        self.host, self.name = host, folder.name
+        self._data, self._copy = folder / "data", folder / "old-data"
+        self._marks, self._clock = folder / "marks", folder / "clock"
+        self.environment["FABRICSEARCH_MARKS"] = str(self._marks)
+
+    async def reboot(self) -> None:
+        """Kills it and clears its memory. Unsynced writes survive, unlike in a power loss."""
+        await self.kill()
+        shutil.rmtree(self._marks, ignore_errors=True)
+
+    def empty_disk(self) -> None:
+        shutil.rmtree(self._data)
+
+    async def copy_disk(self) -> None:
+        shutil.rmtree(self._copy, ignore_errors=True)
+        self.signal(signal.SIGSTOP)
+        await _copy_over(self._data, self._copy)
+        self.signal(signal.SIGCONT)
+
+    async def roll_back_disk(self) -> None:
+        """Files that still exist keep their inodes, as when a volume's snapshot is restored."""
+        for path in list(self._data.rglob("*")):
+            if path.is_file() and not (self._copy / path.relative_to(self._data)).exists():
+                path.unlink()
+        await _copy_over(self._copy, self._data)
+
+    def fake_clock(self) -> None:
+        """From its next start, its Python processes follow `set_clock`. etcd does not."""
+        self.set_clock(0)
+        self.environment |= {
+            "LD_PRELOAD": str(FAKETIME),
+            "FAKETIME_TIMESTAMP_FILE": str(self._clock),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+
+    def set_clock(self, offset_s: int) -> None:
+        draft = self._clock.with_suffix(".draft")
+        draft.write_text(f"{offset_s:+d}\n")
+        draft.replace(self._clock)
+
+
+async def _copy_over(source: Path, target: Path) -> None:
+    command = ["cp", "--archive", "--sparse=always", "--no-target-directory", source, target]
+    await asyncio.to_thread(subprocess.run, command, check=True)

@@ -1,0 +1,188 @@
+"""What clients and workers sent and were told, as files of JSON lines. Times are Unix seconds."""
+
+import gzip
+import hashlib
+import json
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+Json = dict[str, Any]
+Scores = tuple[float, float, float] | None
+"""Step time, resilience and cost, or None for a failed result."""
+
+PARTITIONS = 16
+
+
+def scores_of(result: Json) -> Scores:
+    if result.get("step_time_s") is None:
+        return None
+    return result["step_time_s"], result["resilience"], result["cost"]
+
+
+def digest_of(value: object) -> str:
+    return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()[:32]
+
+
+def partition_of(key: str, partitions: int = PARTITIONS) -> int:
+    return zlib.crc32(key.encode()) % partitions
+
+
+class Row(msgspec.Struct, frozen=True, array_like=True):
+    """A result as the API showed it. The digest covers all of its fields."""
+
+    stage: str
+    key: str
+    position: int
+    scores: Scores
+    source: str
+    digest: str
+
+    @classmethod
+    def of(cls, result: Json) -> "Row":
+        name = result["stage"], result["key"], result["position"]
+        return cls(*name, scores_of(result), result["source"], digest_of(result)[:8])
+
+
+class Entry(msgspec.Struct, tag=True):
+    """Something that began at `sent` and was over, or answered, at `answered`."""
+
+    sent: float
+    answered: float
+
+
+class Exchange(Entry):
+    server: str
+    campaign: str
+
+
+class Attempt(Exchange):
+    """A step of one computation. `sent` is the time of the attempt's first message."""
+
+    stage: str
+    key: str
+    attempt: int
+
+
+class Granted(Attempt):
+    pass
+
+
+class Submitted(Attempt):
+    """Written before the result is first sent."""
+
+    scores: Scores
+
+
+class Acknowledged(Attempt):
+    scores: Scores
+    position: int
+    yours: bool
+
+
+class Created(Exchange):
+    """A submission's answer. The name is also its idempotency key."""
+
+    name: str
+
+
+class Status(Exchange):
+    state: str
+    stopped_because: str | None
+    budget: int
+    saved: dict[str, int]
+    repeated: int
+    disagreements: int
+    final_position: int | None
+
+
+class Extended(Exchange):
+    budget: int
+
+
+class Front(Exchange):
+    stage: str
+    asked_upto: int | None
+    upto: int
+    saved: int
+    failed: int
+    members: list[Row]
+
+
+class Stream(Exchange):
+    """Results after a position. It is whole unless the client saw it break."""
+
+    after: int
+    rows: list[Row]
+    whole: bool
+
+
+class FinalLog(Exchange):
+    """All of a campaign's results, read after the faults and the load have ended."""
+
+    rows: list[Row]
+
+
+class Lookup(Exchange):
+    stage: str
+    key: str
+    row: Row | None
+
+
+class Evaluation(Exchange):
+    design: str
+    row: Row
+
+
+class Refusal(Exchange):
+    """Any answer but success. Status 0 is a worker's `invalid`."""
+
+    request: str
+    status: int
+    reason: str
+
+
+class Listing(Entry):
+    """The name of every campaign by its id, at the end."""
+
+    names: dict[str, str]
+
+
+class Fault(Entry):
+    """A fault in force. `without_majority` lists the hosts that cannot reach one meanwhile."""
+
+    name: str
+    without_majority: list[str] = []
+    stops_saving: bool = False
+
+
+class Stall(Entry):
+    awaited: str
+
+
+Event = (
+    Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
+    | Lookup | Evaluation | Refusal | Listing | Fault | Stall
+)  # fmt: skip
+DECODER = msgspec.json.Decoder(Event)
+
+
+class Recorder:
+    """Appends each event with one write, so that a killed process leaves a whole record."""
+
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._file = path.open("ab", buffering=0)
+
+    def __call__(self, event: Event) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+
+def read_record(folder: Path) -> Iterator[Event]:
+    """The events of every `.jsonl` and `.jsonl.gz` file under a folder."""
+    for path in sorted(folder.rglob("*.jsonl*")):
+        with (gzip.open if path.suffix == ".gz" else open)(path, "rb") as lines:
+            yield from (DECODER.decode(line) for line in lines if line.endswith(b"\n"))

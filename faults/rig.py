@@ -1,0 +1,159 @@
+"""A cluster with TLS on a private network, its workers, and ways to wait for it."""
+
+import asyncio
+import json
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from faults.access import NETWORK_ERRORS, Access
+from faults.clients import Api
+from faults.machines import FABRICSEARCH, FAKETIME, Node, Program
+from faults.network import Network
+from faults.record import DECODER, PARTITIONS, Acknowledged, Fault, Stall, partition_of
+
+HARNESS = [sys.executable, "-m", "faults"]
+PATIENCE_S = 120
+"""How long counts as never. It judges no speed: `figures` does that."""
+
+
+class StalledError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class Shape:
+    nodes: int = 3
+    servers: int = 1
+    workers: int = 2
+    real_agents: bool = False
+    worker_options: tuple[str, ...] = ()
+    fake_clocks: bool = False
+    hold_s: float = 0.0
+    """The least time for which a fault stays in force, and for which calm follows."""
+
+
+class Rig:
+    api: Api
+
+    def __init__(self, folder: Path, shape: Shape, seed: int) -> None:
+        self.shape, self.dice = shape, random.Random(seed)
+        self.network = Network(shape.nodes)
+        self.cluster, self.records, logs = folder / "cluster", folder / "record", folder / "logs"
+        logs.mkdir(parents=True)
+        self.records.mkdir()
+        self._fabricsearch("init", f"--servers={shape.servers}", *self.network.hosts)
+        self.nodes = [
+            Node(host, self.network.on(host), self.cluster / f"n{number}", logs / f"n{number}.log")
+            for number, host in enumerate(self.network.hosts, 1)
+        ]
+        for node in self.nodes if shape.fake_clocks and FAKETIME else ():
+            node.fake_clock()
+        words = (self.cluster / "client.env").read_text().split()
+        token = dict(word.split("=") for word in words if "=" in word)["FABRICSEARCH_TOKEN"]
+        worker = self.cluster / "worker"
+        self.access = Access(Access.of_worker(worker).servers, token, self.cluster / "ca.pem")
+        self._relayed, self._acks = self.cluster / "relayed", self.records / "workers.jsonl"
+        self._acks.touch()
+        recording = [str(worker), f"--record={self._acks}"]
+        self._relay = Program([*HARNESS, "relay", *recording, str(self._relayed)], logs / "relay")
+        agent = [*FABRICSEARCH, "worker", str(self._relayed), "--workers=1"]
+        command = agent if shape.real_agents else [*HARNESS, "worker", *recording]
+        self.workers = [
+            Program([*command, *shape.worker_options], logs / f"worker{number}.log")
+            for number in range(shape.workers)
+        ]
+
+    async def start(self, api: Api) -> None:
+        self.api = api
+        if self.shape.real_agents:
+            self._relay.start()
+            await self.until("the relay", (self._relayed / "worker.json").exists)
+        await self._mend()
+
+    def others(self, nodes: Iterable[Node]) -> list[Node]:
+        return [node for node in self.nodes if node not in nodes]
+
+    async def leader(self) -> Node:
+        async with self.patience("a leader"):
+            while True:
+                status = json.loads(await asyncio.to_thread(self._fabricsearch, "status", "--json"))
+                leaders = [node["name"] for node in status["nodes"] if node["leader"]]
+                if len(leaders) == 1:
+                    return next(node for node in self.nodes if node.name == leaders[0])
+
+    async def minority(self) -> list[Node]:
+        """The largest minority, with etcd's leader first."""
+        leader = await self.leader()
+        return [leader, *self.dice.sample(self.others([leader]), len(self.nodes) // 2 - 1)]
+
+    async def endure(self, name: str, until: Awaitable[None], cut_off: Iterable[Node] = ()) -> None:
+        """Records the fault that has just been made, waits, and then mends everything."""
+        began, hosts = time.time(), [node.host for node in cut_off]
+        print(f"{began:.1f} {name}", flush=True)
+        try:
+            await asyncio.gather(until, asyncio.sleep(self.shape.hold_s))
+        finally:
+            self.api.record(Fault(began, time.time(), name, hosts, len(hosts) == len(self.nodes)))
+        await self._mend()
+        await asyncio.gather(self.saving(), asyncio.sleep(self.shape.hold_s))
+
+    async def saving(self, limit_s: float = PATIENCE_S) -> None:
+        """Waits until every partition has saved work that was begun after this call."""
+        since, waiting = time.time(), set(range(PARTITIONS))
+        async with self.patience("saving", limit_s):
+            with self._acks.open("rb") as record:
+                record.seek(0, 2)
+                rest = b""
+                while waiting:
+                    await asyncio.sleep(0.1)
+                    *lines, rest = (rest + record.read()).split(b"\n")
+                    for event in (DECODER.decode(line) for line in lines if line[:6] == b'{"type'):
+                        if isinstance(event, Acknowledged) and event.yours and event.sent > since:
+                            waiting.discard(partition_of(event.key))
+
+    async def refusing(self, for_s: float = 0.0) -> None:
+        """Waits for a 503 to a request that was sent at least that long after this call."""
+        since = time.time() + for_s
+        await self.until("a refusal", lambda: self.api.refused_at > since)
+
+    async def until(self, awaited: str, condition: Callable[[], object]) -> None:
+        async with self.patience(awaited):
+            while not condition():
+                await asyncio.sleep(0.1)
+
+    @asynccontextmanager
+    async def patience(self, awaited: str, limit_s: float = PATIENCE_S) -> AsyncIterator[None]:
+        began = time.time()
+        try:
+            async with asyncio.timeout(limit_s):
+                yield
+        except TimeoutError:
+            self.api.record(Stall(began, time.time(), awaited))
+            raise StalledError(awaited) from None
+
+    async def _mend(self) -> None:
+        self.network.heal()
+        for program in [*self.nodes, *self.workers]:
+            program.start()
+            program.signal(signal.SIGCONT)
+        for server in self.access.servers:
+            async with self.patience(f"the health of {server}"):
+                while not await self._healthy(server):
+                    await asyncio.sleep(0.2)
+
+    async def _healthy(self, server: str) -> bool:
+        with suppress(*NETWORK_ERRORS):
+            async with self.api.session.get(f"{server}/healthz") as response:
+                return response.ok
+        return False
+
+    def _fabricsearch(self, *arguments: str) -> bytes:
+        command = [*FABRICSEARCH, "cluster", *arguments, f"--data={self.cluster}"]
+        return subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout

@@ -1,0 +1,196 @@
+"""The faults. Each is made, endured and mended before the next.
+
+While a majority is whole, saving must resume with the fault still in force.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from signal import SIGKILL, SIGSTOP
+
+from faults.machines import Node, send
+from faults.network import ROUTER
+from faults.rig import Rig
+
+LAPSE_S = 6
+"""Longer than a lease or a claim lives without renewal."""
+SERVER, BREEDER, ETCD = "service.server", "breeder.process", "--data-dir"
+
+
+def hosts(nodes: list[Node]) -> list[str]:
+    return [node.host for node in nodes]
+
+
+async def kill_worker(rig: Rig) -> None:
+    await rig.dice.choice(rig.workers).kill()
+    await rig.endure("a worker killed", rig.saving())
+
+
+async def pause_worker(rig: Rig) -> None:
+    rig.dice.choice(rig.workers).signal(SIGSTOP)
+    await rig.endure("a worker paused", asyncio.sleep(LAPSE_S))
+
+
+async def kill_owner(rig: Rig) -> None:
+    send([rig.dice.choice(rig.dice.choice(rig.nodes).processes(SERVER))], SIGKILL)
+    await rig.endure("a server killed", rig.saving())
+
+
+async def pause_owner(rig: Rig) -> None:
+    send([rig.dice.choice(rig.dice.choice(rig.nodes).processes(SERVER))], SIGSTOP)
+    await rig.endure("a server paused", rig.saving())
+
+
+async def kill_breeders(rig: Rig) -> None:
+    send([breeder for node in rig.nodes for breeder in node.processes(BREEDER)], SIGKILL)
+    await rig.endure("all breeders killed", rig.saving())
+
+
+async def pause_breeders(rig: Rig) -> None:
+    send(max((node.processes(BREEDER) for node in rig.nodes), key=len), SIGSTOP)
+    await rig.endure("a node's breeders paused", asyncio.sleep(LAPSE_S))
+
+
+async def kill_etcd_leader(rig: Rig) -> None:
+    send((await rig.leader()).processes(ETCD), SIGKILL)
+    await rig.endure("etcd's leader killed", rig.saving())
+
+
+async def pause_etcd_leader(rig: Rig) -> None:
+    send((await rig.leader()).processes(ETCD), SIGSTOP)
+    await rig.endure("etcd's leader paused", rig.saving())
+
+
+async def kill_follower(rig: Rig) -> None:
+    await rig.dice.choice(rig.others([await rig.leader()])).kill()
+    await rig.endure("a follower's node killed", rig.saving())
+
+
+async def kill_minority(rig: Rig) -> None:
+    await asyncio.gather(*(node.kill() for node in await rig.minority()))
+    await rig.endure("the leader's minority killed", rig.saving())
+
+
+async def pause_minority(rig: Rig) -> None:
+    for node in await rig.minority():
+        node.signal(SIGSTOP)
+    await rig.endure("the leader's minority paused", rig.saving())
+
+
+async def split(rig: Rig) -> None:
+    """Workers and clients still reach both sides, so the deposed owners stay busy."""
+    side = await rig.minority()
+    rig.network.cut(hosts(side), hosts(rig.others(side)))
+    await rig.endure("the leader's minority cut from its peers", rig.saving(), side)
+
+
+async def isolate(rig: Rig) -> None:
+    """Also how a machine's death looks: nothing closes its connections."""
+    side = await rig.minority()
+    rig.network.cut(hosts(side), [*hosts(rig.others(side)), ROUTER])
+    await rig.endure("the leader's minority cut from everything", rig.saving(), side)
+
+
+async def deafen(rig: Rig) -> None:
+    side = await rig.minority()
+    rig.network.drop(hosts(rig.others(side)), hosts(side))
+    await rig.endure("packets to the leader's minority lost", rig.saving(), side)
+
+
+async def block_calls(rig: Rig) -> None:
+    side = await rig.minority()
+    rig.network.drop(hosts(side), hosts(rig.others(side)), calls=True)
+    await rig.endure("the leader's minority can be called but not call", rig.saving())
+
+
+async def cut_one_link(rig: Rig) -> None:
+    leader = await rig.leader()
+    rig.network.cut([leader.host], [rig.dice.choice(rig.others([leader])).host])
+    await rig.endure("the leader cut from one follower", rig.saving())
+
+
+async def shatter(rig: Rig) -> None:
+    rig.network.drop(hosts(rig.nodes), hosts(rig.nodes))
+    await rig.endure("every node cut from every other", rig.refusing(), rig.nodes)
+
+
+async def kill_majority(rig: Rig) -> None:
+    await asyncio.gather(*(node.kill() for node in rig.others(await rig.minority())))
+    await rig.endure("a majority killed", rig.refusing(), rig.nodes)
+
+
+async def kill_all(rig: Rig) -> None:
+    await asyncio.gather(*(node.kill() for node in rig.nodes))
+    await rig.endure("all nodes killed", asyncio.sleep(0), rig.nodes)
+
+
+async def reboot_all(rig: Rig) -> None:
+    await asyncio.gather(*(node.reboot() for node in rig.nodes))
+    await rig.endure("all nodes rebooted", asyncio.sleep(0), rig.nodes)
+
+
+async def empty_disk(rig: Rig) -> None:
+    for node in await rig.minority():
+        await node.reboot()
+        node.empty_disk()
+    await rig.endure("the leader's minority loses its disks", rig.saving())
+
+
+async def old_disk(rig: Rig) -> None:
+    node = await rig.leader()
+    await node.copy_disk()
+    await rig.saving()
+    await node.kill()
+    await node.roll_back_disk()
+    await rig.endure("a disk rolled back", asyncio.sleep(0))
+
+
+async def reboot_all_with_old_disk(rig: Rig) -> None:
+    node = rig.dice.choice(rig.nodes)
+    await node.copy_disk()
+    await rig.saving()
+    await asyncio.gather(*(each.reboot() for each in rig.nodes))
+    await node.roll_back_disk()
+    await rig.endure("all nodes rebooted, one on an old disk", asyncio.sleep(0), rig.nodes)
+
+
+async def forgetful_majority(rig: Rig) -> None:
+    """The case in which plain etcd loses acknowledged writes.
+
+    A minority lags while a bare majority saves. That majority goes down, and one of it comes back
+    on an old disk. With the laggards it could elect a leader that has none of those results.
+    """
+    lagging = await rig.minority()
+    majority = rig.others(lagging)
+    forgetful = rig.dice.choice(majority)
+    await forgetful.copy_disk()
+    rig.network.cut(hosts(lagging), hosts(majority))
+    await rig.saving()
+    await asyncio.gather(*(node.kill() for node in majority))
+    await forgetful.roll_back_disk()
+    rig.network.heal()
+    forgetful.start()
+    await rig.endure("an old disk and laggards form a majority", rig.refusing(LAPSE_S), rig.nodes)
+
+
+async def jump_clocks(rig: Rig) -> None:
+    """Forward by a month, then back past the true time, while another node goes the other way."""
+    one, other = rig.dice.sample(rig.nodes, 2)
+    for ahead, behind in ((one, other), (other, one)):
+        ahead.set_clock(30 * 86400)
+        behind.set_clock(-3600)
+        await rig.endure("clocks jump", asyncio.sleep(2))
+
+
+Scenario = Callable[[Rig], Awaitable[None]]
+GROUPS: dict[str, tuple[Scenario, ...]] = {
+    "processes": (
+        kill_worker, pause_worker, kill_owner, pause_owner, kill_breeders, pause_breeders,
+        kill_etcd_leader, pause_etcd_leader,
+    ),
+    "nodes": (kill_follower, kill_minority, pause_minority, kill_majority, kill_all, reboot_all),
+    "network": (split, isolate, deafen, block_calls, cut_one_link, shatter),
+    "disks": (empty_disk, old_disk, reboot_all_with_old_disk, forgetful_majority),
+    "clocks": (jump_clocks,),
+}  # fmt: skip
+SCENARIOS = {scenario.__name__: (scenario,) for group in GROUPS.values() for scenario in group}
+SCENARIOS |= GROUPS

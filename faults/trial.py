@@ -1,0 +1,39 @@
+"""One run on one machine: a cluster under load, faults, and the record that they leave."""
+
+import asyncio
+import json
+from collections.abc import Iterable
+from pathlib import Path
+
+from faults.clients import Api, Clients, Load
+from faults.record import Json, Recorder
+from faults.rig import Rig, StalledError
+from faults.scenarios import Scenario
+
+REQUEST_TIMEOUT_S = 15
+FIRST_RESULT_S = 600
+"""Real agents may have to compile their kernels first."""
+
+
+def small_campaign() -> Json:
+    return dict(json.loads(Path(__file__).with_name("campaign.json").read_text()))
+
+
+async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario]) -> None:
+    """After a stall it still reads the final log if it can, so that the record shows any loss."""
+    async with rig.access.session(REQUEST_TIMEOUT_S) as session:
+        api = Api(session, Recorder(rig.records / "clients.jsonl"))
+        clients = Clients(api, rig.access.servers, load)
+        await rig.start(api)
+        running = asyncio.create_task(clients.run())
+        try:
+            await rig.saving(FIRST_RESULT_S)
+            for scenario in scenarios:
+                await scenario(rig)
+            clients.ending.set()
+            async with rig.patience("the campaigns' end", FIRST_RESULT_S / 2):
+                await running
+        except StalledError:
+            running.cancel()
+        async with rig.patience("the final log"):
+            await clients.read_everything()

@@ -1,0 +1,40 @@
+"""Turns one worker's messages into events of the record."""
+
+import time
+
+from faults.record import Acknowledged, Granted, Json, Recorder, Refusal, Submitted, scores_of
+
+
+class Witness:
+    def __init__(self, record: Recorder) -> None:
+        self._record = record
+        self._first: dict[int, tuple[float, tuple[str, str, str, int]]] = {}
+        self._noted: set[tuple[str, int]] = set()
+
+    def sending(self, server: str, message: Json) -> None:
+        if message["type"] not in ("claim", "submit"):
+            return
+        now, attempt = time.time(), message["attempt"]
+        subject = message["campaign"], message["stage"], message["key"], attempt
+        began, _ = self._first.setdefault(attempt, (now, subject))
+        if message["type"] == "submit" and self._is_new(message):
+            self._record(Submitted(began, now, server, *subject, scores_of(message["result"])))
+
+    def received(self, server: str, message: Json) -> None:
+        if "attempt" not in message:
+            return
+        began, subject = self._first[message["attempt"]]
+        when = began, time.time(), server
+        if message["type"] == "stored":
+            outcome = scores_of(message), message["position"], message["yours"]
+            self._record(Acknowledged(*when, *subject, *outcome))
+        elif message["type"] == "go" and self._is_new(message):
+            self._record(Granted(*when, *subject))
+        elif message["type"] == "invalid":
+            self._record(Refusal(*when, subject[0], "submit", 0, message["problem"]))
+
+    def _is_new(self, message: Json) -> bool:
+        step = message["type"], message["attempt"]
+        new = step not in self._noted
+        self._noted.add(step)
+        return new

@@ -1,0 +1,184 @@
+"""A worker that speaks the documented protocol, and makes scores up instead of simulating.
+
+It is harder on the service than a real agent. It sends its submissions to every server, so that
+a deposed owner hears them too. For a share of its keys a rival attempt submits other scores at the
+same moment, and an earlier key is claimed again.
+"""
+
+import asyncio
+import itertools
+import json
+import random
+import secrets
+from collections import defaultdict
+from contextlib import suppress
+
+import aiohttp
+
+from faults.access import NETWORK_ERRORS, WORKER_PATH, Access
+from faults.record import Json, Recorder, digest_of, partition_of
+from faults.witness import Witness
+
+REPEAT_S = 1.0
+
+
+def invented_result(key: str, task: Json, simulator: str) -> Json:
+    """Scores on a coarse grid, so that fronts have ties, and too poor for a bound to prune by."""
+    slowness, toughness, waste, luck = bytes.fromhex(key)[:4]
+    slowness, toughness = slowness % 8, toughness % 4
+    result = {name: task.get(name) for name in ("stage", "design", "source", "known_as")}
+    result |= {"key": key, "simulator": simulator}
+    if luck < 4:
+        return result | {"outcome": "failed", "reason": "an invented failure"}
+    return result | {
+        "outcome": "scored",
+        "step_time_s": (1 + slowness) * (1000.0 if task["stage"] == "screen" else 1001.0),
+        "resilience": toughness / 4,
+        "cost": (8 - slowness + toughness + waste % 32) * 10**9,
+    }
+
+
+class Worker:
+    def __init__(self, record: Recorder, slots: int, task_s: float, rival_share: float) -> None:
+        self._witness = Witness(record)
+        self._slots, self._task_s, self._rival_share = slots, task_s, rival_share
+        self._name, self._cluster = secrets.token_hex(8), ""
+        self._simulators = {"screen": "unknown", "fine": "unknown"}
+        self._routes: Json = {"revision": -1, "partitions": [], "campaigns": {}}
+        self._outboxes: dict[str, asyncio.Queue[Json]] = {}
+        self._answers: dict[int, asyncio.Queue[Json]] = {}
+        self._leases: dict[tuple[str, str], set[str]] = defaultdict(set)
+        self._asks = itertools.count()
+        self._asked: dict[str, float] = {}
+        self._finished: list[Json] = []
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self, access: Access) -> None:
+        async with access.session() as session, self._tasks:
+            for server in access.servers:
+                self._tasks.create_task(self._stay_connected(session, server))
+            self._tasks.create_task(self._renew())
+            while True:
+                self._ask()
+                await asyncio.sleep(self._task_s / 10)
+
+    async def _stay_connected(self, session: aiohttp.ClientSession, server: str) -> None:
+        while True:
+            with suppress(*NETWORK_ERRORS):
+                async with asyncio.timeout(5):
+                    socket = await session.ws_connect(server + WORKER_PATH, heartbeat=6)
+                async with socket:
+                    await self._converse(server, socket)
+            await asyncio.sleep(0.3)
+
+    async def _converse(self, server: str, socket: aiohttp.ClientWebSocketResponse) -> None:
+        """Ends with the connection, or once the routes have shown which simulators to claim."""
+        simulators = self._simulators
+        hello = {"version": 1, "worker": self._name, "evaluators": self._slots}
+        await socket.send_json(hello | {"simulators": simulators})
+        outbox = self._outboxes[server] = asyncio.Queue()
+        writer = asyncio.create_task(self._write(outbox, socket))
+        try:
+            async for frame in socket:
+                if frame.type is not aiohttp.WSMsgType.BINARY or simulators != self._simulators:
+                    return
+                content = json.loads(frame.data)
+                self._cluster = content["cluster"]
+                for message in content["messages"]:
+                    self._receive(server, message)
+                if simulators != self._simulators:
+                    return
+        finally:
+            writer.cancel()
+            del self._outboxes[server]
+
+    async def _write(
+        self, outbox: asyncio.Queue[Json], socket: aiohttp.ClientWebSocketResponse
+    ) -> None:
+        with suppress(*NETWORK_ERRORS):
+            while True:
+                messages = [await outbox.get()]
+                messages += [outbox.get_nowait() for _ in range(outbox.qsize())]
+                await socket.send_json({"cluster": self._cluster, "messages": messages})
+
+    def _send(self, server: str, message: Json) -> None:
+        self._witness.sending(server, message)
+        if server in self._outboxes:
+            self._outboxes[server].put_nowait(message)
+
+    def _receive(self, server: str, message: Json) -> None:
+        self._witness.received(server, message)
+        if message["type"] == "routes":
+            if message["partitions"] and message["revision"] >= self._routes["revision"]:
+                self._routes = message
+            for campaign in message["campaigns"].values():
+                self._simulators = campaign["simulators"]
+        elif message["type"] == "tasks":
+            campaign, held = message["campaign"], self._leases[server, message["campaign"]]
+            if message["leases"]:
+                self._asked.pop(campaign, None)
+            for lease in message["leases"].keys() - held:
+                held.add(lease)
+                self._tasks.create_task(self._do(server, campaign, lease, message["leases"][lease]))
+        elif message.get("attempt") in self._answers:
+            self._answers[message["attempt"]].put_nowait(message)
+
+    def _ask(self) -> None:
+        """Asks one campaign for work. One that gives none is left alone for a while."""
+        now = asyncio.get_running_loop().time()
+        free = self._slots - sum(map(len, self._leases.values()))
+        ready = [name for name in self._routes["campaigns"] if self._asked.get(name, 0) < now]
+        if free > 0 and ready:
+            name, count = random.choice(ready), min(free, 1 + self._slots // 4)
+            self._asked[name] = now + 0.3
+            ask = {"type": "ask", "ask": next(self._asks), "count": count, "fine": count}
+            self._send(self._routes["campaigns"][name]["breeder"]["url"], ask | {"campaign": name})
+
+    async def _renew(self) -> None:
+        while True:
+            for (server, campaign), held in self._leases.items():
+                if held:
+                    self._send(server, {"type": "renew", "campaign": campaign, "leases": [*held]})
+            await asyncio.sleep(REPEAT_S)
+
+    async def _do(self, server: str, campaign: str, lease: str, task: Json) -> None:
+        key = task.get("key") or digest_of(task["design"])
+        subject = {"campaign": campaign, "stage": task["stage"], "key": key}
+        claim = subject | {"type": "claim", "user": task["source"] == "user"}
+        attempt = secrets.randbits(63)
+        answer = await self._insist(claim, attempt)
+        if answer == "go":
+            await asyncio.sleep(self._task_s * random.uniform(0.5, 1.5))
+            result = invented_result(key, task, self._simulators[task["stage"]])
+            submit = subject | {"type": "submit", "result": result}
+            if result["outcome"] == "scored" and random.random() < self._rival_share:
+                self._provoke(submit)
+            answer = await self._insist(submit, attempt)
+            self._finished.append(claim)
+        outcome = {"key": key} if answer == "stored" else {"limit": "closed", "problem": answer}
+        self._send(server, {"type": "report", "campaign": campaign, "lease": lease} | outcome)
+        self._leases[server, campaign].remove(lease)
+
+    def _provoke(self, submit: Json) -> None:
+        result = submit["result"] | {"cost": submit["result"]["cost"] + 1}
+        again = random.choices(self._finished[-100:]) if self._finished else []
+        for message in [submit | {"result": result}, *again]:
+            self._tasks.create_task(self._insist(message, secrets.randbits(63)))
+
+    async def _insist(self, message: Json, attempt: int) -> str:
+        """Repeats a claim or a submission until it is settled, and returns the answer's type."""
+        message = message | {"attempt": attempt}
+        claiming = message["type"] == "claim"
+        settling = {"stored", "closed", "invalid"} | ({"go"} if claiming else set())
+        answers = self._answers[attempt] = asyncio.Queue()
+        while True:
+            owners = self._routes["partitions"]
+            owner = [owners[partition_of(message["key"], len(owners))]["url"]] if owners else []
+            for server in owner if claiming else list(self._outboxes):
+                self._send(server, message)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(REPEAT_S):
+                    while (answer := (await answers.get())["type"]) not in settling:
+                        pass
+                    del self._answers[attempt]
+                    return str(answer)
