@@ -10,6 +10,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, compressed, row_and_line
 from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, encode
 from fabricsearch.service.log.repack import repack
 from fabricsearch.simulate.result import SIMULATOR
@@ -39,7 +40,7 @@ async def write(link, random):
 async def keep_repacking(link, random):
     for _ in range(25):
         await asyncio.sleep(random.uniform(0, 0.05))
-        await repack(link, "c", random.randrange(LANES), [])
+        await repack(link, Lane("c", random.randrange(LANES)), [])
 
 
 async def keep_reading(store, link, random, begin_s):

@@ -11,6 +11,7 @@ from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
 from fabricsearch.service.context import Context
 from fabricsearch.service.errors import NotFound
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, Progress, changed, decode, encode
 from fabricsearch.service.log.repack import repack
 from fabricsearch.service.log.writes import PAUSE_S, landed, until_answered
@@ -21,6 +22,8 @@ from fabricsearch.service.timing import wait
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 
 _QUIET_S = 0.25
+_TIDY_S = 0.2
+_LOOSE_BATCHES = 256
 _FOLLOW_S = 0.1
 _FOLLOW_CLOSELY_S = 0.02
 """Between reads of the log while workers are turned away, since each result frees a task."""
@@ -78,7 +81,7 @@ class BreederShell:
         start = Start(self._campaign, view.header.team, self._epoch, campaign_json)
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, view, stepper)
-            serving = group.create_task(driver.serve())
+            helpers = [group.create_task(driver.serve()), group.create_task(self._tidy(view))]
             try:
                 while await until_answered(lambda: self._follow(view, driver)):
                     await asyncio.sleep(_FOLLOW_CLOSELY_S)
@@ -88,7 +91,8 @@ class BreederShell:
                 pass
             finally:
                 self._driver = None
-                serving.cancel()
+                for helper in helpers:
+                    helper.cancel()
 
     async def _follow(self, view: View, driver: Driver) -> bool:
         """Tell the search what is new. Whether the campaign is still running."""
@@ -104,6 +108,19 @@ class BreederShell:
             with contextlib.suppress(Unavailable):
                 await self._write_progress(view, outcome.progress)
         return True
+
+    async def _tidy(self, view: View) -> None:
+        """Repack behind the search. Never ahead of it: `done` looks for each lane's next batch."""
+        starts = [1] * view.header.partitions
+        while True:
+            await asyncio.sleep(_TIDY_S)
+            for partition, mark in enumerate(view.tally.marks):
+                if (end := mark.next_sequence) >= starts[partition] + _LOOSE_BATCHES:
+                    with contextlib.suppress(Unavailable):
+                        lane = Lane(self._campaign, partition, starts[partition])
+                        if await repack(self._store, lane, [self._fence], end):
+                            starts[partition] = end
+                    break
 
     def _merged(self, view: View, progress: Progress) -> Progress:
         return replace(
@@ -145,7 +162,7 @@ class BreederShell:
         control, gate = view.control, view.cursor.control_guard
         guards = [self._fence, gate]
         for partition in range(view.header.partitions):
-            if not await repack(self._store, self._campaign, partition, guards):
+            if not await repack(self._store, Lane(self._campaign, partition), guards):
                 return False
         if not await Index(self._store, self._campaign, view.header.partitions).write(guards):
             return False

@@ -37,7 +37,7 @@ ROW_FIELDS = struct.Struct("<B16sqQdddQB?")
 Rows = NDArray[np.void]
 
 _KEY = re.compile("[0-9a-f]{32}")
-_ZSTD_FAST, _ZSTD_SMALL = zstandard.ZstdCompressor(1), zstandard.ZstdCompressor(6)
+_COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(1), zstandard.ZstdDecompressor()
 
 
 class Batch(Struct, frozen=True, array_like=True, gc=False):
@@ -55,11 +55,16 @@ class Batch(Struct, frozen=True, array_like=True, gc=False):
 
     def lines(self) -> list[bytes]:
         """One for each row, with position 0."""
-        return zstandard.decompress(self.bodies).splitlines()
+        return _DECOMPRESSOR.decompress(self.bodies).splitlines()
 
 
-def compressed(lines: Sequence[bytes], *, for_good: bool = False) -> bytes:
-    return (_ZSTD_SMALL if for_good else _ZSTD_FAST).compress(b"\n".join(lines))
+def compressed(lines: Sequence[bytes]) -> bytes:
+    """Quick for a few lines. Only the event loop's thread may call this, or `Batch.lines`."""
+    return _COMPRESSOR.compress(b"\n".join(lines))
+
+
+def compressed_tightly(lines: Sequence[bytes]) -> bytes:
+    return zstandard.compress(b"\n".join(lines), 6)
 
 
 def positioned(line: bytes, position: int) -> bytes:
