@@ -1,14 +1,15 @@
 """A phase's traffic as the screen uses it: server pairs, each with one of a few motifs."""
 
 from collections.abc import Iterator, Sequence
-from itertools import product
+from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.fabric.graph import Integers
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.workload.costs import Floats
-from fabricsearch.simulate.workload.traffic import Traffic
+from fabricsearch.simulate.workload.traffic import Gpus, Traffic
 
 _Messages = tuple[tuple[int, ...], tuple[int, ...], float]
 """Senders and receivers, numbered within their servers, and the size of each message."""
@@ -30,38 +31,85 @@ class Pattern(NamedTuple):
     size: Floats
 
 
+class _Members(NamedTuple):
+    """The GPUs that each row of an array has in each server, row by row."""
+
+    row: Integers
+    server: Integers
+    places: Integers
+    """Their numbers within the server, as an index into `tuples`."""
+    tuples: list[tuple[int, ...]]
+
+
 def make_pattern(parts: Sequence[tuple[Traffic, float]], gpus_per_server: int) -> Pattern:
     """All the parts at once, each with every message of the size given."""
-    between: dict[tuple[int, int], list[_Messages]] = {}
-    for traffic, size in parts:
-        rows = zip(traffic.senders.tolist(), traffic.receivers.tolist(), strict=True)
-        for row in rows:
-            ends = (_by_server(gpus, gpus_per_server) for gpus in row)
-            for (source, senders), (target, receivers) in product(*ends):
-                between.setdefault((source, target), []).append((senders, receivers, size))
-    motifs: dict[tuple[bool, tuple[_Messages, ...]], int] = {}
-    exchanges = [
-        (source, target, motifs.setdefault((source == target, tuple(sorted(sent))), len(motifs)))
-        for (source, target), sent in sorted(between.items())
+    kinds: dict[_Messages, int] = {}
+    sent = np.hstack([_sent(traffic, size, gpus_per_server, kinds) for traffic, size in parts])
+    source, target, kind = sent[:, np.lexsort(sent[::-1])]
+    starts = _starts(source, target)
+    source, target = source[starts], target[starts]
+    packed, bounds = kind.tobytes(), [*(starts * kind.itemsize).tolist(), kind.nbytes]
+    motifs: dict[tuple[bool, bytes], int] = {}
+    motif = [
+        motifs.setdefault((local, packed[start:end]), len(motifs))
+        for local, start, end in zip((source == target).tolist(), bounds, bounds[1:], strict=False)
     ]
-    messages = [list(_messages(*motif)) for motif in motifs]
-    first = np.cumsum([0, *map(len, messages)]).astype(np.int32)
-    sender, receiver, sizes = np.array([m for motif in messages for m in motif]).reshape(-1, 3).T
-    source_of, target_of, motif_of = np.array(exchanges, np.int32).reshape(-1, 3).T.copy()
-    ends_of = sender.astype(np.int32), receiver.astype(np.int32)
-    return Pattern(source_of, target_of, motif_of, first, *ends_of, sizes.copy())
+    listed = list(kinds)
+    messages = [
+        list(_messages(local, sorted(listed[k] for k in np.frombuffer(key, kind.dtype).tolist())))
+        for local, key in motifs
+    ]
+    first = np.cumsum([0, *map(len, messages)])
+    sender, receiver, sizes = np.array([m for each in messages for m in each]).reshape(-1, 3).T
+    whole = (np.array(each, np.int32) for each in (source, target, motif, first, sender, receiver))
+    return Pattern._make([*whole, sizes.copy()])
 
 
-def _by_server(gpus: list[int], gpus_per_server: int) -> list[tuple[int, tuple[int, ...]]]:
-    if len(gpus) == 1:
-        return [(gpus[0] // gpus_per_server, (gpus[0] % gpus_per_server,))]
-    members: dict[int, list[int]] = {}
-    for gpu in gpus:
-        members.setdefault(gpu // gpus_per_server, []).append(gpu % gpus_per_server)
-    return [(server, tuple(places)) for server, places in members.items()]
+def _sent(
+    traffic: Traffic, size: float, gpus_per_server: int, kinds: dict[_Messages, int]
+) -> Integers:
+    """Source, target and kind of messages, for each two servers of each row. Adds to `kinds`."""
+    senders = _members(traffic.senders, gpus_per_server)
+    receivers = _members(traffic.receivers, gpus_per_server)
+    first, end = (np.searchsorted(receivers.row, senders.row, side) for side in ("left", "right"))
+    one = np.repeat(np.arange(len(first)), end - first)
+    other = np.arange(len(one)) + (end - np.cumsum(end - first))[one]
+    width = len(receivers.tuples)
+    codes, code = np.unique(
+        senders.places[one] * width + receivers.places[other], return_inverse=True
+    )
+    numbers = [
+        kinds.setdefault(
+            (senders.tuples[each // width], receivers.tuples[each % width], size), len(kinds)
+        )
+        for each in codes.tolist()
+    ]
+    return np.stack(
+        [senders.server[one], receivers.server[other], np.array(numbers, np.int64)[code]]
+    )
 
 
-def _messages(local: bool, sent: tuple[_Messages, ...]) -> Iterator[tuple[int, int, float]]:
+def _members(gpus: Gpus, gpus_per_server: int) -> _Members:
+    by_server = np.argsort(gpus // gpus_per_server, axis=1, kind="stable")
+    server, place = np.divmod(np.take_along_axis(gpus, by_server, 1).ravel(), gpus_per_server)
+    row = np.arange(gpus.size) // gpus.shape[1]
+    if gpus.shape[1] == 1:
+        return _Members(row, server, place, [(each,) for each in range(gpus_per_server)])
+    starts, listed = _starts(row, server), place.tolist()
+    tuples: dict[tuple[int, ...], int] = {}
+    places = [
+        tuples.setdefault(tuple(listed[start:end]), len(tuples))
+        for start, end in pairwise([*starts.tolist(), gpus.size])
+    ]
+    return _Members(row[starts], server[starts], np.array(places, np.int64), list(tuples))
+
+
+def _starts(one: Integers, other: Integers) -> Integers:
+    """Where each run of equal pairs begins."""
+    return np.flatnonzero(np.diff(one, prepend=-1) | np.diff(other, prepend=-1))
+
+
+def _messages(local: bool, sent: list[_Messages]) -> Iterator[tuple[int, int, float]]:
     for senders, receivers, size in sent:
         for sender, receiver in product(senders, receivers):
             if not local or sender != receiver:

@@ -1,0 +1,50 @@
+"""A pattern holds exactly its traffic's messages, and equal exchanges share a motif."""
+
+from collections import Counter
+from itertools import product
+
+import numpy as np
+import pytest
+
+from fabricsearch.simulate.screen.pattern import make_pattern
+from fabricsearch.simulate.workload.traffic import Traffic
+
+
+def random_traffic(random, gpus):
+    width = int(random.choice([1, 1, 2, 6]))
+    senders = random.permutation(gpus).astype(np.int32).reshape(-1, width)
+    receivers = np.roll(senders, 1) if width == 1 else senders
+    return Traffic(senders, receivers, np.zeros(len(senders), np.int32), np.ones(len(senders)))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_against_listing_every_message(seed):
+    random = np.random.default_rng(seed)
+    per_server = int(random.choice([1, 2, 4, 6]))
+    parts = [(random_traffic(random, 48), size) for size in (1.0, 2.5)[: 1 + seed % 2]]
+    expected = Counter(
+        (sender, receiver, size)
+        for traffic, size in parts
+        for row in zip(traffic.senders.tolist(), traffic.receivers.tolist(), strict=True)
+        for sender, receiver in product(*row)
+        if sender != receiver
+    )
+    pattern = make_pattern(parts, per_server)
+    found = Counter(
+        (
+            source * per_server + pattern.sender[m],
+            target * per_server + pattern.receiver[m],
+            pattern.size[m],
+        )
+        for source, target, motif in zip(*pattern[:3], strict=True)
+        for m in range(pattern.first[motif], pattern.first[motif + 1])
+    )
+    assert found == expected
+    pairs = list(zip(pattern.source, pattern.target, strict=True))
+    assert pairs == sorted(set(pairs))
+
+
+def test_a_ring_of_servers_has_one_motif():
+    senders = np.arange(64, dtype=np.int32).reshape(-1, 1)
+    ring = Traffic(senders, (senders + 8) % 64, np.zeros(64, np.int32), np.ones(64))
+    assert make_pattern([(ring, 1.0)], 8).motif.tolist() == [0] * 8
