@@ -47,6 +47,7 @@ async def serve_api(
     }
     metrics = Metrics(lambda: server.counters)
     offload = Offload(_OFFLOAD_PROCESSES)
+    offload.warm(campaign_routes.__name__)
     relay = Relay(server.home_of, tls.client_context() if tls else None)
     app = web.Application(middlewares=[metrics.observe, json_errors, relay.pass_on, check_token])
     app[BACKEND] = Backend(server.campaigns, store, Tokens(store, bootstrap), offload)

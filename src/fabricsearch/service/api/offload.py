@@ -5,6 +5,7 @@ every system call.
 """
 
 import asyncio
+import importlib
 import multiprocessing
 import os
 from collections.abc import Callable
@@ -30,9 +31,7 @@ class Offload:
 
     async def run(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Call a module's function in a child. If the child dies, the caller may try again."""
-        executor = self._executor = self._executor or ProcessPoolExecutor(
-            self._processes, multiprocessing.get_context("spawn"), die_with, (os.getpid(),)
-        )
+        executor = self._started()
         try:
             return await asyncio.wrap_future(executor.submit(_call, partial(function, *arguments)))
         except BrokenProcessPool:
@@ -40,11 +39,25 @@ class Offload:
                 self.close()
             raise Unavailable("A helper process of this server died.") from None
 
+    def warm(self, module: str) -> None:
+        """Start a child now and have it import a module, so that the first caller need not wait."""
+        self._started().submit(_load, module)
+
     def close(self) -> None:
         """Let the children go."""
         if self._executor:
             self._executor.shutdown(wait=False, cancel_futures=True)
             self._executor = None
+
+    def _started(self) -> ProcessPoolExecutor:
+        self._executor = self._executor or ProcessPoolExecutor(
+            self._processes, multiprocessing.get_context("spawn"), die_with, (os.getpid(),)
+        )
+        return self._executor
+
+
+def _load(module: str) -> None:
+    importlib.import_module(module)
 
 
 def _call(function: Callable[[], T]) -> T:
