@@ -49,9 +49,13 @@ def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None)
     """Start, resume or extend the folder's campaign, and write its files once it ends."""
     with _locked(folder):
         _claim(folder, campaign, earlier)
-        with local_service(folder / STORE, folder / LOG, workers) as service:
+        with (
+            LiveProgress() as progress,
+            local_service(folder / STORE, folder / LOG, workers) as service,
+        ):
             running = _start(service.client, campaign)
-            _follow(running, service, folder)
+            _follow(running, service, folder, progress)
+            progress.begin("writing the files and the report")
             return _write_files(running, folder, workers)
 
 
@@ -72,17 +76,16 @@ def score_in(folder: Path, design: Design, cores: int) -> dict[Stage, Result]:
     return results
 
 
-def _follow(running: Remote, service: LocalService, folder: Path) -> None:
+def _follow(running: Remote, service: LocalService, folder: Path, progress: LiveProgress) -> None:
     def watch(status: Status) -> None:
         service.check()
         if (status.message or "").startswith("waiting for a worker"):
-            status = replace(status, message="loading the kernels, which compile on first use")
+            status = replace(status, message="preparing the kernels")
         progress.update(status)
         if status.state in ("queued", "running"):
             write_atomically(folder / STATUS, pretty_json(status))
 
-    with LiveProgress() as progress:
-        running.wait(watch, _PATIENCE_S)
+    running.wait(watch, _PATIENCE_S)
 
 
 def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:

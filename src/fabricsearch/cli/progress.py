@@ -25,6 +25,7 @@ class LiveProgress:
             TextColumn("{task.description}", markup=False),
             console=console,
             disable=self._plain,
+            transient=True,
         )
         self._task = self._bar.add_task("starting", total=None)
         self._next_line_at_s = 0.0
@@ -37,6 +38,13 @@ class LiveProgress:
     def __exit__(self, *exception: object) -> None:
         if not self._plain:
             self._bar.stop()
+
+    def begin(self, step: str) -> None:
+        """Name a step whose length is not known."""
+        self._bar.remove_task(self._task)
+        self._task = self._bar.add_task(step, total=None)
+        if self._plain:
+            note(step)
 
     def update(self, status: Status) -> None:
         """Show the latest status."""

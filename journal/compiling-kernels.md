@@ -1,0 +1,31 @@
+# Compiling the kernels once, in parallel
+
+## The problem
+
+The first run on a machine printed "waiting for a worker" for 56 s: 32 kernels compiled one after
+another, the longest two taking 12.7 and 9.0 s. numba learns a kernel's argument types only when it
+is called, and each call needs the results of those before it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Compile the screen and the fine stage side by side | At best 38 s, by the measured times. Not built. |
+| Find the types by running the proof in the interpreter | Failed at the first hash: it relies on integers that wrap. |
+| Read the types from annotations | They don't give an array's dimensions or layout. |
+| Keep a list of the types, as a hint | 15 s against 46 s on the same code, at 63 core-seconds rather than 45 |
+
+The list can go stale. That costs only time: a kernel that it lacks or has wrong compiles when it is
+called. One command writes it again.
+
+Whether the cache is cold is found by listening for numba to start compiling, and abandoning the work
+if it does. A marker file would have to copy numba's own rules on when a cache is valid, which take in
+the processor, the source's path and the versions of Python and numba.
+
+## A race in numba's cache
+
+Reading numba's `caching.py` showed that it picks the number of a kernel's data file, writes the
+index and then writes the data, all without a lock. Two processes that save one kernel for different
+argument types can pick the same number, and leave one's index entry pointing at the other's code. It
+was never seen to happen, but compiling in parallel makes it far likelier, and the result would be a
+wrong score or a crash. Saving now takes a file lock.
