@@ -3,7 +3,8 @@ import pytest
 
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import TARGET_ERROR, FineStage
+from fabricsearch.simulate.fine.seeds import TARGET_ERROR
+from fabricsearch.simulate.fine.stage import FineStage
 from validation.fine.cases import network_and_ports, small_campaign, textbook
 
 DENSE = {"layers": 16, "hidden": 4096, "seq_len": 4096}
@@ -25,9 +26,9 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
         "0x1.10cc2e19676d5p-3",
-        "0x1.346cfbda6683fp-3",
-        "0x1.23db78357bf04p-3",
-        "0x1.ba4ec028da79cp-11",
+        "0x1.3a3d57d143c1dp-3",
+        "0x1.23db3750fad5ap-3",
+        "0x1.d689331306625p-11",
     ]
 
 

@@ -23,7 +23,7 @@ from fabricsearch.simulate.fine.paths import (
 from fabricsearch.simulate.fine.sharing import Loads
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, distances
-from fabricsearch.simulate.routing.ports import Ports
+from fabricsearch.simulate.routing.ports import Ports, host_gbps
 from fabricsearch.simulate.workload.costs import BYTES_PER_S_PER_GBPS, Floats
 
 HASHED_FLOWS_PER_PORT = 256
@@ -46,14 +46,14 @@ class RoutedFabric:
         self.ends = EndRouter(ports, distance)
         self.paths = shortest_paths(network, distance)
         self.hop_latency_s = cluster.hop_latency_us / 1e6
-        # A host link that cannot bind must not change a bit, or a new quote could not reuse scores.
-        host_gbps = min(cluster.host_gbps, ports.gbps.sum(axis=1).max())
-        within = [cluster.scale_up_gbps] * 2 + [host_gbps] * 2
+        within = [cluster.scale_up_gbps] * 2 + [host_gbps(ports, cluster)] * 2
         gpu_gbps = np.hstack([np.tile(within, (len(ports.gbps), 1)), ports.gbps.repeat(2, axis=1)])
         self.bytes_per_s = np.append(self.paths.links.gbps, gpu_gbps) * BYTES_PER_S_PER_GBPS
         self.gpus, self.links = len(ports.leaf), len(self.paths.links.head)
         self.varying = len(self.bytes_per_s) if ports.forwarding else self.links
         """Resources below this number may carry hashed flows."""
+        self.bundles = 0
+        """Made so far for hashing. Past a limit they are not kept, but made again for each seed."""
         self.forwarded = self._forwarded(ports, gpu_gbps.shape[1])
         """Rows of: a link of a forwarding GPU, and the port and the host link that go with it."""
 
@@ -87,7 +87,7 @@ class RoutedJob:
         self._hashed: list[Bundles | None] = []
         self.hashed_flows = 0
         """Flows that a seed must hash. With none, every seed gives the same loads."""
-        kept = 0
+        self.scanned_resources = len(transfers) * fabric.varying
         for index, blocks in enumerate(transfers):
             gpu_messages, bundles, longest = fabric.ends.route(blocks)
             hashed, sprayed = self._split(gpu_messages, bundles, routing)
@@ -96,8 +96,8 @@ class RoutedJob:
             self._fixed.append(_sparse(messages))
             self._latency_s[index] = longest * fabric.hop_latency_s
             self.hashed_flows += int(hashed.flows.sum())
-            kept += len(hashed.flows)
-            self._hashed.append(hashed if kept <= _KEPT_BUNDLES else None)
+            fabric.bundles += len(hashed.flows)
+            self._hashed.append(hashed if fabric.bundles <= _KEPT_BUNDLES else None)
         self._fixed = _without_repeats(
             self._fixed,
             fabric.bytes_per_s,

@@ -1,0 +1,100 @@
+"""Repeat a simulation under more hash seeds, where they do the most for the step time's error.
+
+Work is counted in hashed flows, not timed, so the number of seeds is the same on every machine.
+"""
+
+import math
+from collections.abc import Sequence
+
+from fabricsearch.simulate.fine.events import simulate
+from fabricsearch.simulate.fine.loads import RoutedJob
+from fabricsearch.simulate.fine.plan import Plan
+
+TARGET_ERROR = 0.001
+"""Seeds are added until the step time's standard error is below this share of it."""
+FAILURE_ERROR = 0.002
+"""The same for the step time with a switch down."""
+FEWEST_SEEDS, FIRST_SEEDS, FIRST_FAILURE_SEEDS, MOST_SEEDS = 3, 24, 8, 512
+_FIRST_WORK, _MORE_WORK, _MORE_FAILURE_WORK = 6_000_000, 150_000_000, 15_000_000
+_WORK_PER_TASK, _RESOURCES_PER_WORK = 30, 10
+_WORTH_REDUCING = 0.1
+"""A run gets no more seeds while it has less than this share of the variance."""
+
+
+class Run:
+    """One job on one fabric, and its step time under each seed so far."""
+
+    def __init__(self, plan: Plan, least_s: float, routed: RoutedJob, first_seed: int) -> None:
+        self._plan, self._least_s, self._routed, self._seed = plan, least_s, routed, first_seed
+        self.times_s: list[float] = []
+        self.work = routed.hashed_flows + _WORK_PER_TASK * len(plan.size)
+        self.work += routed.scanned_resources // _RESOURCES_PER_WORK
+        """Of one seed."""
+
+    def start(self, most_seeds: int = FIRST_SEEDS) -> "Run":
+        """Cheap runs get many seeds at once, since a few can all miss a rare collision."""
+        if self._routed.hashed_flows:
+            self.add_seeds(min(max(FEWEST_SEEDS, _FIRST_WORK // self.work), most_seeds))
+        else:
+            self.add_seeds(1)
+            del self._routed
+        return self
+
+    def add_seeds(self, count: int = 0) -> int:
+        """A quarter more, unless told how many. Returns the work done."""
+        count = min(count or 1 + len(self.times_s) // 4, MOST_SEEDS - len(self.times_s))
+        for _ in range(count):
+            loads = self._routed.loads(self._seed + len(self.times_s))
+            self.times_s.append(simulate(self._plan, loads, self._least_s))
+        return count * self.work
+
+
+def refine(runs: Sequence[Run], weights: Sequence[float]) -> float:
+    """Add seeds to meet the target or the cap. Returns the weighted geometric mean's error."""
+    work = 0
+    while True:
+        parts = [w * w * _variance(run.times_s) for run, w in zip(runs, weights, strict=True)]
+        variance = math.fsum(parts)
+        gains = {
+            run: part / (len(run.times_s) * run.work)
+            for run, part in zip(runs, parts, strict=True)
+            if len(run.times_s) < MOST_SEEDS and part >= min(max(parts), _WORTH_REDUCING * variance)
+        }
+        if variance <= TARGET_ERROR * TARGET_ERROR or work >= _MORE_WORK or not gains:
+            return math.sqrt(variance)
+        work += max(gains, key=gains.__getitem__).add_seeds()
+
+
+def failed_s(failed: Run, healthy_s: Sequence[float]) -> float:
+    """The mean time of a run with a switch down, which is never below the healthy one.
+
+    The two share their seeds, so luck that they have in common is taken out (a control variate).
+    """
+    failed.start(FIRST_FAILURE_SEEDS)
+    work, usual_s = 0, mean(healthy_s)
+    while True:
+        luck_s = [time_s - usual_s for time_s in healthy_s[: len(failed.times_s)]]
+        luck_s += [0.0] * (len(failed.times_s) - len(luck_s))
+        spread = _covariance(luck_s, luck_s)
+        shared = min(max(_covariance(luck_s, failed.times_s) / spread, 0), 1) if spread else 0
+        times_s = [t - shared * luck for t, luck in zip(failed.times_s, luck_s, strict=True)]
+        close = _variance(times_s) <= FAILURE_ERROR * FAILURE_ERROR
+        if close or work >= _MORE_FAILURE_WORK or len(times_s) == MOST_SEEDS:
+            return max(mean(times_s), usual_s)
+        work += failed.add_seeds()
+
+
+def mean(values: Sequence[float]) -> float:
+    """Correctly rounded but for the division, whatever the order."""
+    return math.fsum(values) / len(values)
+
+
+def _variance(times_s: Sequence[float]) -> float:
+    """Of the mean, over its square."""
+    return _covariance(times_s, times_s) / (len(times_s) * mean(times_s) * mean(times_s))
+
+
+def _covariance(a: Sequence[float], b: Sequence[float]) -> float:
+    mean_a, mean_b = mean(a), mean(b)
+    products = ((x - mean_a) * (y - mean_b) for x, y in zip(a, b, strict=True))
+    return math.fsum(products) / max(1, len(a) - 1)
