@@ -1,0 +1,34 @@
+# Simulating the service
+
+**Problem.** The races that lose or double a result need a timed-out commit, a takeover and a retry
+in the right order. Tests on real processes meet few of them, and cannot replay one.
+
+**Options.** Driving the state machines from a list of events is quick, and `test_partition.py` does
+so. But the code that resolves an unknown outcome, reads lanes and takes over is in the shells, and a
+hand-written stand-in for them would test itself. So the whole server runs on an asyncio loop whose
+clock jumps to the next timer, with stand-ins only for the store, the sockets and the evaluators. A
+seed takes about half a second, and replays to the same hash of every frame under any hash seed.
+
+The first 600 seeds all passed, which proved little. Six bugs are now planted on purpose, and each
+must be caught: an acknowledgement before the commit, no fence, no guard on the campaign's state, no
+retry, no reissue, and lanes read at different revisions. Half the seeds also shrink chunks, pages
+and commits, since a campaign of 60 results otherwise never needs two.
+
+## What it found
+
+- **A deleted campaign came back.** Its creation timed out, was sent again, succeeded, and was
+  deleted. Then the first try landed: its only guard was that the campaign did not exist. A tombstone
+  would stop that, but deletion has to work in a full store, where nothing can be written. Creation
+  now also swaps a key that never returns to an earlier value. The lesson is that any guard that can
+  hold *again* is a bug. Looking for others found one in repacking, where a late merge could overlap
+  a later one, and a test now replays every guarded transaction at the end of a campaign.
+- **A takeover after an election was 0.7 s late.** A dead server's last heartbeat was first seen
+  after the store came back, and was dated then. A heartbeat is now dated from the look before.
+- **A server trusted workers** to refuse work of another simulator version.
+
+## Heartbeats
+
+etcd's leases took up to 12 s to expire across a change of leader, and 3.4 revoked live ones in 3 of
+6 trials (prototype figures), against a target of 5 s. Servers therefore write plain keys and judge
+each other. Counting wall time would make every server look dead after each election. Not counting
+an outage at all would add its length to the 2 s. At most 0.75 s is counted between two looks.
