@@ -18,7 +18,7 @@ ROW_HEIGHT = 74
 MARGIN = 36
 MOST_IN_A_ROW = 24
 UPLINKS_A_SWITCH = 4
-PLANE_COLOURS = 6
+PLANE_COLOURS = 8
 
 
 class Box(Struct, frozen=True):
@@ -71,17 +71,20 @@ def tier_diagram(anatomy: Anatomy, names: list[str]) -> Diagram:
     for index in range(1, len(anatomy.tiers)):
         drawn.append(_choose(anatomy, index, x))
         x |= _spread(anatomy, drawn[-1], x)
+    planes = sorted({int(anatomy.plane[node]) for node in x} - {-1})
+    colours = {plane: place % PLANE_COLOURS for place, plane in enumerate(planes)}
+    colour = {node: colours.get(int(anatomy.plane[node]), -1) for node in x}
     height = 2 * MARGIN + ROW_HEIGHT * (len(drawn) - 1)
     rows = [
         Row(
             y=height - MARGIN - ROW_HEIGHT * index,
             title=text.count(len(tier.nodes), tier.noun, tier.plural),
             caption="all drawn" if len(nodes) == len(tier.nodes) else f"{len(nodes)} drawn",
-            boxes=[Box(x[node], names[node], _colour(anatomy, node)) for node in nodes],
+            boxes=[Box(x[node], names[node], colour[node]) for node in nodes],
         )
         for index, (tier, nodes) in enumerate(zip(anatomy.tiers, drawn, strict=True))
     ]
-    return Diagram(WIDTH, height, rows, _links(anatomy, x, rows), servers)
+    return Diagram(WIDTH, height, rows, _links(anatomy, x, rows, colour), servers)
 
 
 def _place_gpus(anatomy: Anatomy) -> tuple[dict[int, float], list[Server]]:
@@ -142,7 +145,9 @@ def _spread(anatomy: Anatomy, switches: list[int], x: dict[int, float]) -> dict[
     }
 
 
-def _links(anatomy: Anatomy, x: dict[int, float], rows: list[Row]) -> list[Link]:
+def _links(
+    anatomy: Anatomy, x: dict[int, float], rows: list[Row], colour: dict[int, int]
+) -> list[Link]:
     links = []
     for a in x:
         for b in sorted(set(anatomy.arcs.leaving(a).target.tolist()) & x.keys()):
@@ -151,9 +156,5 @@ def _links(anatomy: Anatomy, x: dict[int, float], rows: list[Row]) -> list[Link]
                 # A link within a tier arches over it.
                 arch = f"Q{(x[a] + x[b]) / 2:.1f} {ya - 24 - abs(x[a] - x[b]) / 14:.1f} "
                 path = f"M{x[a]} {ya}{arch if ya == yb else 'L'}{x[b]} {yb}"
-                links.append(Link(path, _colour(anatomy, b)))
+                links.append(Link(path, colour[b]))
     return links
-
-
-def _colour(anatomy: Anatomy, node: int) -> int:
-    return -1 if node < anatomy.gpus else int(anatomy.plane[node]) % PLANE_COLOURS

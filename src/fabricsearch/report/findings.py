@@ -91,7 +91,7 @@ def failure_section(explanation: Explanation, names: list[str]) -> Section:
             rows.setdefault((switch.rstrip(string.digits), harmed, harm), [switch, harmed, harm])
     return Section(
         "Worst failures",
-        ["Every single switch is failed, and traffic routed around it. Like cases are shown once."],
+        ["By the screen, which fails every switch in turn. Like cases are shown once."],
         Table(["Switch down", "Workload", "Effect"], list(rows.values()), words=(0, 1)),
     )
 

@@ -9,7 +9,6 @@ class DesignPanel {
   async show(marks, page) {
     const [first, second] = marks;
     const studies = byId("studies");
-    byId("designs").hidden = false;
     byId("designs").querySelector("h2").textContent = second
       ? `${first.cells[0]} beside ${second.cells[0]}`
       : `Wiring ${first.cells[0]}`;

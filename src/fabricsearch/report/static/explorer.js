@@ -22,8 +22,9 @@ class Explorer {
     const restaged = this.page?.stage !== page.stage;
     this.page = page;
     for (const [id, html] of Object.entries(page.parts)) fill(byId(id), html);
-    const knee = page.marks.find((mark) => mark.roles.includes("knee"));
-    if (knee && !page.running && (restaged || !this.picked.length)) this.open([knee.key]);
+    const saved = this.picked.filter((key) => page.marks.some((mark) => mark.key === key));
+    const knee = page.marks.filter((mark) => !page.running && mark.roles.includes("knee"));
+    if (restaged || !saved.length) this.open(saved.length ? saved : knee.map((mark) => mark.key));
     this.draw();
   }
 
@@ -36,6 +37,7 @@ class Explorer {
   open(keys) {
     const marks = keys.flatMap((key) => this.page.marks.find((mark) => mark.key === key) ?? []);
     this.picked = marks.map((mark) => mark.key);
+    byId("designs").hidden = !marks.length;
     if (marks.length) this.designs.show(marks, this.page);
   }
 

@@ -29,7 +29,7 @@ class FrontPlot {
     byId("own-legend").hidden = !marks.some((mark) => mark.own);
     byId("unzoom").hidden = !this.zoom;
     for (const panel of this.panels) {
-      panel.replaceChildren();
+      panel.replaceChildren(shape("text", { x: "50%", y: "50%" }, "Nothing to plot"));
       panel.spots = marks.length ? drawPanel(panel, { ...this.scene, marks, colour }) : [];
     }
   }

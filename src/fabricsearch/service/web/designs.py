@@ -69,8 +69,10 @@ async def _design(call: Call, stage: Stage) -> Design:
 
 def _study(campaign: Campaign, design: Design) -> str:
     from fabricsearch.report.study import study
+    from fabricsearch.service.pool.kernels import with_kernels
 
-    return pages.render("design.html", dossier=study(campaign, design, stress=True), offline=False)
+    dossier = with_kernels(lambda: study(campaign, design, stress=True))
+    return pages.render("design.html", dossier=dossier, offline=False)
 
 
 def _export(campaign: Campaign, design: Design, format: ExportFormat) -> tuple[str, bytes]:
