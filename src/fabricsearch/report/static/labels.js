@@ -28,6 +28,8 @@ function placeLabels(spots, finalists, frame, withNames) {
 }
 
 function clearestBox(spot, width, spots, placed, frame) {
+  const reach = LABEL_DISTANCES.at(-1) + LABEL_HEIGHT + width;
+  const around = spots.filter(({ x, y }) => Math.max(Math.abs(x - spot.x), Math.abs(y - spot.y)) < reach);
   const boxes = LABEL_DISTANCES.flatMap((distance) =>
     LABEL_DIRECTIONS.map((angle) => {
       const [dx, dy] = [Math.cos(angle), Math.sin(angle)];
@@ -45,7 +47,7 @@ function clearestBox(spot, width, spots, placed, frame) {
         box.x + width / 2 > frame.right ||
         box.y - LABEL_HEIGHT / 2 < frame.top ||
         box.y + LABEL_HEIGHT / 2 > frame.bottom;
-      const hidden = spots.filter((other) => near(other, 8, 8)).length;
+      const hidden = around.filter((other) => near(other, 8, 8)).length;
       const clashes = placed.filter((other) => near(other, other.width, LABEL_HEIGHT)).length;
       return { ...box, harm: 1000 * (outside + clashes) + hidden + distance / 20 };
     }),

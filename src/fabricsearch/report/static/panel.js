@@ -4,6 +4,8 @@ const MARGIN = { left: 58, right: 10, top: 8, bottom: 42 };
 const BAND_HEIGHT = 62;
 /** Wirings this many times slower than the fastest would flatten the rest of the plot. */
 const OUTLIER_SLOWDOWN = 1.5;
+const CROWD = 1000;
+const CELL = 7;
 const DIAMOND = "l5 5-5 5-5-5z";
 const STAR = "l2.6 5.9 6.4.6-4.8 4.3 1.4 6.3-5.6-3.3-5.6 3.3 1.4-6.3-4.8-4.3 6.4-.6z";
 
@@ -28,6 +30,8 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
   const y = scale(marks.map((mark) => mark[objective]), frame);
   const spots = marks.map((mark) => ({ mark, x: x.at(mark.cost), y: y.at(mark[objective]) }));
   const having = (test) => spots.filter((spot) => test(spot.mark));
+  const visible = uncovered(having((mark) => mark.on_front));
+  const marked = having((mark) => mark.known_as || mark.own || finalists.includes(mark.key));
   const icon = (name, path, rise) => (spot) =>
     shape("path", { class: name, d: `M${spot.x} ${spot.y - rise}${path}` });
   const dot = (name, r) => (spot) =>
@@ -35,14 +39,20 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
   const layers = [
     axes(x, y, frame, title),
     having((mark) => mark.known_as).map(icon("textbook", DIAMOND, 5)),
-    having((mark) => mark.on_front).map(dot("member", 4.2)),
+    visible.map(dot("member", 4.2)),
     having((mark) => mark.own).map(icon("own", STAR, 9)),
     having((mark) => finalists.includes(mark.key)).map(dot("listed", 6)),
     having((mark) => picked.includes(mark.key)).map(dot("picked", 10.5)),
-    placeLabels(spots, finalists, frame, objective === "step_time_s"),
+    placeLabels([...new Set([...marked, ...visible])], finalists, frame, objective === "step_time_s"),
   ];
   svg.replaceChildren(...layers.map((layer) => shape("g", {}, ...layer)));
   return spots;
+}
+
+/** Of dots that would all but cover each other, only the last is drawn. Each still answers a click. */
+function uncovered(spots) {
+  const cell = ({ x, y }) => `${Math.round(x / CELL)} ${Math.round(y / CELL)}`;
+  return spots.length < CROWD ? spots : [...new Map(spots.map((spot) => [cell(spot), spot])).values()];
 }
 
 function stepScale(values, { top, bottom }) {

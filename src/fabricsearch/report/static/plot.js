@@ -9,7 +9,8 @@ class FrontPlot {
     Object.assign(this, { place, onPick, panels: [...place.querySelectorAll("svg[data-objective]")] });
     for (const panel of this.panels) this.listen(panel);
     byId("unzoom").addEventListener("click", () => this.zoomTo(null));
-    new ResizeObserver(() => place.isConnected && this.scene && this.draw()).observe(place);
+    const resized = () => place.isConnected && this.scene && place.clientWidth !== this.width;
+    new ResizeObserver(() => resized() && this.draw()).observe(place);
   }
 
   show(marks, finalists, picked) {
@@ -28,6 +29,7 @@ class FrontPlot {
     byId("most").textContent = most.toFixed(2);
     byId("own-legend").hidden = !marks.some((mark) => mark.own);
     byId("unzoom").hidden = !this.zoom;
+    this.width = this.place.clientWidth;
     for (const panel of this.panels) {
       panel.replaceChildren(shape("text", { x: "50%", y: "50%" }, "Nothing to plot"));
       panel.spots = marks.length ? drawPanel(panel, { ...this.scene, marks, colour }) : [];
