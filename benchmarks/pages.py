@@ -1,9 +1,14 @@
 """Time the report, the service's page and the exports on a finished run.
 
-python -m benchmarks.pages out [--workers 8]
+    python -m benchmarks.pages out [--workers 8]
+
+Given the folder of a `cluster up`, time each of its campaigns' pages instead. To fill one quickly:
+
+    python -m benchmarks.service flood --data DIR --campaigns 1 --rate 10000 --seconds 100
 """
 
 import argparse
+import json
 import shutil
 import statistics
 import subprocess
@@ -13,6 +18,7 @@ import time
 from pathlib import Path
 from typing import get_args
 
+from fabricsearch.cli.client import Client
 from fabricsearch.cli.local_run import STORE
 from fabricsearch.cli.local_service import local_service
 from fabricsearch.cli.saved import Saved
@@ -21,6 +27,7 @@ from fabricsearch.report.offline import write_report
 from tests.report.browser import chromium, tab
 
 LOADS = 5
+CLUSTER = "cluster.json"
 
 
 def load_s(browser, url, token=""):
@@ -57,6 +64,17 @@ def time_service(folder, campaign, scratch, browser):
         time_loads("loading the service's page", browser, url, service.admin_token)
 
 
+def time_cluster(folder, browser):
+    """The last server is the least likely to have read a campaign already."""
+    cluster = json.loads((folder / CLUSTER).read_text())
+    with Client(cluster["servers"][0], cluster["token"]) as client:
+        statuses = client.campaigns()
+    for status in statuses:
+        url = f"{cluster['servers'][-1]}/#/campaigns/{status.id}"
+        what = f"{status.name}, {status.state}, {sum(status.saved.values()):,} results"
+        time_loads(what, browser, url, cluster["token"])
+
+
 def time_exports(folder, largest, scratch):
     for format in get_args(ExportFormat):
         arguments = [folder, largest.key, "--format", format, "--out", scratch / format]
@@ -71,6 +89,10 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--workers", type=int, default=8)
     options = parser.parse_args()
+    if (options.folder / CLUSTER).exists():
+        with chromium() as browser:
+            time_cluster(options.folder, browser)
+        return
     run = Saved(options.folder)
     status, members = run.status(), run.front().members
     print(f"{sum(status.saved.values()):,} results, {len(members):,} on the front")

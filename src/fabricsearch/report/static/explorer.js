@@ -59,7 +59,9 @@ class Explorer {
 
   admission() {
     const bound = (name, open) => typedNumber(this.filters.elements[name]) ?? open;
-    const [cost, step, watts] = ["cost", "step_time_s", "watts"].map((name) => bound(name, Infinity));
+    const [cost, step, watts] = ["cost", "step_time_s", "watts"].map((name) =>
+      bound(name, Infinity),
+    );
     const resilience = bound("resilience", -Infinity);
     return (mark) =>
       mark.cost <= cost &&

@@ -2,7 +2,9 @@
 
 const LABEL_HEIGHT = 17;
 const LABEL_DISTANCES = [17, 30, 46, 64];
-const LABEL_DIRECTIONS = [-45, 135, -90, 0, 180, 90, -135, 45].map((angle) => (angle * Math.PI) / 180);
+const LABEL_DIRECTIONS = [-45, 135, -90, 0, 180, 90, -135, 45].map(
+  (angle) => (angle * Math.PI) / 180,
+);
 
 /** Number the finalists and name the marked wirings, each where it hides the least. */
 function placeLabels(spots, finalists, frame, withNames) {
@@ -29,7 +31,9 @@ function placeLabels(spots, finalists, frame, withNames) {
 
 function clearestBox(spot, width, spots, placed, frame) {
   const reach = LABEL_DISTANCES.at(-1) + LABEL_HEIGHT + width;
-  const around = spots.filter(({ x, y }) => Math.max(Math.abs(x - spot.x), Math.abs(y - spot.y)) < reach);
+  const around = spots.filter(
+    ({ x, y }) => Math.max(Math.abs(x - spot.x), Math.abs(y - spot.y)) < reach,
+  );
   const boxes = LABEL_DISTANCES.flatMap((distance) =>
     LABEL_DIRECTIONS.map((angle) => {
       const [dx, dy] = [Math.cos(angle), Math.sin(angle)];

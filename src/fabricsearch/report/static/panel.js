@@ -27,7 +27,10 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
     ticks: Math.max(2, Math.floor(width / 64)),
   });
   const scale = objective === "step_time_s" ? stepScale : resilienceScale;
-  const y = scale(marks.map((mark) => mark[objective]), frame);
+  const y = scale(
+    marks.map((mark) => mark[objective]),
+    frame,
+  );
   const spots = marks.map((mark) => ({ mark, x: x.at(mark.cost), y: y.at(mark[objective]) }));
   const having = (test) => spots.filter((spot) => test(spot.mark));
   const visible = uncovered(having((mark) => mark.on_front));
@@ -43,7 +46,12 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
     having((mark) => mark.own).map(icon("own", STAR, 9)),
     having((mark) => finalists.includes(mark.key)).map(dot("listed", 6)),
     having((mark) => picked.includes(mark.key)).map(dot("picked", 10.5)),
-    placeLabels([...new Set([...marked, ...visible])], finalists, frame, objective === "step_time_s"),
+    placeLabels(
+      [...new Set([...marked, ...visible])],
+      finalists,
+      frame,
+      objective === "step_time_s",
+    ),
   ];
   svg.replaceChildren(...layers.map((layer) => shape("g", {}, ...layer)));
   return spots;
@@ -52,14 +60,22 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
 /** Of dots that would all but cover each other, only the last is drawn. Each still answers a click. */
 function uncovered(spots) {
   const cell = ({ x, y }) => `${Math.round(x / CELL)} ${Math.round(y / CELL)}`;
-  return spots.length < CROWD ? spots : [...new Map(spots.map((spot) => [cell(spot), spot])).values()];
+  return spots.length < CROWD
+    ? spots
+    : [...new Map(spots.map((spot) => [cell(spot), spot])).values()];
 }
 
 function stepScale(values, { top, bottom }) {
   const limit = extent(values)[0] * OUTLIER_SLOWDOWN;
   const band = { top, note: `over ${OUTLIER_SLOWDOWN} times the best step, on a squeezed scale` };
   const slow = (value) => value > limit;
-  return bandedScale(values, slow, band, { all: [bottom, top], rest: [bottom, top + BAND_HEIGHT + 4] }, true);
+  return bandedScale(
+    values,
+    slow,
+    band,
+    { all: [bottom, top], rest: [bottom, top + BAND_HEIGHT + 4] },
+    true,
+  );
 }
 
 function resilienceScale(values, { top, bottom }) {
@@ -71,8 +87,12 @@ function resilienceScale(values, { top, bottom }) {
 /** A scale on which the values that are `apart`, if only some are, get a narrow band of their own. */
 function bandedScale(values, apart, band, pixels, logarithmic) {
   const [few, rest] = [values.filter(apart), values.filter((value) => !apart(value))];
-  if (!few.length || !rest.length) return fitScale(values, ...pixels.all, { logarithmic, ticks: 9 });
-  const narrow = fitScale(few, band.top + BAND_HEIGHT - 4, band.top + 18, { logarithmic, ticks: 3 });
+  if (!few.length || !rest.length)
+    return fitScale(values, ...pixels.all, { logarithmic, ticks: 9 });
+  const narrow = fitScale(few, band.top + BAND_HEIGHT - 4, band.top + 18, {
+    logarithmic,
+    ticks: 3,
+  });
   const wide = fitScale(rest, ...pixels.rest, { logarithmic, ticks: 8 });
   return {
     at: (value) => (apart(value) ? narrow : wide).at(value),
@@ -85,7 +105,13 @@ function axes(x, y, { left, right, top, bottom }, title) {
   const text = (name, x, y, words, rest) => shape("text", { class: name, x, y, ...rest }, words);
   const line = (d) => shape("path", { class: "grid", d });
   const band = y.band && [
-    shape("rect", { class: "band", x: left, y: y.band.top, width: right - left, height: BAND_HEIGHT }),
+    shape("rect", {
+      class: "band",
+      x: left,
+      y: y.band.top,
+      width: right - left,
+      height: BAND_HEIGHT,
+    }),
     text("tick end", right - 6, y.band.top + 13, y.band.note),
   ];
   return [

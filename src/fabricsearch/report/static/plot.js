@@ -6,7 +6,11 @@ const LEAST_DRAG = 8;
 /** Step time and resilience against cost. A drag in either panel zooms both. */
 class FrontPlot {
   constructor(place, onPick) {
-    Object.assign(this, { place, onPick, panels: [...place.querySelectorAll("svg[data-objective]")] });
+    Object.assign(this, {
+      place,
+      onPick,
+      panels: [...place.querySelectorAll("svg[data-objective]")],
+    });
     for (const panel of this.panels) this.listen(panel);
     byId("unzoom").addEventListener("click", () => this.zoomTo(null));
     const resized = () => place.isConnected && this.scene && place.clientWidth !== this.width;
@@ -23,7 +27,9 @@ class FrontPlot {
     const survivors = marks.filter((mark) => mark.on_front && mark.resilience >= 0);
     const [least, most] = extent(survivors.map((mark) => mark.resilience));
     const colour = ({ resilience, on_front }) =>
-      resilience >= 0 && on_front ? resilienceColour((resilience - least) / (most - least || 1)) : "#9aa5b1";
+      resilience >= 0 && on_front
+        ? resilienceColour((resilience - least) / (most - least || 1))
+        : "#9aa5b1";
     byId("ramp").hidden = !survivors.length;
     byId("least").textContent = least.toFixed(2);
     byId("most").textContent = most.toFixed(2);
@@ -74,7 +80,9 @@ class FrontPlot {
     const fields = ["cost", panel.dataset.objective];
     const ranges = fields.map((field) => [field, ...extent(boxed.map((spot) => spot.mark[field]))]);
     if (!boxed.length) return;
-    this.zoomTo((mark) => ranges.every(([field, low, high]) => low <= mark[field] && mark[field] <= high));
+    this.zoomTo((mark) =>
+      ranges.every(([field, low, high]) => low <= mark[field] && mark[field] <= high),
+    );
   }
 
   zoomTo(zoom) {
@@ -100,5 +108,7 @@ class FrontPlot {
 
 function nearestSpot(spots = [], { x, y }) {
   const distance = (spot) => Math.hypot(spot.x - x, spot.y - y);
-  return spots.filter((spot) => distance(spot) < REACH).sort((a, b) => distance(a) - distance(b))[0];
+  return spots
+    .filter((spot) => distance(spot) < REACH)
+    .sort((a, b) => distance(a) - distance(b))[0];
 }

@@ -1,9 +1,17 @@
 "use strict";
 
-const RESILIENCE_COLOURS = [[171, 214, 96], [47, 172, 160], [33, 102, 172], [26, 32, 104]];
+const RESILIENCE_COLOURS = [
+  [171, 214, 96],
+  [47, 172, 160],
+  [33, 102, 172],
+  [26, 32, 104],
+];
 
 function extent(values) {
-  return values.reduce(([low, high], v) => [Math.min(low, v), Math.max(high, v)], [Infinity, -Infinity]);
+  return values.reduce(
+    ([low, high], v) => [Math.min(low, v), Math.max(high, v)],
+    [Infinity, -Infinity],
+  );
 }
 
 /** Fit values into the pixels `from` to `to`, with a margin. Gives `at(value)` and round `ticks`. */
@@ -21,16 +29,23 @@ function fitScale(values, from, to, { logarithmic = false, ticks = 6 } = {}) {
 
 function evenTicks(low, high, most) {
   const decade = 10 ** Math.floor(Math.log10((high - low) / most));
-  const step = decade * [1, 2, 5, 10].find((multiple) => (high - low) / (multiple * decade) <= most);
+  const step =
+    decade * [1, 2, 5, 10].find((multiple) => (high - low) / (multiple * decade) <= most);
   const first = Math.ceil(low / step);
   return Array.from({ length: Math.floor(high / step) - first + 1 }, (_, i) => (first + i) * step);
 }
 
 function decadeTicks(low, high, most) {
   const first = Math.floor(Math.log10(low));
-  const decades = Array.from({ length: Math.ceil(Math.log10(high)) - first }, (_, i) => 10 ** (first + i));
-  const choices = [[1, 1.5, 2, 3, 4, 5, 6, 8], [1, 1.5, 2, 3, 5, 7], [1, 2, 5], [1]].map((multiples) =>
-    decades.flatMap((d) => multiples.map((m) => m * d)).filter((tick) => low <= tick && tick <= high),
+  const decades = Array.from(
+    { length: Math.ceil(Math.log10(high)) - first },
+    (_, i) => 10 ** (first + i),
+  );
+  const choices = [[1, 1.5, 2, 3, 4, 5, 6, 8], [1, 1.5, 2, 3, 5, 7], [1, 2, 5], [1]].map(
+    (multiples) =>
+      decades
+        .flatMap((d) => multiples.map((m) => m * d))
+        .filter((tick) => low <= tick && tick <= high),
   );
   return choices.find((ticks) => ticks.length <= most) ?? choices.at(-1);
 }

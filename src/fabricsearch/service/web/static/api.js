@@ -56,20 +56,25 @@ async function attempt(button, action, place = byId("problem")) {
 function onSubmit(form, action) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    attempt(form.querySelector(".primary"), () => action(form.elements), form.querySelector(".notice"));
+    attempt(
+      form.querySelector(".primary"),
+      () => action(form.elements),
+      form.querySelector(".notice"),
+    );
   });
 }
 
 /** Call `refresh` now and then until `signal` aborts, carrying on through a node's outage. */
 async function keepFresh(signal, refresh) {
-  for (let failed = false; !signal.aborted; ) {
+  for (let failed = false; !signal.aborted;) {
     try {
       await refresh();
       if (failed) showProblem(byId("problem"), null);
       failed = false;
     } catch (error) {
       failed = true;
-      if (!signal.aborted) showProblem(byId("problem"), { message: `Not up to date: ${error.message}` });
+      if (!signal.aborted)
+        showProblem(byId("problem"), { message: `Not up to date: ${error.message}` });
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   }

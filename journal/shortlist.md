@@ -1,0 +1,27 @@
+# Choosing finalists
+
+**Problem.** Turn a front of hundreds into five to ten wirings that a buyer would really weigh. The
+extremes are given. The knee and the remaining places are a choice.
+
+Each option was tried on a real front of 105 (`examples/256.yaml`, 1,500 evaluations, an early
+simulator). Its step times ran from 1.10 to 3.1 s, and its costs from 0.55M to 2.2M.
+
+| The remaining places | What it picked |
+| --- | --- |
+| Farthest from those chosen, over the whole front | Of three, two cut off 152 and 160 of the 256 GPUs when a switch fails. The widest gaps lie among wirings that nobody would buy. |
+| The same, among *serious* wirings (they survive any switch, and are within 1.5 times the best step) | 588k at 1.52 s, 592k at 1.54 s and 633k at 1.34 s. All are on the front's rim: 611k buys 1.30 s at the same resilience as the last. |
+| The knee again, with one objective counting eight times (chosen) | 611k at 1.30 s, and 1.03M at resilience 0.804, which is within 0.01 of the best at under half its price. |
+
+A weighted sum only ever picks the front's convex corners, which is what "good for its price" means,
+and it gives each finalist a reason that can be printed. Farthest-first remains only to reach five.
+
+**The knee** is the least sum of the three objectives, each scaled to its range. On linear scales one
+outlier decides it: a front with a single 2,236M wiring put the knee at 321M, among others of 40 to
+250M (invented step times, real costs). So cost and time are logarithmic, and only serious wirings
+count. The factors 1.5 and 8 are judgements, not measurements.
+
+**Ties.** The saved standard error covers hash seeds only, and is zero under spraying, where fronts
+still hold wirings that differ in the fifth digit of step time. So there is a floor: 0.1% for the fine
+stage, which is its target error, and 0.5% for the screen. "Fastest" stays the strict minimum, so that
+it agrees with a sorted table, and the cheapest tie is listed beside it as "as fast, for less".
+"Beats" is also strict, as the front is; a tie in step time is labelled as one.
