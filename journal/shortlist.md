@@ -18,7 +18,9 @@ and it gives each finalist a reason that can be printed. Farthest-first remains 
 **The knee** is the least sum of the three objectives, each scaled to its range. On linear scales one
 outlier decides it: a front with a single 2,236M wiring put the knee at 321M, among others of 40 to
 250M (invented step times, real costs). So cost and time are logarithmic, and only serious wirings
-count. The factors 1.5 and 8 are judgements, not measurements.
+count. On a 1,024-GPU front, a tail of wirings at 5 to 9M, none more than 0.01 more resilient than
+one at 3.5M, still stretched the cost scale and made the fastest wiring the knee. So a wiring that is
+matched for 10% less is not serious either. The factors 1.5, 8 and 10% are judgements, not measurements.
 
 **Ties.** The saved standard error covers hash seeds only, and is zero under spraying, where fronts
 still hold wirings that differ in the fifth digit of step time. So there is a floor: 0.1% for the fine

@@ -37,10 +37,11 @@ def test_tiny_and_constant_fronts():
     assert "cheapest that survives any switch" not in by_role(equal)
 
 
-def test_a_hopelessly_slow_wiring_does_not_move_the_knee():
+def test_hopelessly_slow_or_dear_wirings_do_not_move_the_knee():
     members = [result(1, 50, 1.4, 0.5), result(2, 60, 1.05, 0.5), result(3, 100, 1.0, 0.5)]
     assert by_role(members)["knee"] == members[1]
     assert by_role([result(0, 45, 500.0, 0.5), *members])["knee"] == members[1]
+    assert by_role([*members, result(4, 9000, 0.999, 0.5)])["knee"] == members[1]
 
 
 @pytest.mark.parametrize(("error_s", "tied"), [(0.0, False), (0.002, True)])

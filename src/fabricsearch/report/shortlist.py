@@ -9,10 +9,13 @@ from msgspec import Struct
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.point import COLUMNS, Point, points
+from fabricsearch.search.front import points_of
+from fabricsearch.search.match import Tolerance, matched
 from fabricsearch.simulate.result import Result
 
 FEWEST = 5
 SERIOUS_SLOWDOWN = 1.5
+MATCHED_FOR_LESS = Tolerance(cost=-0.1)
 ALIKE_COST = 0.01
 """A saving below this share does not make a tie a finalist of its own."""
 ALIKE_DISTANCE = 0.1
@@ -78,10 +81,16 @@ def tie_note(point: Point, ties: list[Point]) -> str:
 
 
 def _serious(front: list[Point]) -> list[Point]:
-    """Those that a buyer would weigh. The cheap end of a front is slow or fragile beyond use."""
+    """Those that a buyer would weigh.
+
+    A front's cheap end is slow or fragile beyond use, and its dear end pays for next to nothing.
+    """
     survivors = [point for point in front if point.survives] or front
     fastest_s = min(point.step_time_s for point in survivors)
-    return [point for point in survivors if point.step_time_s <= fastest_s * SERIOUS_SLOWDOWN]
+    usable = [point for point in survivors if point.step_time_s <= fastest_s * SERIOUS_SLOWDOWN]
+    scores = points_of(point.result for point in usable)
+    overpriced = matched(scores, scores, MATCHED_FOR_LESS)
+    return [p for p, over in zip(usable, overpriced, strict=True) if not (over and p.cost)]
 
 
 def _winners(front: list[Point], serious: list[Point]) -> dict[str, Point]:
@@ -95,7 +104,7 @@ def _winners(front: list[Point], serious: list[Point]) -> dict[str, Point]:
     }
     if survivor := next((p for p in front if p.survives), None):
         winners["cheapest that survives any switch"] = survivor
-    bargain = next((p for p in serious if p.as_fast_as(fastest)), fastest)
+    bargain = next(p for p in front if p.as_fast_as(fastest) and p.survives >= fastest.survives)
     if bargain.cost < fastest.cost * (1 - ALIKE_COST):
         winners["as fast, for less"] = bargain
     return winners

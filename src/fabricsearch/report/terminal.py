@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 import rich.box
 import rich.table
-from rich.console import Group, RenderableType
+from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.text import Text
 
 from fabricsearch.report.document import Section, Table
@@ -15,12 +15,13 @@ from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.report.progress import progress_line, stage_note, trust_section
 from fabricsearch.report.records import Front, Status
 from fabricsearch.report.rivals import rivals_section
-from fabricsearch.report.shortlist import shortlist_section
 from fabricsearch.report.text import printable
 from fabricsearch.simulate.result import Result
 
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier
+
+_LESSER_COLUMNS = ("Family", "Power", "Worst switch down")
 
 
 def front_view(front: Front) -> RenderableType:
@@ -31,6 +32,8 @@ def front_view(front: Front) -> RenderableType:
 
 def shortlist_view(overview: Overview, filters: Filters = UNFILTERED) -> RenderableType:
     """The finalists within the filters, and what of the whole front beats the marked wirings."""
+    from fabricsearch.report.shortlist import shortlist_section  # Only this view needs numpy.
+
     kept = filters.apply(overview.front).members
     notes = [stage_note(overview.front)]
     if filters != UNFILTERED:
@@ -54,7 +57,7 @@ def status_view(status: Status) -> RenderableType:
 def statuses_view(statuses: Iterable[Status]) -> RenderableType:
     """A line for each campaign."""
     rows = [[s.id, s.name, s.team, progress_line(s)] for s in statuses]
-    return _table(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
+    return _Fitted(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
 
 
 def dossier_view(dossier: "Dossier") -> RenderableType:
@@ -93,26 +96,38 @@ def sections_view(sections: Iterable[Section]) -> RenderableType:
         parts.append(Text(printable(section.title), style="bold"))
         parts += [Text(printable(sentence)) for sentence in section.sentences]
         if section.table and section.table.rows:
-            parts += ["", _table(section.table)]
+            parts += ["", _Fitted(section.table)]
         parts.append("")
     return Group(*parts[:-1])
 
 
-def _table(table: Table) -> rich.table.Table:
-    view = rich.table.Table(
-        box=rich.box.SIMPLE_HEAD, show_edge=False, pad_edge=False, collapse_padding=True
-    )
-    for index, title in enumerate(table.columns):
-        # A narrow terminal folds words. It never cuts a key or a number short.
-        is_words = index in table.words
-        view.add_column(
-            Text(printable(title)),
-            justify="left" if is_words else "right",
-            overflow="fold",
-            min_width=None if is_words else max((len(r[index]) for r in table.rows), default=0),
+class _Fitted:
+    """A table that leaves out its lesser columns where the terminal is too narrow for them."""
+
+    def __init__(self, table: Table) -> None:
+        self._table = table
+
+    def __rich_console__(self, console: Console, options: ConsoleOptions) -> RenderResult:
+        columns, unbounded = self._table.columns, options.update_width(10_000)
+        kept = list(range(len(columns)))
+        for title in _LESSER_COLUMNS:
+            wanted = console.measure(self._with_columns(kept), options=unbounded).maximum
+            if wanted > options.max_width and title in columns[1:]:
+                kept.remove(columns.index(title, 1))
+        yield self._with_columns(kept)
+
+    def _with_columns(self, kept: list[int]) -> rich.table.Table:
+        table = self._table
+        view = rich.table.Table(
+            box=rich.box.SIMPLE_HEAD, show_edge=False, pad_edge=False, collapse_padding=True
         )
-    for row in table.rows:
-        view.add_row(*(Text(printable(cell)) for cell in row))
-    if table.total:
-        view.add_row(*(Text(printable(cell)) for cell in table.total), style="bold")
-    return view
+        for index in kept:
+            title = Text(printable(table.columns[index]))
+            # Folding a long cell is ugly, but cutting it short would show a wrong number.
+            view.add_column(
+                title, justify="left" if index in table.words else "right", overflow="fold"
+            )
+        for row in filter(None, [*table.rows, table.total]):
+            cells = (Text(printable(row[index])) for index in kept)
+            view.add_row(*cells, style="bold" if row is table.total else None)
+        return view

@@ -74,6 +74,17 @@ def score_and_order(page):
     assert download.value.path().read_text().startswith("key,step_time_s,resilience,cost")
 
 
+def propose_what_the_search_found(page):
+    row = page.locator("#table tbody tr").first
+    key = row.get_attribute("data-key")
+    row.get_by_role("button", name="Open").click()
+    with page.expect_download() as download:
+        page.locator("[data-export=cables]").click()
+    page.get_by_label("Cable list").set_input_files(download.value.path())
+    page.get_by_role("button", name="Score it").click()
+    expect(page.locator("#benchmarks")).to_contain_text(f"What beats {key[:8]}")
+
+
 def assert_hidden_from(token, page, url):
     """Another team gets nothing of the campaign, not even the design that was just studied."""
     campaign = f"/ui/campaigns/{page.url.rsplit('/')[-1]}"
@@ -105,6 +116,7 @@ def test_a_team_from_its_token_to_its_order(tmp_path):
         expect(page.locator("#who")).to_have_text("<b>ours (team)")
         watch_and_cancel(page)
         score_and_order(page)
+        propose_what_the_search_found(page)
         assert_hidden_from(theirs, page, service.url)
 
         admin.get_by_role("button", name="Revoke").first.click()

@@ -25,13 +25,14 @@ class FrontPlot {
   draw() {
     const marks = this.scene.marks.filter(this.zoom ?? Boolean);
     const survivors = marks.filter((mark) => mark.on_front && mark.resilience >= 0);
-    const [least, most] = extent(survivors.map((mark) => mark.resilience));
+    const ranked = survivors.map((mark) => mark.resilience).sort((a, b) => a - b);
+    const [least = 0, most = 0] = [ranked[Math.floor(ranked.length / 10)], ranked.at(-1)];
     const colour = ({ resilience, on_front }) =>
       resilience >= 0 && on_front
-        ? resilienceColour((resilience - least) / (most - least || 1))
+        ? resilienceColour(Math.max(0, resilience - least) / (most - least || 1))
         : "#9aa5b1";
     byId("ramp").hidden = !survivors.length;
-    byId("least").textContent = least.toFixed(2);
+    byId("least").textContent = `≤ ${least.toFixed(2)}`;
     byId("most").textContent = most.toFixed(2);
     byId("own-legend").hidden = !marks.some((mark) => mark.own);
     byId("unzoom").hidden = !this.zoom;

@@ -42,6 +42,12 @@ class _Listed(msgspec.Struct, frozen=True):
     progress: str
 
 
+class _PageQuery(msgspec.Struct, frozen=True):
+    stage: Stage | None = None
+    proposal: str = ""
+    """A key to show as the user's own. If the search had found it first, its result says so."""
+
+
 def add_pages(app: web.Application) -> None:
     """Add the pages' routes to the API's application."""
     designs = Designs()
@@ -89,12 +95,13 @@ async def _front_page(request: web.Request) -> web.Response:
     """Unless a stage is asked for, the fine one as soon as it has a result."""
     call = Call(request)
     status = await call.campaigns.status(call.team, call.id)
-    stage: Stage = "screen" if not status.saved["fine"] else "fine"
-    if request.query:
-        stage = call.query(StageQuery).stage
+    query = call.query(_PageQuery)
+    stage = query.stage or ("fine" if status.saved["fine"] else "screen")
     front = await call.campaigns.front(call.team, call.id, stage)
     marked = await call.campaigns.marked(call.team, call.id, stage)
-    return reply(await _in_proportion(call, _page, await call.campaign(), status, front, marked))
+    proposal = await call.campaigns.lookup(call.team, call.id, stage, query.proposal)
+    campaign = await call.campaign()
+    return reply(await _in_proportion(call, _page, campaign, status, front, marked, proposal))
 
 
 async def _front_csv(request: web.Request) -> web.Response:
@@ -112,9 +119,17 @@ async def _in_proportion(
     return work(*arguments)
 
 
-def _page(campaign: Campaign, status: Status, front: bytes, marked: bytes) -> bytes:
-    decoded = msgspec.json.decode(front, type=Front), msgspec.json.decode(marked, type=list[Result])
-    return msgspec.json.encode(pages.front_page(Overview(campaign, status, *decoded)))
+def _page(
+    campaign: Campaign, status: Status, front: bytes, marked: bytes, proposal: bytes | None
+) -> bytes:
+    results = {result.key: result for result in msgspec.json.decode(marked, type=list[Result])}
+    if proposal:
+        own = msgspec.json.decode(proposal, type=Result)
+        results[own.key] = msgspec.structs.replace(own, source="user")
+    members = msgspec.json.decode(front, type=Front)
+    return msgspec.json.encode(
+        pages.front_page(Overview(campaign, status, members, list(results.values())))
+    )
 
 
 def _csv(front: bytes) -> bytes:

@@ -8,12 +8,12 @@ function campaignView(root, signal, id) {
   const explorer = new Explorer(root, async (key) => (await call(design(key), { signal })).text());
 
   // Until the user picks a stage, the service shows fine scores as soon as there are any.
-  let chosenStage = "";
+  const query = new URLSearchParams();
   let shown;
   async function refresh() {
-    const asked = chosenStage;
-    const answer = await (await call(asked ? `${ui}?stage=${asked}` : ui, { signal })).text();
-    if (asked !== chosenStage || answer === shown) return;
+    const asked = String(query);
+    const answer = await (await call(`${ui}?${asked}`, { signal })).text();
+    if (asked !== String(query) || answer === shown) return;
     const page = JSON.parse((shown = answer));
     stage.value = page.stage;
     byId("cancel").hidden = !page.running;
@@ -23,7 +23,7 @@ function campaignView(root, signal, id) {
   keepFresh(signal, refresh);
 
   stage.addEventListener("change", () => {
-    chosenStage = stage.value;
+    query.set("stage", stage.value);
     attempt(stage, refresh);
   });
   byId("front-csv").addEventListener("click", ({ target }) =>
@@ -43,9 +43,12 @@ function campaignView(root, signal, id) {
   });
   onSubmit(byId("score"), async ({ file }) => {
     const design = { kind: "cables", csv: await file.files[0].text() };
-    chosenStage = stage.value;
-    const result = await callJson(`${api}/evaluations`, { json: { design, stage: chosenStage } });
+    const result = await callJson(`${api}/evaluations`, { json: { design, stage: stage.value } });
+    if (result.outcome === "failed") throw new Error(`It could not be scored: ${result.reason}`);
+    query.set("stage", result.stage);
+    query.set("proposal", result.key);
     await refresh();
     explorer.pick([result.key]);
+    byId("benchmarks").scrollIntoView();
   });
 }
