@@ -89,4 +89,4 @@ def front(members, **fields):
 
 def status(**fields):
     defaults = {"id": "c1", "name": "sample", "team": "a", "state": "done", "budget": 100}
-    return Status(**defaults | {"saved": {"screen": 100, "fine": 10}} | fields)
+    return Status(**defaults | {"saved": {"screen": 100, "fine": 10}, "spent": 100} | fields)

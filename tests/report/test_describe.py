@@ -53,6 +53,11 @@ def test_two_planes():
         (CLOS, "32 x 400G to 32 spines. They are oversubscribed 2:1."),
         (CLOS, "16 x 400G to 16 cores. They are oversubscribed 4:1."),
         (RING, "4 GPUs (all in one server) and 2 x 400G to 2 other leaves."),
+        (RING, "The links among them form 1 ring of 4,096."),
+        (
+            Genome((Attached(400, 64, dimensions=(Dimension("mesh", 400, 8),)),)),
+            "32 full meshes of 8",
+        ),
         (TWO_SPEEDS, "1 x 200G + 2 x 400G to 1 spine."),
         (Genome(ZCUBE.tiers), "No switch is linked to another."),
     ],

@@ -8,6 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from fabricsearch.fabric.baselines import baselines
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
 from fabricsearch.search.front import front_of
@@ -121,3 +122,11 @@ def test_empty_fronts_and_constant_objectives(page, show, size):
     show([samples.result(number, 0, 1.0, 1.0) for number in range(size)])
     assert len(listed(page)) == page.locator(".finalist").count() == size
     expect(page.locator("#plot .member")).to_have_count(2 * size)
+
+
+def test_a_design_that_cannot_be_studied_says_so_in_its_place(page, tmp_path):
+    unbuildable = samples.result(1, 100, 1.0, 0.5, design=Genome((Attached(800, 8),)))
+    overview = Overview(CAMPAIGN, STATUS, samples.front([unbuildable]), [])
+    write_report(overview, tmp_path / "report.html", workers=1)
+    page.goto((tmp_path / "report.html").as_uri())
+    expect(page.locator(".design")).to_contain_text("could not be studied")

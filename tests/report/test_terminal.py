@@ -43,6 +43,7 @@ def test_a_front_keeps_every_key_and_score_whole(width):
         ({"state": "running", "budget": 1000, "screens_per_s": 10}, "about 1 min 30 s left"),
         ({"state": "running", "budget": 1000}, "100 of 1,000 screened, 10 re-checked"),
         ({"state": "running", "rechecks_pending": 7}, "10 re-checked, 7 to go"),
+        ({"spent": 60}, "60 of 100 screened, 10 re-checked, 40 reused or your own"),
         ({"submitted_at": 100, "finished_at": 4000}, "in 1 h 5 min"),
     ],
 )

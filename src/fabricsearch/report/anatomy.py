@@ -4,11 +4,10 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import igraph
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.graph import Graph, Integers, node_tiers
+from fabricsearch.fabric.graph import Graph, Integers, components, node_tiers
 
 _NOUNS = (("GPU", "GPUs"), ("leaf", "leaves"), ("spine", "spines"), ("core", "cores"))
 
@@ -67,8 +66,8 @@ def dissect(graph: Graph, gpus_per_server: int) -> Anatomy:
         arcs=arcs,
         tiers=_named_tiers(tier, level),
         tier=tier,
-        plane=_components(arcs, level > 0),
-        pod=_components(arcs, (level > 0) & (level < level.max())),
+        plane=groups(arcs, level > 0),
+        pod=groups(arcs, (level > 0) & (level < level.max())),
     )
 
 
@@ -119,11 +118,10 @@ def _named_tiers(tier: Integers, level: Integers) -> list[Tier]:
     return tiers
 
 
-def _components(arcs: Arcs, included: NDArray[np.bool_]) -> Integers:
+def groups(arcs: Arcs, included: NDArray[np.bool_]) -> Integers:
     """Number the connected sets of the included nodes from 0, and the other nodes -1."""
     inside = arcs.where(included[arcs.source] & included[arcs.target] & (arcs.source < arcs.target))
-    edges = zip(inside.source.tolist(), inside.target.tolist(), strict=True)
-    membership = np.array(igraph.Graph(len(included), edges).connected_components().membership)
+    root = components(len(included), inside.source, inside.target)
     numbers = np.full(len(included), -1, dtype=np.int64)
-    numbers[included] = np.unique(membership[included], return_inverse=True)[1]
+    numbers[included] = np.unique(root[included], return_inverse=True)[1]
     return numbers

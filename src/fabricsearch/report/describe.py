@@ -4,7 +4,7 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.report import text
-from fabricsearch.report.anatomy import Anatomy, Arcs, Tier
+from fabricsearch.report.anatomy import Anatomy, Arcs, Tier, groups
 
 
 def describe(anatomy: Anatomy) -> list[str]:
@@ -54,13 +54,14 @@ def _contents(anatomy: Anatomy, group: Integers) -> str:
 
 def _tier(anatomy: Anatomy, tier: Tier) -> str:
     arcs = anatomy.arcs.where(np.isin(anatomy.arcs.source, tier.nodes))
-    phrases, down_gbps, up_gbps = [], 0, 0
+    phrases, down_gbps, up_gbps, meshes = [], 0, 0, ""
     for index in np.unique(anatomy.tier[arcs.target]).tolist():
         other = anatomy.tiers[index]
         toward = arcs.where(anatomy.tier[arcs.target] == index)
         pairs = np.unique(toward.source * len(anatomy.tier) + toward.target)
         numbers = _each(pairs // len(anatomy.tier), tier.nodes)
         neighbours = _amount(numbers, other, "other " if other is tier else "")
+        meshes += _meshes(anatomy, tier, numbers) if other is tier else ""
         pattern = f" ({_pattern(anatomy, toward)})" if index == 0 else ""
         phrases.append(f"{_ports(toward, tier.nodes)} to {neighbours}{pattern}")
         gbps = int((toward.gbps * toward.links).sum())
@@ -70,7 +71,18 @@ def _tier(anatomy: Anatomy, tier: Tier) -> str:
             up_gbps += gbps
     subject = text.count(len(tier.nodes), tier.noun, tier.plural)
     each = ", each with" if len(tier.nodes) > 1 else ", with"
-    return f"{subject}{each} {text.listed(phrases)}.{_taper(down_gbps, up_gbps)}"
+    return f"{subject}{each} {text.listed(phrases)}.{_taper(down_gbps, up_gbps)}{meshes}"
+
+
+def _meshes(anatomy: Anatomy, tier: Tier, peers: Integers) -> str:
+    """What the links within a tier form. `peers` counts each switch's neighbours in it."""
+    group = groups(anatomy.arcs, anatomy.tier == anatomy.tier[tier.nodes[0]])[tier.nodes]
+    sizes = np.bincount(group)
+    if (peers == sizes[group] - 1).all():
+        shape = "full mesh"
+    else:
+        shape = "ring" if (peers == 2).all() else "partial mesh"
+    return f" The links among them form {text.count(len(sizes), shape)} of {_span(sizes)}."
 
 
 def _taper(down_gbps: int, up_gbps: int) -> str:

@@ -4,7 +4,7 @@ Every line is a real link. The drawing stays the same size however large the fab
 """
 
 from collections import Counter
-from itertools import pairwise, zip_longest
+from itertools import chain, pairwise, zip_longest
 from statistics import fmean
 
 from msgspec import Struct
@@ -17,6 +17,7 @@ LABEL_WIDTH = 118
 ROW_HEIGHT = 74
 MARGIN = 36
 MOST_IN_A_ROW = 24
+ROW_WITH_PEERS = 12
 UPLINKS_A_SWITCH = 4
 PLANE_COLOURS = 8
 
@@ -69,8 +70,11 @@ def tier_diagram(anatomy: Anatomy, names: list[str]) -> Diagram:
     x, servers = _place_gpus(anatomy)
     drawn = [list(x)]
     for index in range(1, len(anatomy.tiers)):
-        drawn.append(_choose(anatomy, index, x))
-        x |= _spread(anatomy, drawn[-1], x)
+        switches = _choose(anatomy, index, x)
+        x |= _spread(anatomy, switches, x)
+        if peers := _peers(anatomy, switches):
+            x |= _spread(anatomy, switches + peers, x)
+        drawn.append(switches + peers)
     planes = sorted({int(anatomy.plane[node]) for node in x} - {-1})
     colours = {plane: place % PLANE_COLOURS for place, plane in enumerate(planes)}
     colour = {node: colours.get(int(anatomy.plane[node]), -1) for node in x}
@@ -128,6 +132,15 @@ def _choose(anatomy: Anatomy, tier: int, x: dict[int, float]) -> list[int]:
             break
         chosen |= joining
     return list(chosen)[:MOST_IN_A_ROW] or anatomy.tiers[tier].nodes[:1].tolist()
+
+
+def _peers(anatomy: Anatomy, switches: list[int]) -> list[int]:
+    """More of a tier whose switches are linked to each other, so that those links show."""
+    neighbours = [anatomy.arcs.leaving(switch).target for switch in switches]
+    offers = [near[anatomy.tier[near] == anatomy.tier[switches[0]]].tolist() for near in neighbours]
+    in_turns = dict.fromkeys(chain.from_iterable(zip_longest(*offers)))
+    peers = [peer for peer in in_turns if peer is not None and peer not in switches]
+    return peers[: max(0, ROW_WITH_PEERS - len(switches))]
 
 
 def _spread(anatomy: Anatomy, switches: list[int], x: dict[int, float]) -> dict[int, float]:

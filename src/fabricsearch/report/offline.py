@@ -14,6 +14,7 @@ import msgspec
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.report import pages
+from fabricsearch.report.document import Section
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import points
 from fabricsearch.report.rivals import family_bests
@@ -76,8 +77,13 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
 
 
 def _design_html(job: _Job) -> str:
+    """One design's trouble is shown in its place. It must not cost a finished run its report."""
     campaign, design, simulated = job
-    dossier = study(campaign, design, stress=True) if simulated else sketch(campaign, design)
+    try:
+        dossier = study(campaign, design, stress=True) if simulated else sketch(campaign, design)
+    except Exception as error:
+        trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
+        return pages.render("sections.html", sections=[trouble])
     return pages.render("design.html", dossier=dossier, offline=True)
 
 

@@ -6,6 +6,8 @@ from fabricsearch.report.records import Front, Status
 
 FAMILIES_SHOWN = 10
 
+_STEADY_AFTER = 200
+"""Screens. The first ones include start-up, so their rate says little of the time left."""
 _ENDINGS = {
     "budget": "the whole budget was searched",
     "exhausted": "no new wiring could be found",
@@ -14,27 +16,26 @@ _ENDINGS = {
 
 def share_done(status: Status) -> float:
     """From 0 to 1."""
-    return 1 if status.state == "done" else min(1, status.saved["screen"] / status.budget)
+    return 1 if status.state == "done" else min(1, status.spent / status.budget)
 
 
 def progress_line(status: Status) -> str:
     """The state, the counts, and the time left or taken."""
-    counts = (
-        f"{status.saved['screen']:,} of {status.budget:,} screened, "
-        f"{status.saved['fine']:,} re-checked"
-    )
+    counts = f"{status.spent:,} of {status.budget:,} screened, {status.saved['fine']:,} re-checked"
+    if (others := status.saved["screen"] - status.spent) > 0:
+        counts += f", {others:,} reused or your own"
     return f"{status.state}: {counts}{_timing(status)}"
 
 
 def _timing(status: Status) -> str:
     if status.finished_at:
         return f", in {text.duration(status.finished_at - status.submitted_at)}"
-    left = status.budget - status.saved["screen"]
+    left = status.budget - status.spent
     if status.state != "running":
         return ""
     if left <= 0:
         return f", {status.rechecks_pending:,} to go"
-    if not status.screens_per_s:
+    if not status.screens_per_s or status.spent < min(_STEADY_AFTER, status.budget / 10):
         return ""
     return f", about {text.duration(left / status.screens_per_s)} left"
 
