@@ -17,6 +17,8 @@ from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.search.variation import Variation
 from fabricsearch.simulate.result import Result
 
+_FREE_BULK = 1.25
+_BULK_STEP = 1.5
 _BREEDING_TRIES = 200
 _MAX_BARREN_STEPS = 300_000
 
@@ -99,7 +101,7 @@ class Proposer:
             if wish in self._wished:
                 continue
             genome = self._space.snap(wish) if wish else self._space.draw(self._random)
-            if genome is None or genome in self._seen:
+            if genome is None or genome in self._seen or self._too_bulky(genome, drawing):
                 if wish:
                     self._wished.add(wish)
                 continue
@@ -120,6 +122,11 @@ class Proposer:
         self._trails[best] = best_trail
         return best
 
+    def _too_bulky(self, genome: Genome, drawn: bool) -> bool:
+        """Sprawling wirings are slow to score and seldom good, so they must be reached in steps."""
+        bulk = self._space.bulk(genome)
+        return bulk > _FREE_BULK and (drawn or bulk > _BULK_STEP * self._space.bulk(self._mother))
+
     def _next_in_sweep(self) -> Genome | None:
         """Breeding finds only repeats, so the space is small: go through all of it."""
         genomes = filter(None, islice(self._sweep, _MAX_BARREN_STEPS))
@@ -128,7 +135,8 @@ class Proposer:
     def _wish(self) -> Genome:
         tuning, dice = self._tuning, self._dice
         parent = self._parent()
-        wish, self._parent_gap = parent.genome, parent.level
+        wish = self._mother = parent.genome
+        self._parent_gap = parent.level
         if dice.spin(self._crossing):
             wish = self._variation.cross(wish, self._archive.tournament(self._random).genome)
         else:

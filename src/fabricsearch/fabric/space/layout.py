@@ -17,6 +17,7 @@ from fabricsearch.fabric.space.legal import Legal, with_ports
 from fabricsearch.fabric.space.values import Choose, DeadEnd, Values, counts
 
 _ANY = 1 << 30
+_LONGEST_RING = 32
 _MOST_SPEED_UP = 4
 """No set of links has more than this many times the bandwidth of all the GPUs' ports."""
 
@@ -129,12 +130,14 @@ class Layout:
         if wish.kind == "mesh":
             sizes = counts(2, min(members, self._spare_ports(tier, gbps) + 1))
         elif wish.kind == "ring":
-            sizes = counts(4, members)
+            sizes = counts(4, min(members, _LONGEST_RING))
         else:
             sizes = counts(2, members // 2)
         size = choose(sizes, wish.size)
         ports = dimension_ports(Dimension(wish.kind, gbps, size, stride), self._sizes[tier])
-        links = choose(counts(1, self._spare_ports(tier, gbps) // ports), wish.links)
+        # Too few global links would string the groups out in a long ring.
+        least = ceil_div(members, size * size * _LONGEST_RING // 4) if wish.kind == "global" else 1
+        links = choose(counts(least, self._spare_ports(tier, gbps) // ports), wish.links)
         self._loads[tier] = with_ports(load, gbps, links * ports)
         return Dimension(wish.kind, gbps, size, stride, links)
 

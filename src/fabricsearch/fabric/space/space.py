@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
+from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.layout import Layout
 from fabricsearch.fabric.space.legal import Legal
@@ -77,6 +78,17 @@ class Space:
         ]
         wish = Genome(tuple(tiers), tuple(bundles[: self._scope.bundles]))
         return self._settle(wish, at_random(random)) if self.allows(wish) else None
+
+    def bulk(self, genome: Genome) -> float:
+        """Its switches over those of a three-tier Clos of the largest switch, on the same ports."""
+        leaves = sum(
+            [
+                self.gpus * tier.copies / self._legal.free_ports((), tier.gbps)
+                for tier in genome.tiers
+                if isinstance(tier, Attached)
+            ]
+        )
+        return sum(tier_sizes(genome.tiers, self.gpus)) / (5 * leaves + 8)
 
     def everything(self) -> Iterator[Genome | None]:
         """Every legal genome, simplest structures first, and None for each dead end."""
