@@ -32,3 +32,8 @@ etcd's leases took up to 12 s to expire across a change of leader, and 3.4 revok
 6 trials (prototype figures), against a target of 5 s. Servers therefore write plain keys and judge
 each other. Counting wall time would make every server look dead after each election. Not counting
 an outage at all would add its length to the 2 s. At most 0.75 s is counted between two looks.
+
+Against storms of takeovers under overload, a server that came back was at first given twice as long
+next time. The fault harness then cut one node off four times in a row, and saving resumed after
+3.7, 6.0, 8.9 and 14.6 s. A flapping node is the usual real case. Now only a server that was
+*barely* late earns more patience.

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -36,15 +37,26 @@ def test_campaigns_go_to_the_least_busy_able_server_and_the_rest_queue():
     assert list(plan_campaigns(dict.fromkeys(many, ""), {c: ["a"] for c in many})) == many[:-3]
 
 
-def test_a_server_that_was_only_slow_is_given_longer_next_time():
-    liveness = Liveness()
-    assert liveness.observe({"a": 1}, 0) == ["a"]
-    assert liveness.observe({"a": 1}, 2.5) == []
-    assert liveness.observe({"a": 2}, 3) == ["a"]
-    assert liveness.observe({"a": 2}, 6.5) == ["a"]
-    for second in range(7, 80):
-        liveness.observe({"a": second}, second)
-    assert liveness.observe({"a": 79}, 81.5) == []
+def given_up_after(*silences_s):
+    """How long a server may be silent, after it has come back from these silences."""
+    liveness, beat, now = Liveness(), 0, 0.0
+    for silence_s in (*silences_s, 20):
+        beat, began = beat + 1, now
+        while (alive := liveness.observe({"a": beat}, now)) or silence_s != 20:
+            now += 0.25
+            if now >= began + silence_s:
+                break
+    assert not alive
+    return now - began
+
+
+def test_a_server_that_was_only_slow_is_given_longer_and_one_that_failed_is_not():
+    usual_s = given_up_after(0.25)
+    assert usual_s == 2
+    assert given_up_after(0.25, 2.5) == 3.25
+    assert given_up_after(0.25, 2.5, 3.5, 4.5) == 5.25
+    assert given_up_after(0.25, 6, 6, 6) == usual_s
+    assert given_up_after(0.25, 2.5, *[0.25] * 250) == usual_s
 
 
 @simulated(servers=3)
@@ -72,3 +84,18 @@ async def test_a_team_with_many_campaigns_gets_one_share_and_evaluators_stay_bus
     assert 0.45 < sum(many) / used_s.total() < 0.55
     assert len(many) == 8 and max(many) < 1.3 * min(many)
     assert used_s.total() > 0.97 * 20 * 8
+
+
+@pytest.mark.parametrize("cut_off", [1, 2])
+def test_a_campaign_finishes_though_some_or_all_workers_cannot_reach_a_server(cut_off):
+    @simulated()
+    async def scenario(world):
+        campaigns = [await world.submit(campaign_named(name, 150)) for name in "ab"]
+        await asyncio.sleep(1)
+        for worker in world.workers[:cut_off]:
+            worker.cannot_reach.add("server-1")
+            worker.hang_up()
+        for campaign in campaigns:
+            assert (await world.finished(campaign)).state == "done"
+
+    scenario()

@@ -72,14 +72,15 @@ def hello(number, version=VERSION):
     return {"version": version, "worker": str(number), "simulators": SIMULATOR, "evaluators": 1}
 
 
-async def test_a_campaign_outlives_its_breeders_process(tmp_path):
+@pytest.mark.parametrize("fault", [psutil.Process.kill, psutil.Process.suspend])
+async def test_a_campaign_outlives_its_breeders_process(tmp_path, fault):
     async with serving(tmp_path) as (server, url), working(url, screen_s=0.03):
         campaign = (await server.campaigns.submit("team", campaign_named("real", 300))).id
         await status_once(server, campaign, lambda status: status.saved["screen"] > 20)
         children = psutil.Process().children()
         breeders = [c for c in children if "fabricsearch.service.breeder.process" in c.cmdline()]
         for breeder in breeders:
-            breeder.kill()
+            fault(breeder)
         status = await status_once(server, campaign, lambda status: status.state != "running")
     assert len(breeders) == 2, "the campaign's, and the spare"
     assert status.state == "done" and status.saved["screen"] >= 300

@@ -122,7 +122,7 @@ class World:
         agent = Agent(pool, ["server-0", "server-1"], self.random.getrandbits(62))
         hello = Hello(VERSION, f"worker-{next(self._runs)}", simulators, evaluators)
         process = Process(pool.awake)
-        process.pool = pool
+        process.pool, process.cannot_reach = pool, set()
 
         async def work():
             async with asyncio.TaskGroup() as group:
@@ -184,7 +184,7 @@ class World:
 
     async def _converse(self, worker, agent, hello, url):
         server = self.servers.get(url)
-        if not (server and server.alive and server.server):
+        if not (server and server.alive and server.server) or url in worker.cannot_reach:
             return
         closed = asyncio.Event()
         worker.links.append(closed)

@@ -9,10 +9,12 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 import msgspec
+import psutil
 
 from fabricsearch.service.breeder.steps import Outcome, Start, Step, Stepper
 from fabricsearch.service.pool.job import LENGTH, frame
 
+_STOPPED_LOOKS = 3
 _OUTCOME = msgspec.msgpack.Decoder(Outcome)
 
 
@@ -26,11 +28,15 @@ class BreederProcesses:
     async def __call__(self, start: Start) -> AsyncIterator[Stepper]:
         spare, self._spare = self._spare, asyncio.create_task(_spawn())
         process = await spare
+        if process.returncode is not None:
+            process = await _spawn()
+        watching = asyncio.create_task(_kill_if_stopped(process))
         try:
             assert process.stdin
             process.stdin.write(frame(start))
             yield partial(_step, process)
         finally:
+            watching.cancel()
             await _end(process)
 
     async def aclose(self) -> None:
@@ -40,6 +46,16 @@ class BreederProcesses:
 async def _spawn() -> Process:
     arguments = ("-m", "fabricsearch.service.breeder.process", str(os.getpid()))
     return await asyncio.create_subprocess_exec(sys.executable, *arguments, stdin=PIPE, stdout=PIPE)
+
+
+async def _kill_if_stopped(process: Process) -> None:
+    """A breeder that is paused by itself would hold its campaign up, behind a live heartbeat."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        watched, looks = psutil.Process(process.pid), 0
+        while looks < _STOPPED_LOOKS:
+            await asyncio.sleep(0.5)
+            looks = looks + 1 if watched.status() == psutil.STATUS_STOPPED else 0
+        watched.kill()
 
 
 async def _step(process: Process, step: Step) -> Outcome:

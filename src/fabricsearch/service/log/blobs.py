@@ -9,18 +9,14 @@ from fabricsearch.service.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.log.writes import landed
-from fabricsearch.store.base import Guard, Span, Store, Transaction, prefix
+from fabricsearch.store.base import Entry, Guard, Span, Store, Transaction, prefix
 
 PART_BYTES = 512 * 1024
-_INLINE_BYTES = 256 * 1024
 
 
 async def write_blob(store: Store, campaign: str, exists: Guard, data: bytes) -> str:
     """Store the data with the campaign, and return its hash. The first part is written last."""
-    if len(data) < _INLINE_BYTES:
-        sha256, parts = _split(data)
-    else:
-        sha256, parts = await asyncio.to_thread(_split, data)
+    sha256, parts = await asyncio.to_thread(_split, data)
     keys = [layout.blob(campaign, sha256) + b"%06d" % number for number in range(len(parts))]
     if not (await store.read(Span(keys[0]))).spans[0]:
         for put in reversed(list(zip(keys, parts, strict=True))):
@@ -31,10 +27,15 @@ async def write_blob(store: Store, campaign: str, exists: Guard, data: bytes) ->
 
 async def read_blob(store: Store, campaign: str, sha256: str) -> bytes:
     [entries] = (await store.read(prefix(layout.blob(campaign, sha256)))).spans
-    data = b"".join(zstandard.decompress(decode(entry, bytes)) for entry in entries)
-    if hashlib.sha256(data).hexdigest() != sha256:
+    found, data = await asyncio.to_thread(_join, entries)
+    if found != sha256:
         raise NotFound(f"campaign {campaign} holds nothing with the hash {sha256!r}")
     return data
+
+
+def _join(entries: list[Entry]) -> tuple[str, bytes]:
+    data = b"".join(zstandard.decompress(decode(entry, bytes)) for entry in entries)
+    return hashlib.sha256(data).hexdigest(), data
 
 
 def _split(data: bytes) -> tuple[str, list[bytes]]:

@@ -38,6 +38,7 @@ class Presence(Struct, frozen=True):
     owner: str
     url: str
     simulators: dict[Stage, str]
+    workers: int
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -11,7 +11,7 @@ from fabricsearch.service.partition.shell import PartitionShell
 
 log = logging.getLogger(__name__)
 
-_REST_S = 1.0
+_REST_S = 0.5
 """Between the end of a shell and the next epoch of the same assignment."""
 
 Name = TypeVar("Name", int, str)

@@ -6,9 +6,11 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 SILENCE_S = 2.0
-MOST_SILENCE_S = 16.0
+BARELY_S = 1.0
+MOST_SILENCE_S = 8.0
 CALM_S = 60.0
 """A server that has kept its heartbeat up for this long is forgiven its late ones."""
+ALONE_S = 5.0
 CAMPAIGNS_A_SERVER = 32
 
 
@@ -23,8 +25,8 @@ class _Pulse:
 class Liveness:
     """Judges servers by their heartbeats, in time during which the store was answering.
 
-    One that comes back after being given up was only slow. It is given twice as long next time, so
-    that overload does not turn into a storm of takeovers.
+    One that comes back just after being given up was only slow. It is given longer next time, so
+    that overload does not turn into a storm of takeovers. One that comes back later had failed.
     """
 
     def __init__(self) -> None:
@@ -41,9 +43,8 @@ class Liveness:
             if pulse.revision == heartbeats[owner]:
                 continue
             silence_s = now - pulse.heard_at
-            if silence_s > pulse.patience_s:
-                pulse.patience_s = min(2 * pulse.patience_s, MOST_SILENCE_S)
-            if silence_s > SILENCE_S:
+            if SILENCE_S < silence_s <= pulse.patience_s + BARELY_S:
+                pulse.patience_s = min(max(pulse.patience_s, silence_s + 0.5), MOST_SILENCE_S)
                 pulse.late_at = now
             elif now > pulse.late_at + CALM_S:
                 pulse.patience_s = SILENCE_S
@@ -53,6 +54,19 @@ class Liveness:
 
     def silent_for(self, owner: str, now: float) -> float:
         return now - self._pulses[owner].heard_at
+
+
+class Reach:
+    """Leaves out a server that reaches the store, but that no worker reaches."""
+
+    def __init__(self) -> None:
+        self._alone_since: dict[str, float] = {}
+
+    def observe(self, workers: Mapping[str, int], now: float) -> list[str]:
+        """Those that may own things, given how many workers each live server has."""
+        alone = [owner for owner, count in workers.items() if not count and any(workers.values())]
+        self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
+        return [owner for owner in workers if now - self._alone_since.get(owner, now) <= ALONE_S]
 
 
 def plan_partitions(owners: Sequence[str], live: Sequence[str]) -> list[str]:

@@ -10,15 +10,21 @@ from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.context import Context
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Head, Presence, encode
-from fabricsearch.service.log.writes import PAUSE_S
+from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.ownership.directory import Directory, Post, read_directory
 from fabricsearch.service.ownership.owned import Owned
-from fabricsearch.service.ownership.plan import Liveness, plan_campaigns, plan_partitions, spread
+from fabricsearch.service.ownership.plan import (
+    Liveness,
+    Reach,
+    plan_campaigns,
+    plan_partitions,
+    spread,
+)
 from fabricsearch.service.partition.shell import PartitionShell
 from fabricsearch.service.protocol import Routes
 from fabricsearch.service.timing import wait
 from fabricsearch.simulate.result import SIMULATOR
-from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
+from fabricsearch.store.base import Guard, Span, Transaction
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +48,7 @@ class Steward:
         self._context = context
         self._breeders = breeders
         self._liveness = Liveness()
+        self._reach = Reach()
         self._watched_s = self._watched_at = 0.0
         self._routes_sent_at = 0.0
         self._live_urls: list[str] = []
@@ -49,12 +56,8 @@ class Steward:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
-                try:
-                    await self._round(group)
-                except Unavailable:
-                    await asyncio.sleep(PAUSE_S)
-                else:
-                    await wait(self.hurry, ROUND_S)
+                await until_answered(lambda: self._round(group))
+                await wait(self.hurry, ROUND_S)
 
     def home_of(self, campaign: str) -> str | None:
         """The URL of the live server that is best asked about a campaign, unless it is this one.
@@ -70,7 +73,9 @@ class Steward:
             self._context.store,
             self._context.counters,
         )
-        presence = encode(Presence(settings.owner, settings.url, SIMULATOR))
+        presence = encode(
+            Presence(settings.owner, settings.url, SIMULATOR, counters.workers_connected)
+        )
         await store.commit(
             Transaction(puts=[(layout.named(layout.SERVERS, settings.name), presence)])
         )
@@ -86,9 +91,11 @@ class Steward:
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
         live = self._liveness.observe(heartbeats, self._watched_s)
         self._live_urls = [directory.servers[owner][0].url for owner in live]
-        if settings.owner not in live:
+        workers = {owner: directory.servers[owner][0].workers for owner in live}
+        able = self._reach.observe(workers, self._watched_s)
+        if settings.owner not in able:
             return
-        changes = self._takeovers(directory, live) + self._removals(directory)
+        changes = self._takeovers(directory, able) + self._removals(directory)
         outcomes = await asyncio.gather(*map(store.commit, changes), return_exceptions=True)
         if any(isinstance(outcome, int) for outcome in outcomes):
             self.hurry.set()

@@ -42,6 +42,9 @@ class Job:
     result: Result | None = None
     sent_at: float = -math.inf
     retry_at: float = math.inf
+    stranded_at: float = math.inf
+    """Since when its partition has been out of reach."""
+    needed_at: float = -math.inf
     strikes: int = 0
     cpu_s: float = 0
 

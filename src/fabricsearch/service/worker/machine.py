@@ -28,7 +28,7 @@ from fabricsearch.service.protocol import (
     ToServer,
     ToWorker,
 )
-from fabricsearch.service.timing import RENEW_S
+from fabricsearch.service.timing import RENEW_S, TERM_S
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.simulate.result import SIMULATOR, Stage
@@ -37,6 +37,7 @@ STRIKES = 3
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 _BUSY_AGAIN_S = 0.2
+_STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
 """Stops work piling up while nothing can be saved."""
 
@@ -178,11 +179,12 @@ class Worker:
 
     def _ask_for_texts(self, job: Job, now: float) -> None:
         supply = self._demand.supplies[job.campaign]
-        url = job.server if job.server in self._connected else min(self._connected, default="")
+        url = supply.breeder or job.server
         if supply.text is None and now >= supply.needed_at + RENEW_S / 2:
             supply.needed_at = now
             self.outgoing.append((url, Need(job.campaign)))
-        if sha256 := _missing_cables(job):
+        if (sha256 := _missing_cables(job)) and now >= job.needed_at + TERM_S:
+            job.needed_at = now
             self.outgoing.append((url, Need(job.campaign, sha256)))
 
     def _take_text(self, text: Text) -> None:
@@ -293,11 +295,26 @@ class Worker:
         partitions = self.routes.partitions
         return partitions[partition_of(job.key, len(partitions))].url if partitions else ""
 
+    def _is_stranded(self, job: Job, now: float) -> bool:
+        """Whether we would be holding a lease for ever that another worker could finish."""
+        if (
+            not job.key
+            or job.server not in self._connected
+            or self._partition_url(job) in self._connected
+        ):
+            job.stranded_at = math.inf
+        else:
+            job.stranded_at = min(job.stranded_at, now)
+        return now > job.stranded_at + _STRANDED_S
+
     def _renew(self, now: float) -> None:
         leases = defaultdict(list)
-        for job in self._jobs.values():
-            leases[job.server, job.campaign].append(job.lease)
-            self._ask_for_texts(job, now)
+        for job in list(self._jobs.values()):
+            if self._is_stranded(job, now):
+                self._end(job, None)
+            else:
+                leases[job.server, job.campaign].append(job.lease)
+                self._ask_for_texts(job, now)
         self.outgoing += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
         wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
         for campaign in self._demand.supplies.keys() - wanted:
