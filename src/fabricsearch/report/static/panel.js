@@ -20,6 +20,7 @@ function shape(tag, attributes, ...children) {
 function drawPanel(svg, { marks, finalists, picked, colour }) {
   const { objective, title } = svg.dataset;
   const { width, height } = svg.getBoundingClientRect();
+  svg.setAttribute("viewBox", `0 0 ${width} ${height}`); // So that it scales when printed.
   const frame = { ...MARGIN, right: width - MARGIN.right, bottom: height - MARGIN.bottom };
   const costs = marks.map((mark) => mark.cost);
   const x = fitScale(costs, frame.left, frame.right, {
