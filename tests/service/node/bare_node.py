@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 from fabricsearch.service.logs import configure_logging
+from fabricsearch.service.node.etcd_command import TUNING
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.supervisor import run_node
 
@@ -15,6 +16,7 @@ class Serverless(Site):
 
 def main():
     configure_logging("node")
+    TUNING["snapshot-count"] = 40  # Short tests then meet snapshots, as long-lived nodes do.
     run_node(Serverless.load(Path(sys.argv[1])))
 
 

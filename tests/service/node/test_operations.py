@@ -6,7 +6,6 @@ import shutil
 
 import pytest
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import backup, layout
 from fabricsearch.service.node.admin import Admin
 from fabricsearch.service.node.local import free_addresses
@@ -31,7 +30,7 @@ async def test_three_nodes_become_five_and_then_survive_losing_two(cluster):
 async def test_a_replaced_node_cannot_come_back(cluster):
     nodes = await cluster()
     nodes.kill("n2")
-    with pytest.raises((InputError, Unavailable)):
+    with pytest.raises(Unavailable):
         await asyncio.to_thread(Admin(nodes.folder).remove, "n1")
     assert await nodes.admin(Admin.replace, "n2", spare_address(nodes)) == "n4"
     nodes.start("n4", "n2")

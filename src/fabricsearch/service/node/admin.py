@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -12,10 +13,11 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import layout
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.decide import Report, Roster
+from fabricsearch.service.node.decide import Roster
 from fabricsearch.service.node.remote import Agreement, Remote
 from fabricsearch.store.base import Unavailable
 
+PATIENCE_S = 4.0
 Value = TypeVar("Value")
 
 
@@ -27,6 +29,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     state: str = "silent"
     """`serving`, `waiting`, or `silent` if its supervisor does not answer."""
     awaiting: str = ""
+    servers_up: int = 0
     leader: bool = False
     position: int | None = None
     used_bytes: int | None = None
@@ -92,8 +95,15 @@ class Admin:
         self.plan = plan
 
     def _run(self, work: Callable[[Remote], Awaitable[Value]]) -> Value:
+        """Do work that is safe to repeat, and try for long enough to outlast an election."""
+
         async def connected() -> Value:
+            give_up = time.monotonic() + PATIENCE_S
             async with contextlib.aclosing(Remote(self.plan, self.folder)) as remote:
+                while time.monotonic() < give_up:
+                    with contextlib.suppress(Unavailable):
+                        return await work(remote)
+                    await asyncio.sleep(0.2)
                 return await work(remote)
 
         return asyncio.run(connected())
@@ -108,7 +118,7 @@ class Admin:
         left = Roster(0, tuple(member for member in roster.members if member.name != name))
         reports = await remote.reports(member.address for member in left.voters)
         if sum(report.serving for report in reports.values()) < left.majority:
-            raise InputError(
+            raise Unavailable(
                 f"without {name}, too few nodes would be working: mend the others first"
             )
         await remote.retire(via, name)
@@ -117,31 +127,31 @@ class Admin:
                 await remote.remove(via, member)
 
     async def _status(self, remote: Remote) -> ClusterStatus:
-        reports = await remote.reports(self.plan.nodes.values())
-        working = [address for address, report in reports.items() if report.serving]
-        nodes = [
-            _node_status(remote, name, address, reports.get(address))
-            for name, address in self.plan.nodes.items()
-        ]
+        nodes = await asyncio.gather(*(self._node_status(remote, name) for name in self.plan.nodes))
+        working = [self.plan.nodes[node.name] for node in nodes if node.position]
         return ClusterStatus(
             cluster=self.plan.cluster,
-            nodes=await asyncio.gather(*nodes),
+            nodes=nodes,
             available=await remote.agreement(working) is not None,
             quota_bytes=self.plan.quota_bytes,
         )
 
-
-async def _node_status(
-    remote: Remote, name: str, address: Address, report: Report | None
-) -> NodeStatus:
-    node = NodeStatus(name=name, address=str(address))
-    if report and report.name == name:
-        node.state, node.awaiting = "waiting", report.awaiting
-        node.short_of_disk = report.short_of_disk
-    if report and report.name == name and report.serving:
+    async def _node_status(self, remote: Remote, name: str) -> NodeStatus:
+        address = self.plan.nodes[name]
+        node = NodeStatus(name=name, address=str(address))
         with contextlib.suppress(Unavailable):
+            report = await remote.supervisor(address, "GET", "report")
+            node.state, node.awaiting = "waiting", report.awaiting
+            node.short_of_disk = report.short_of_disk
+            if not report.serving:
+                return node
             status = await remote.status(address)
-            node.state, node.leader = "serving", status.leader == status.header.member_id
+            node.leader = status.leader == status.header.member_id
             node.position = status.header.revision
             node.used_bytes, node.file_bytes = status.db_size_in_use, status.db_size
-    return node
+            node.servers_up = await remote.servers_up(address)
+            if node.servers_up == self.plan.servers:
+                node.state = "serving"
+            else:
+                node.awaiting = "its servers to start: see its log if they do not"
+        return node

@@ -8,7 +8,6 @@ import socket
 import subprocess
 import sys
 import time
-import urllib.request
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -104,6 +103,7 @@ def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Runni
     folder = folder.resolve()
     with children.locked(folder, timeout_s):
         before = Running.load(folder)
+        _stop(folder, [node.pid for node in before.nodes if node.name not in plan.nodes])
         nodes = [_node(folder, plan, name, before) for name in plan.nodes]
         agents = _agents(folder, workers, before)
         running = Running(plan.server_urls(), plan.admin_token, nodes, agents)
@@ -164,30 +164,28 @@ def _log_path(folder: Path, name: str) -> Path:
 
 
 def _wait_for_service(folder: Path, running: Running, timeout_s: float) -> None:
-    give_up = time.monotonic() + timeout_s
-    silent = running.servers
-    while silent := [url for url in silent if not _is_healthy(url)]:
-        answers = len(silent) < len(running.servers)
+    admin, give_up = Admin(folder), time.monotonic() + timeout_s
+    while True:
+        status = admin.status()
+        answers = status.available and any(node.servers_up for node in status.nodes)
         if answers:
             give_up = min(give_up, time.monotonic() + STRAGGLER_S)
-        for node in running.nodes:
-            if not _is_ours(node.pid, folder):
-                path = _log_path(folder, node.name)
-                last_words = path.read_text(errors="replace").strip().rpartition("\n")[2]
-                raise Unavailable(f"node {node.name} stopped: {last_words} (see {path})")
-        if time.monotonic() > give_up:
-            if answers:
-                return
-            lines = [f"{n.name}: {n.awaiting or n.state}" for n in Admin(folder).status().nodes]
+        overdue = time.monotonic() > give_up
+        if answers and (overdue or all(node.state == "serving" for node in status.nodes)):
+            return
+        if overdue:
+            lines = [f"{node.name}: {node.awaiting or node.state}" for node in status.nodes]
             raise Unavailable("\n".join(["the nodes are running, but do not serve yet", *lines]))
-        time.sleep(0.1)
+        for node in running.nodes:
+            _check_alive(folder, node)
+        time.sleep(0.15)
 
 
-def _is_healthy(url: str) -> bool:
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with contextlib.suppress(OSError), direct.open(f"{url}/healthz", timeout=2):
-        return True
-    return False
+def _check_alive(folder: Path, node: RunningNode) -> None:
+    if not _is_ours(node.pid, folder):
+        path = _log_path(folder, node.name)
+        last_words = path.read_text(errors="replace").strip().rpartition("\n")[2]
+        raise Unavailable(f"node {node.name} stopped: {last_words} (see {path})")
 
 
 def _is_free(port: int) -> bool:

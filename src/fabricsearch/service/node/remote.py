@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 import aiohttp
 import msgspec
 
-from fabricsearch.service.node.address import ETCD, SUPERVISOR, Address, Member
+from fabricsearch.service.node.address import ETCD, SUPERVISOR, Address, Member, server_offsets
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.decide import Report, Roster
 from fabricsearch.store.base import Unavailable
@@ -77,6 +77,18 @@ class Remote:
                 return msgspec.json.decode(await reply.read(), type=Report)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(f"no node of this cluster answers at {address}") from error
+
+    async def servers_up(self, address: Address) -> int:
+        """How many of a node's servers pass their health check."""
+
+        async def is_up(offset: int) -> bool:
+            url = f"{address.url(offset, self._plan.tls)}/healthz"
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asyncio.timeout(CONFIRM_S), self._gateway.session.get(url) as reply:
+                    return reply.ok
+            return False
+
+        return sum(await asyncio.gather(*map(is_up, server_offsets(self._plan.servers))))
 
     async def etcd(
         self, via: Address, path: str, request: object, answer: type[Answer], timeout_s: float
