@@ -11,7 +11,7 @@ wiring, and never blaming one stalls a campaign.
 
 | Option | Why not |
 | --- | --- |
-| Each evaluator starts afresh | 2 to 3 s of processor time each, again after every crash, and about 140 MB of compiled code and libraries that are not shared |
+| Each evaluator starts afresh | 2 to 3 s of processor time each, again after every crash, and about 120 MB of compiled code and libraries that are not shared |
 | Fork from the agent | The agent would load numba, and fork with sockets and threads open |
 | `multiprocessing`'s fork server | Its children keep it alive, so nothing ends when the agent is killed, and it reports no resource use |
 

@@ -70,6 +70,9 @@ def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command)
     assert "hardware.switches[1].price changed" in refusal.err
     assert before == {name: (out / name).read_bytes() for name in FILES}
 
+    (out / "campaign.json").write_text(file.read_text())  # The store still knows better.
+    assert "price changed" in command("run", file, "--out", out, "--workers", 1).err
+
     finish(file, "--out", tmp_path / "new", "--from", out)
     reused = {r.key for r in Saved(tmp_path / "new").results("screen") if r.source != "search"}
     assert reused >= {result.key for result in Saved(out).results("screen")}

@@ -18,7 +18,7 @@ from fabricsearch.cli.local_service import LocalService, local_service
 from fabricsearch.cli.manage import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
 from fabricsearch.cli.progress import LiveProgress
-from fabricsearch.cli.saved import FRONTS, INPUT, RESULTS, STATUS, Saved, write_records
+from fabricsearch.cli.saved import FRONTS, INPUT, MARKED, RESULTS, STATUS, Saved, write_records
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
@@ -30,6 +30,7 @@ REPORT = "report.html"
 FRONT_CSV = "front.csv"
 STORE = "store.sqlite"
 LOG = "service.log"
+_WRITTEN = (INPUT, STATUS, RESULTS, MARKED, REPORT, FRONT_CSV, *FRONTS.values())
 _LOCK = ".lock"
 _PATIENCE_S = 10
 _BUDGET = "search.evaluations"
@@ -53,7 +54,7 @@ def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None)
             LiveProgress() as progress,
             local_service(folder / STORE, folder / LOG, workers) as service,
         ):
-            running = _start(service.client, campaign)
+            running = _start(service.client, campaign, folder, earlier)
             _follow(running, service, folder, progress)
             progress.begin("writing the files and the report")
             return _write_files(running, folder, workers)
@@ -117,51 +118,59 @@ def _locked(folder: Path) -> Iterator[None]:
 
 
 def _claim(folder: Path, campaign: Campaign, earlier: Path | None) -> None:
-    """Make the folder this campaign's, unless it is another's."""
-    if (folder / INPUT).exists():
-        if changed := [d for d in differences(Saved(folder).input(), campaign) if d != _BUDGET]:
+    """Make the folder this campaign's, unless it is plainly another's or holds other files."""
+    if not (folder / STORE).exists():
+        if taken := [name for name in _WRITTEN if (folder / name).exists()]:
             raise InputError(
-                f"{folder} holds a different campaign: {', '.join(changed[:5])} changed. Choose"
-                f" another --out, and add --from {folder} to reuse the scores that still hold."
+                f"{folder} has a {taken[0]} but no run to resume. Choose another --out."
             )
-        if (folder / STORE).exists():
-            return
-    ours = (STORE, STATUS, RESULTS, REPORT, FRONT_CSV, *FRONTS.values())
-    if in_the_way := [name for name in ours if (folder / name).exists()]:
-        raise InputError(
-            f"{folder} has a {in_the_way[0]} but no run to resume. Choose another --out."
-        )
-    write_atomically(folder / INPUT, campaign.model_dump_json(indent=2).encode() + b"\n")
-    if earlier:
-        _copy_store(earlier, folder)
+        _create_store(folder, earlier)
+    if (folder / INPUT).exists():
+        _check_same(Saved(folder).input(), campaign, folder)
+    else:
+        write_atomically(folder / INPUT, campaign.model_dump_json(indent=2).encode() + b"\n")
 
 
-def _copy_store(earlier: Path, folder: Path) -> None:
-    """The service reuses scores only from its own store, so a new run starts on a copy."""
-    if not (earlier / STORE).is_file():
+def _create_store(folder: Path, earlier: Path | None) -> None:
+    """The service reuses scores only from its own store, so a new quote starts on a copy."""
+    if earlier is None:
+        (folder / STORE).touch()
+        return
+    if not all((earlier / name).is_file() for name in (STORE, STATUS)):
         raise InputError(f"{earlier} is not the folder of a run.")
     with (
+        _locked(earlier),
         atomic_path(folder / STORE) as partial,
         contextlib.closing(sqlite3.connect(earlier / STORE)) as database,
     ):
         database.execute("VACUUM INTO ?", [str(partial)])
 
 
-def _start(client: Client, campaign: Campaign) -> Remote:
-    """The store's own campaign. Any other there is a copy, to be reused and then deleted."""
-    stored = [client.campaign(status.id) for status in client.campaigns()]
-    ours = next((c for c in stored if set(differences(c.input(), campaign)) <= {_BUDGET}), None)
-    copies = [other for other in stored if other is not ours]
-    for copy in copies:
-        copy.cancel()
-    if ours is None:
-        ours = client.submit(
-            campaign.model_dump(mode="json"), reuse=copies[0].id if copies else None
+def _check_same(stored: Campaign, campaign: Campaign, folder: Path) -> None:
+    if changed := [field for field in differences(stored, campaign) if field != _BUDGET]:
+        raise InputError(
+            f"{folder} holds a different campaign: {', '.join(changed[:5])} changed. Choose"
+            f" another --out, and add --from {folder} to reuse the scores that still hold."
         )
-    for copy in copies:
+
+
+def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | None) -> Remote:
+    """The store's own campaign. The copy of an earlier run's is reused, and then deleted."""
+    stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
+    copy = None
+    if earlier and not (folder / STATUS).exists():
+        copy = stored.pop(Saved(earlier).status().id, None)
+    if copy:
+        copy.cancel()
+    if stored:
+        ours = list(stored.values())[-1]
+        _check_same(ours.input(), campaign, folder)
+        _check_simulators(ours)
+    else:
+        ours = client.submit(campaign.model_dump(mode="json"), reuse=copy.id if copy else None)
+    if copy:
         note_lost_scores(copy, ours)
         copy.delete()
-    _check_simulators(ours)
     budget = ours.status().budget
     if campaign.search.evaluations > budget:
         ours.extend(campaign.search.evaluations)
