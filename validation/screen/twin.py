@@ -34,12 +34,10 @@ def differences(case):
     gaps = {"healthy": _gap([screen.pace(load) for load in healthy], list(healthy.values()))}
     if switches:
         nodes = screen.fabric.network.node_of[switches]
-        ours = [
-            screen.with_apart(node).paces_without(node[0], packed.loads)
-            for node in nodes.reshape(-1, 1)
-        ]
+        wanted = dict.fromkeys(packed.loads, np.zeros(1, np.int32))
+        ours = [screen.with_apart(n).paces_without(n, wanted) for n in nodes.reshape(-1, 1)]
         gaps["each failure"] = _gap(
-            [paces[load] for paces in ours for load in packed.loads],
+            [paces[load][0] for paces in ours for load in packed.loads],
             [naive[switch][load] for switch in switches for load in packed.loads],
         )
         worst_s = max(packed.step_s(naive[switch].__getitem__) for switch in switches)

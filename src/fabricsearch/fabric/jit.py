@@ -40,7 +40,7 @@ def inner_kernel(function: F) -> F:
     It counts no array references, which can cost more than a small function's own work.
     """
     options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-    return cast(F, numba.njit(error_model="numpy", **options)(function))
+    return cast(F, numba.njit(error_model="numpy", forceinline=True, **options)(function))
 
 
 def _compile(function: F, inline: str) -> F:

@@ -26,6 +26,8 @@ _NOISE_BITS = 12
 _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
 
+_FIRST: Indices = np.zeros(1, np.int32)
+
 _Orbits = dict[Load, Indices]
 """For each load and node of the merged network, the lowest node that is just like it."""
 
@@ -48,7 +50,7 @@ def worst_failures(
     loads = list(dict.fromkeys(load for job in jobs for load in job.loads))
     symmetries = Symmetries(screen.fabric.ports, screen.servers.class_of, screen.merged)
     orbits = {load: symmetries.orbits(load.rotations) for load in loads}
-    paces = _leaf_paces(screen, orbits)
+    paces = _leaf_paces(screen, orbits) if loads else {}
     found = [list(_unlike_leaves(job, paces, every_leaf)) for job in jobs]
     if loads and screen.fabric.graph.switches > screen.fabric.network.leaves:
         uppers = _UpperSwitches(screen, orbits)
@@ -63,18 +65,19 @@ def worst_failures(
 
 def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
     """For each load, its pace with each leaf down."""
-    leaves = np.arange(screen.fabric.network.leaves)
-    first = {load: orbit[leaves] == leaves for load, orbit in orbits.items()}
-    paces = {load: np.empty((len(leaves), 2)) for load in orbits}
-    for leaf in np.flatnonzero(np.any(list(first.values()), axis=0)).tolist():
-        for load, pace in screen.paces_without(leaf, [k for k in first if first[k][leaf]]).items():
-            paces[load][leaf] = pace
-    return {load: paces[load][orbit[leaves]] for load, orbit in orbits.items()}
+    leaves = screen.fabric.network.leaves
+    unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
+    nodes = np.unique(np.concatenate(list(unlike.values())))
+    wanted = {load: np.searchsorted(nodes, some).astype(np.int32) for load, some in unlike.items()}
+    return {
+        load: paces[np.searchsorted(unlike[load], orbits[load][:leaves])]
+        for load, paces in screen.paces_without(nodes, wanted).items()
+    }
 
 
 def _unlike_leaves(job: ScreenedJob, paces: dict[Load, Floats], every: bool) -> Iterator[Failure]:
     if not job.loads:
-        yield Failure(job.step_s({}.__getitem__), (0,), {})
+        yield Failure(job.step_s(lambda _: Pace(0, 0)), (0,), {})
         return
     table = np.hstack([paces[load] for load in job.loads])
     kind, example = number_keys(row_keys((table.view(np.int64) >> _NOISE_BITS).view(np.int32)))
@@ -103,8 +106,8 @@ class _UpperSwitches:
         unlike = number_keys(row_keys(like))[1]
         self._nodes, self._all_twins = nodes[unlike], all_twins[unlike]
         self._like = dict(zip(orbits, like[unlike].T.tolist(), strict=True))
-        paths = shortest_paths(network, screen.distance.take(merged.cell_of, axis=1))
-        growth = load_growth(paths, self._nodes, example[:leaves])
+        paths = shortest_paths(network, screen.distance[example[:leaves]].T[merged.cell_of])
+        growth = load_growth(paths, self._nodes)
         self._growth = np.ceil(growth * _GROWTH_STEPS) / _GROWTH_STEPS
         self._bound = cache(lambda load, factor: screen.phase(load).bound(factor))
         self._paces: dict[tuple[Load, int], Pace] = {}
@@ -149,7 +152,8 @@ class _UpperSwitches:
     def _pace(self, load: Load, place: int) -> Pace:
         key = load, self._like[load][place]
         if key not in self._paces:
-            self._paces[key] = self._apart.paces_without(self._nodes[place], [load])[load]
+            paces = self._apart.paces_without(self._nodes[place : place + 1], {load: _FIRST})
+            self._paces[key] = Pace(*paces[load][0])
         return self._paces[key]
 
 

@@ -3,9 +3,10 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
+from fabricsearch.simulate.routing.network import UNREACHABLE, Distances, Indices, Network
 from fabricsearch.simulate.workload.costs import Floats
 
 
@@ -19,13 +20,22 @@ class Outage(NamedTuple):
     """1 for each leaf that is now farther from another live leaf."""
 
 
+class Detours(NamedTuple):
+    """For each of `nodes`, the distances between other nodes that its failure lengthens."""
+
+    nodes: Indices
+    first: Indices
+    changes: Indices
+    """Rows first[i] to first[i + 1] - 1 are node i's: a leaf, a node and their new distance."""
+
+
 class Paths(NamedTuple):
-    """A healthy network and its shortest paths."""
+    """Shortest paths to some leaves. The tables are indexed by node, then leaf."""
 
     network: Network
     distance: Distances
-    onward_gbps: Floats
-    """By leaf and node, the capacity that leads nearer to the leaf. 0 until it is first needed."""
+    onward_gbps: NDArray[np.uint32]
+    """The capacity that leads from the node nearer to the leaf."""
 
 
 class _Walk(NamedTuple):
@@ -33,71 +43,128 @@ class _Walk(NamedTuple):
 
     stranded: Indices
     touched: Indices
-    lost_gbps: Floats
+    lost_gbps: NDArray[np.uint32]
 
 
-def shortest_paths(network: Network, distance: Distances) -> Paths:
+def shortest_paths(network: Network, distance_by_node: Distances) -> Paths:
     """Get ready to fail the nodes of a network."""
-    return Paths(network, distance, np.zeros(distance.shape))
-
-
-class Outages:
-    """Fails one node after another. Each outage is good until the next, as they share a table."""
-
-    def __init__(self, paths: Paths) -> None:
-        self._paths, self._changed = paths, np.zeros(len(paths.distance), np.int32)
-        self._outage = Outage(NONE, paths.distance, paths.distance.copy(), self._changed)
-
-    def of(self, node: int) -> Outage:
-        """The distances with this node down."""
-        if (mended := self._outage.node) != node:
-            stretched = _fail(self._paths, mended, node, self._outage.after, self._changed)
-            self._outage = self._outage._replace(node=node, stretched=stretched)
-        return self._outage
+    distance = np.ascontiguousarray(distance_by_node)
+    return Paths(network, distance, _onward_gbps(network, distance))
 
 
 @kernel
-def _fail(paths: Paths, mended: int, node: int, after: Distances, changed: Indices) -> Indices:
-    """Only stranded nodes are measured again. `changed` marks the rows that have some."""
-    before, stretched = paths.distance, np.zeros(len(after), np.int32)
-    walk = _new_walk(after.shape[1])
+def _onward_gbps(network: Network, distance: Distances) -> NDArray[np.uint32]:
+    onward_gbps = np.zeros(distance.shape, np.uint32)
+    for edge in range(len(network.head)):
+        tail, head = network.tail[edge], network.head[edge]
+        gbps = np.uint32(network.gbps[edge] * network.links[edge])
+        for leaf in range(distance.shape[1]):
+            onward_gbps[tail, leaf] += gbps if distance[head, leaf] < distance[tail, leaf] else 0
+    return onward_gbps
+
+
+def _new_walk(paths: Paths) -> _Walk:
+    nodes = len(paths.distance)
+    return _Walk(np.empty(nodes, np.int32), np.empty(nodes, np.int32), np.zeros(nodes, np.uint32))
+
+
+def detours(paths: Paths, spare: Distances, nodes: Indices) -> Detours:
+    """Fail some nodes in turn. `spare` has the healthy distances, and has them again afterwards."""
+    return Detours(nodes, *_detours(paths, spare, nodes, _new_walk(paths)))
+
+
+@kernel
+def _detours(
+    paths: Paths, spare: Distances, nodes: Indices, walk: _Walk
+) -> tuple[Indices, Indices]:
+    first, changes, used = np.zeros(len(nodes) + 1, np.int32), np.empty((0, 3), np.int32), 0
+    for index, node in enumerate(nodes):
+        strands = np.zeros(len(spare), np.int32)
+        _mark_stranding(paths, node, strands)
+        for leaf in range(len(spare)):
+            if strands[leaf] and leaf != node:
+                if used + spare.shape[1] > len(changes):
+                    changes, old = np.empty((2 * used + spare.shape[1], 3), np.int32), changes
+                    for cell in range(3 * used):
+                        changes[cell // 3, cell % 3] = old[cell // 3, cell % 3]
+                count = _strand(paths, leaf, node, walk)[0]
+                _measure_again(
+                    paths.network, spare[leaf], leaf, walk.stranded[:count], changes[used:]
+                )
+                used += count - 1
+        first[index + 1] = used
+    return first, changes[:used]
+
+
+@inner_kernel
+def _mark_stranding(paths: Paths, node: int, strands: Indices) -> None:
+    """Mark every leaf to which `node` may be some neighbour's only way."""
+    network, distance, onward_gbps = paths
+    gbps = 0
+    for edge in range(network.first[node], network.first[node + 1]):
+        above = network.head[edge]
+        parallel = edge > network.first[node] and network.head[edge - 1] == above
+        gbps = gbps * parallel + network.gbps[edge] * network.links[edge]
+        for leaf in range(len(strands)):
+            upstream = distance[above, leaf] > distance[node, leaf]
+            strands[leaf] |= upstream & (onward_gbps[above, leaf] == np.uint32(gbps))
+
+
+@inner_kernel
+def _measure_again(
+    network: Network, distance: Distances, leaf: int, stranded: Indices, changes: Indices
+) -> None:
+    """Relax the stranded nodes' distances until none shortens, and trade them for the old ones."""
+    failed, failed_distance = stranded[0], distance[stranded[0]]
+    distance[failed] = UNREACHABLE
+    for row, node in enumerate(stranded[1:]):
+        changes[row, 0], changes[row, 1], changes[row, 2] = leaf, node, distance[node]
+        distance[node] = UNREACHABLE
+    shortened = True
+    while shortened:
+        shortened = False
+        for node in stranded[1:]:
+            for edge in range(network.first[node], network.first[node + 1]):
+                if distance[network.head[edge]] + 1 < distance[node]:
+                    distance[node], shortened = distance[network.head[edge]] + 1, True
+    for row, node in enumerate(stranded[1:]):
+        changes[row, 2], distance[node] = distance[node], changes[row, 2]
+    distance[failed] = failed_distance
+
+
+@inner_kernel
+def set_outage(outage: Outage, changes: Indices, down: bool) -> None:
+    """Write a node's failure into tables that are healthy, or else take it out again."""
+    node, before, after, stretched = outage
     for leaf in range(len(after)):
-        after[leaf, mended] = before[leaf, mended]
-        for other in range(after.shape[1] * changed[leaf]):
-            after[leaf, other] = before[leaf, other]
-        changed[leaf] = leaf == node
-        if leaf == node:
-            for other in range(after.shape[1]):
-                after[leaf, other] = UNREACHABLE
-        elif before[leaf, node] != UNREACHABLE:
-            count = _strand(paths, leaf, node, walk)[0]
-            _measure_again(paths.network, after, leaf, walk.stranded, count)
-            for index in range(1, count):
-                changed[leaf] = 1
-                stretched[leaf] |= walk.stranded[index] < len(after)
-    return stretched
+        after[leaf, node], stretched[leaf] = UNREACHABLE if down else before[leaf, node], 0
+    for other in range(after.shape[1] if node < len(after) else 0):
+        after[node, other] = UNREACHABLE if down else before[node, other]
+    for row in range(len(changes)):
+        leaf, other = changes[row, 0], changes[row, 1]
+        after[leaf, other] = changes[row, 2] if down else before[leaf, other]
+        stretched[leaf] |= down and other < len(after)
 
 
-@kernel
-def load_growth(paths: Paths, nodes: Indices, leaves: Indices) -> Floats:
+def load_growth(paths: Paths, nodes: Indices) -> Floats:
     """For each node, a factor by which its loss can at most multiply any link's load.
 
     It is infinite if the loss lengthens a path between leaves. Otherwise the same traffic enters
-    the network, and uses only paths that it used before. `leaves` must have one of each set of
+    the network, and uses only paths that it used before. `paths` needs only one of each set of
     leaves that have the same links.
     """
-    growth, walk = np.empty(len(nodes)), _new_walk(paths.distance.shape[1])
-    for index in range(len(nodes)):
-        growth[index] = 1.0
-        for leaf in leaves:
-            if paths.distance[leaf, nodes[index]] != UNREACHABLE and growth[index] < np.inf:
-                growth[index] = max(growth[index], _strand(paths, leaf, nodes[index], walk)[1])
-    return growth
+    return _load_growth(paths, nodes, _new_walk(paths))
 
 
 @kernel
-def _new_walk(nodes: int) -> _Walk:
-    return _Walk(np.empty(nodes, np.int32), np.empty(nodes, np.int32), np.zeros(nodes))
+def _load_growth(paths: Paths, nodes: Indices, walk: _Walk) -> Floats:
+    growth = np.empty(len(nodes))
+    for index, node in enumerate(nodes):
+        growth[index] = 1.0
+        for leaf in range(paths.distance.shape[1]):
+            if paths.distance[node, leaf] != UNREACHABLE and growth[index] < np.inf:
+                growth[index] = max(growth[index], _strand(paths, leaf, node, walk)[1])
+    return growth
 
 
 @inner_kernel
@@ -115,16 +182,14 @@ def _strand(paths: Paths, leaf: int, node: int, walk: _Walk) -> tuple[int, float
         for lost in stranded[done:count]:
             for edge in range(network.first[lost], network.first[lost + 1]):
                 above = network.head[edge]
-                if distance[leaf, above] == distance[leaf, lost] + 1:
+                if distance[above, leaf] > distance[lost, leaf]:
                     if lost_gbps[above] == 0:
                         touched[upstream] = above
                         upstream += 1
-                    lost_gbps[above] += float(network.gbps[edge]) * network.links[edge]
+                    lost_gbps[above] += network.gbps[edge] * network.links[edge]
         done = count
         for above in touched[:upstream]:
-            if paths.onward_gbps[leaf, above] == 0:
-                paths.onward_gbps[leaf, above] = _onward_gbps(network, distance, leaf, above)
-            onward_gbps = paths.onward_gbps[leaf, above]
+            onward_gbps = float(paths.onward_gbps[above, leaf])
             if lost_gbps[above] == onward_gbps:
                 stranded[count] = above
                 count += 1
@@ -133,28 +198,3 @@ def _strand(paths: Paths, leaf: int, node: int, walk: _Walk) -> tuple[int, float
             lost_gbps[above] = 0
         growth *= most
     return count, growth
-
-
-@inner_kernel
-def _onward_gbps(network: Network, distance: Distances, leaf: int, node: int) -> float:
-    total_gbps = 0
-    for edge in range(network.first[node], network.first[node + 1]):
-        nearer = distance[leaf, network.head[edge]] < distance[leaf, node]
-        total_gbps += nearer * network.gbps[edge] * network.links[edge]
-    return float(total_gbps)
-
-
-@inner_kernel
-def _measure_again(
-    network: Network, distance: Distances, leaf: int, stranded: Indices, count: int
-) -> None:
-    """Relax the distances of the stranded nodes, but for the failed one, until none shortens."""
-    for index in range(count):
-        distance[leaf, stranded[index]] = UNREACHABLE
-    shortened = True
-    while shortened:
-        shortened = False
-        for node in stranded[1:count]:
-            for edge in range(network.first[node], network.first[node + 1]):
-                if distance[leaf, network.head[edge]] + 1 < distance[leaf, node]:
-                    distance[leaf, node], shortened = distance[leaf, network.head[edge]] + 1, True

@@ -8,13 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inline_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Indices, Network
 from fabricsearch.simulate.screen.access import Demand, access_loads, busiest_access
 from fabricsearch.simulate.screen.collisions import Tally, expected_peak, no_tally, retallied
 from fabricsearch.simulate.screen.forwarding import join_forwarded
 from fabricsearch.simulate.screen.links import MOMENTS, spread
-from fabricsearch.simulate.screen.outage import Outage
+from fabricsearch.simulate.screen.outage import Detours, Outage, set_outage
 from fabricsearch.simulate.screen.plans import LONGEST, Plans, Wired, no_plans
 from fabricsearch.simulate.screen.rows import Rows, add_table, no_rows
 from fabricsearch.simulate.screen.servers import disturbed_pairs
@@ -84,14 +84,36 @@ class Phase:
         load = expected_peak(tally.sums, floor, growth)
         return self.healthy._replace(load=max(load, self.healthy.load))
 
-    def during(self, outage: Outage) -> Pace:
-        """Its pace with a switch down, from what changes. That never counts as a speed-up."""
-        load, links = _failed(self.wired, self._core, self.loaded, self._plans, outage, self._flows)
-        return Pace(max(load, self.healthy.load), max(links, self.healthy.links))
+    def during(self, failures: Detours, chosen: Indices, spare: Outage) -> Floats:
+        """A row for each of the `chosen` failures: its pace, which is never better than healthy."""
+        state = self.wired, self._core, self.loaded, self._plans, self._flows
+        paces: Floats = np.maximum(_failed_paces(*state, failures, chosen, spare), self.healthy)
+        return paces
 
 
 @kernel
-def _failed(
+def _failed_paces(
+    wired: Wired,
+    core: Core,
+    healthy: Loaded,
+    plans: Plans,
+    flows: int,
+    failures: Detours,
+    chosen: Indices,
+    spare: Outage,
+) -> Floats:
+    paces = np.empty((len(chosen), 2))
+    for row, index in enumerate(chosen):
+        outage = Outage(failures.nodes[index] + 0, spare.before, spare.after, spare.stretched)
+        changes = failures.changes[failures.first[index] : failures.first[index + 1]]
+        set_outage(outage, changes, True)
+        paces[row, 0], paces[row, 1] = _failed_pace(wired, core, healthy, plans, outage, flows)
+        set_outage(outage, changes, False)
+    return paces
+
+
+@inline_kernel
+def _failed_pace(
     wired: Wired, core: Core, healthy: Loaded, plans: Plans, outage: Outage, flows: int
 ) -> tuple[float, int]:
     chosen, keys = disturbed_pairs(wired.servers, wired.pairs, outage)
@@ -107,7 +129,7 @@ def _failed(
     return expected_peak(tally.sums, floor, 1.0), needs[LONGEST]
 
 
-@kernel
+@inline_kernel
 def _link_changes(core: Core, healthy: Demand, change: Demand, outage: Outage) -> Rows:
     """Move the demand that has the failed node on a path. Other paths are as they were."""
     before, node = outage.before, outage.node

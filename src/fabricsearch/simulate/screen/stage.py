@@ -1,20 +1,20 @@
 """One wiring under the screen: the pace of any load on it, worked out once."""
 
-from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.simulate.routing.fabric import Fabric
-from fabricsearch.simulate.routing.network import Indices, distances
+from fabricsearch.simulate.routing.network import NONE, Indices, distances
 from fabricsearch.simulate.routing.ports import host_gbps
 from fabricsearch.simulate.screen.jobs import Load
 from fabricsearch.simulate.screen.merging import merge_alike
-from fabricsearch.simulate.screen.outage import Outages, shortest_paths
+from fabricsearch.simulate.screen.outage import Outage, Paths, detours, shortest_paths
 from fabricsearch.simulate.screen.phase import Core, Pace, Phase
 from fabricsearch.simulate.screen.plans import Wired
 from fabricsearch.simulate.screen.servers import class_pairs, server_classes
+from fabricsearch.simulate.workload.costs import Floats
 
 _NO_NODES: Indices = np.zeros(0, np.int32)
 
@@ -49,10 +49,13 @@ class Screen:
             self._paces[load] = (self._phases.get(load) or self._new_phase(load)).healthy
         return self._paces[load]
 
-    def paces_without(self, node: int, loads: Iterable[Load]) -> dict[Load, Pace]:
-        """Some loads' paces with a node down, which must be merged with no other."""
-        outage = self._outages.of(int(self.merged.cell_of[node]))
-        return {load: self.phase(load).during(outage) for load in loads}
+    def paces_without(self, nodes: Indices, wanted: dict[Load, Indices]) -> dict[Load, Floats]:
+        """Each load's paces with one node down, for the places in `nodes` that it wants.
+
+        Those nodes must be merged with no other.
+        """
+        failures = detours(self._paths, self._spare.after, self.merged.cell_of[nodes])
+        return {k: self.phase(k).during(failures, of, self._spare) for k, of in wanted.items()}
 
     def with_apart(self, nodes: Indices) -> "Screen":
         """The same, with some nodes on their own so that they can be failed."""
@@ -67,5 +70,11 @@ class Screen:
         return Phase(wired, self._core, self.distance, load.flows)
 
     @cached_property
-    def _outages(self) -> Outages:
-        return Outages(shortest_paths(self.merged.network, self.distance))
+    def _paths(self) -> Paths:
+        return shortest_paths(self.merged.network, self.distance.T)
+
+    @cached_property
+    def _spare(self) -> Outage:
+        return Outage(
+            NONE, self.distance, self.distance.copy(), np.zeros(len(self.distance), np.int32)
+        )
