@@ -8,13 +8,21 @@ from collections import defaultdict, deque
 from functools import cache
 from itertools import permutations, product
 from math import inf
+from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.simulate.routing.network import Network
-from fabricsearch.simulate.screen.collisions import expected_peak, no_tally, retallied
-from fabricsearch.simulate.screen.phase import Pace
+from fabricsearch.simulate.screen.collisions import Links, expected_peaks, no_tally, retallied
 from fabricsearch.simulate.screen.rows import Rows
+
+
+class Loaded(NamedTuple):
+    moments: dict
+    between: dict
+    """For two leaves, the stages that have traffic between them."""
+    inside: list
+    longest: int
 
 
 class NaiveFabric:
@@ -106,34 +114,48 @@ class NaiveFabric:
                 shares[a, b] += min(a[2], b[2]) / -best[0] / len(ranked[best])
         return shares
 
-    def loads(self, messages):
-        """Each link's four moments, the highest load a Gbps in a server, and the longest route."""
+    def loads(self, messages, masks):
+        """Each link's four moments and stages, and each (load a Gbps, stages) within servers."""
         moments, scale_up, longest = defaultdict(lambda: np.zeros(4)), defaultdict(float), 0
-        size = self.cluster.gpus_per_server
+        size, between = self.cluster.gpus_per_server, defaultdict(int)
         for sender, receiver, amount in messages:
             hops, shares = [(sender, receiver)], {}
             if sender // size != receiver // size:
                 out, into, shares = self.route(sender, receiver)
                 hops = [(a, b) for a, b in ((sender, out), (into, receiver)) if a != b]
             for a, b in hops:
-                scale_up["out", a] += amount
-                scale_up["in", b] += amount
+                scale_up[a, "out"] += amount
+                scale_up[b, "in"] += amount
             for (port, (gpu, leaf, *rest)), share in shares.items():
                 flow = amount * share
                 longest = max(longest, self.distance_to(leaf)[port[1]] + 2 + len(hops))
+                between[port[1], leaf] |= masks[sender // size][0] & masks[receiver // size][1]
                 moments[port][0] += flow
                 moments[leaf, gpu, *rest][0] += flow
                 for link, (chance, squared, certain) in self.chances(port[1], leaf).items():
                     uncertain = 0, flow * chance, flow**2 * chance, flow**2 * squared
                     moments[link] += (flow, 0, 0, 0) if certain else uncertain
-        host, inside = defaultdict(float), []
+        return Loaded(moments, between, list(self._inside(moments, scale_up, masks)), longest)
+
+    def _inside(self, moments, scale_up, masks):
+        cluster, host = self.cluster, defaultdict(float)
         for (tail, head, gbps, _), row in moments.items():
-            if min(tail, head) < self.graph.gpus:
-                host[min(tail, head), tail < head] += row[0] + row[1]
-                inside.append((row[0] + row[1]) / gbps)
-        inside += [load / self.cluster.host_gbps for load in host.values()]
-        inside += [load / self.cluster.scale_up_gbps for load in scale_up.values()]
-        return moments, max(inside), longest
+            if (gpu := min(tail, head)) < self.graph.gpus:
+                host[gpu, head == gpu] += row[0] + row[1]
+                yield (row[0] + row[1]) / gbps, masks[gpu // cluster.gpus_per_server][head == gpu]
+        gpu_gbps = np.bincount(self.graph.a, self.graph.gbps * self.graph.links)[: self.graph.gpus]
+        for (gpu, way), load in host.items() if cluster.host_gbps < gpu_gbps.max() else ():
+            stages = -1 if self.forwarding else masks[gpu // cluster.gpus_per_server][way]
+            yield load / cluster.host_gbps, stages
+        for (gpu, _), load in scale_up.items():
+            sends, receives = masks[gpu // cluster.gpus_per_server]
+            yield load / cluster.scale_up_gbps, sends | receives
+
+    def mark_stages(self, between, stages):
+        """Mark every link between two leaves with the stages that have traffic between them."""
+        for (start, end), mask in between.items():
+            for link in self.chances(start, end) if self.distance_to(end)[start] < inf else ():
+                stages[link] |= mask
 
 
 def messages_of(pattern, gpus_per_server):
@@ -155,23 +177,47 @@ def naive_paces(graph, cluster, forwarding, loads, switches):
     leaf_gbps = np.full(graph.gpus + graph.switches, inf)
     for leaf in set(graph.b[graph.a < graph.gpus].tolist()):
         leaf_gbps[leaf] = sum(link[2] for link in healthy.onward(leaf)) or inf
-    messages = {load: messages_of(load.pattern, cluster.gpus_per_server) for load in loads}
-    paces, floors = {}, {}
-    for failed in (None, *switches):
-        fabric, paces[failed] = NaiveFabric(graph, cluster, forwarding, failed), {}
-        for load in loads:
-            moments, inside, longest = fabric.loads(messages[load])
-            tally = _tally(moments, leaf_gbps, load.flows)
-            floor = max(tally.floor, inside)
-            floor = max(floor, floors.setdefault(load, floor))
-            pace = Pace(expected_peak(tally.sums, floor, 1.0), longest)
-            paces[failed][load] = Pace(*map(max, pace, paces[None].get(load, pace)))
+    fabrics = {failed: NaiveFabric(graph, cluster, forwarding, failed) for failed in switches}
+    paces = {failed: {} for failed in (None, *switches)}
+    for load in loads:
+        messages = messages_of(load.pattern, cluster.gpus_per_server)
+        masks, usual_stages = load.stages.masks.tolist(), defaultdict(int)
+        usual = healthy.loads(messages, masks)
+        healthy.mark_stages(usual.between, usual_stages)
+        floor, paces[None][load] = _pace(healthy, usual, usual_stages, leaf_gbps, load, 0.0)
+        for failed, fabric in fabrics.items():
+            loaded, stages = fabric.loads(messages, masks), usual_stages.copy()
+            fabric.mark_stages(usual.between, stages)
+            fabric.mark_stages(loaded.between, stages)
+            pace = _pace(fabric, loaded, stages, leaf_gbps, load, floor)[1]
+            paces[failed][load] = np.maximum(pace, paces[None][load])
     return paces
 
 
-def _tally(moments, leaf_gbps, flows):
-    tail, head, gbps, _ = np.array(list(moments), np.int32).reshape(-1, 4).T.copy()
-    links = Network(len(leaf_gbps), tail, tail, tail, head, gbps, np.ones_like(tail))
-    edges, sums = np.arange(len(tail), dtype=np.int32), np.array([*moments.values()]).reshape(-1, 4)
-    rows = Rows(np.array([len(edges)], np.int32), edges + 1, edges, sums)
-    return retallied(no_tally(), links, leaf_gbps, np.zeros_like(sums), rows, flows)
+def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
+    """The sure peaks, which a failure does not lower, and the pace."""
+    size, masks = fabric.cluster.gpus_per_server, load.stages.masks
+    mask_of = [
+        stages[tail, head, *rest] | masks[min(tail, head) // size, int(head < tail)]
+        if min(tail, head) < fabric.graph.gpus
+        else stages[tail, head, *rest]
+        for tail, head, *rest in loaded.moments
+    ]
+    tail, head, gbps, _ = np.array(list(loaded.moments), np.int32).reshape(-1, 4).T.copy()
+    network = Network(len(leaf_gbps), tail, tail, tail, head, gbps, np.ones_like(tail))
+    edges, sums = (
+        np.arange(len(tail), dtype=np.int32),
+        np.reshape([*loaded.moments.values()], (-1, 4)),
+    )
+    rows = Rows(
+        np.array([len(edges)], np.int32), edges + 1, edges, np.array(mask_of, np.int32), sums
+    )
+    unloaded = Links(np.zeros_like(sums), np.zeros_like(edges))
+    tally, _ = retallied(
+        no_tally(load.stages.lanes), network, leaf_gbps, unloaded, rows, load.flows
+    )
+    for lane in range(load.stages.lanes):
+        sure = [peak for peak, mask in loaded.inside if mask >> lane & 1]
+        tally.floor[lane] = max([tally.floor[lane], *sure])
+    tally = tally._replace(floor=np.maximum(tally.floor, floor))
+    return tally.floor, np.append(expected_peaks(tally, -1, 1.0), loaded.longest)

@@ -41,11 +41,12 @@ def differences(case):
             [naive[switch][load] for switch in switches for load in packed.loads],
         )
         worst_s = max(packed.step_s(naive[switch].__getitem__) for switch in switches)
-        gaps["worst failure"] = _gap(worst_failures(screen, [packed])[0][0].step_s, worst_s)
+        gaps["worst failure"] = _gap([worst_failures(screen, [packed])[0][0].step_s], [worst_s])
     return gaps
 
 
 def _gap(ours, theirs):
+    ours, theirs = np.hstack([0, *ours]), np.hstack([0, *theirs])
     return float(np.max(np.abs(np.subtract(ours, theirs)) / np.maximum(theirs, 1e-30), initial=0))
 
 

@@ -12,7 +12,6 @@ from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import is_routable, with_links_down
 from fabricsearch.simulate.explanation import Explanation, LinksDown, Stress
-from fabricsearch.simulate.fine.failures import worth_rechecking
 from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.result import SIMULATOR, Result, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import fabric_of
@@ -24,6 +23,9 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.compose import step_time_s
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 
+_RECHECKED_FAILURES = 2
+_RECHECKED_BAND = 0.01
+"""The fine stage fails the screen's worst switch, and unlike ones within this share of its time."""
 _STRESS_SHARES = 0.01, 0.05
 _STRESS_DRAWS = 3
 
@@ -42,14 +44,12 @@ class Evaluator:
     def score(self, candidate: Candidate, stage: Stage) -> Result:
         """The candidate's result, which depends on its key and the campaign alone."""
         campaign, (key, graph), bill = self.campaign, candidate.wiring, candidate.bill
-        screen, cut_off, failures = self._study(graph, every_leaf=stage == "fine")
+        screen, cut_off, failures = self._study(graph)
         fabric, gpus_cut_off = screen.fabric, int(cut_off.max())
         if stage == "screen":
             scores, error = self._screened(screen, failures), None
         else:
-            nodes = [
-                _to_recheck(screen, *each) for each in zip(self._packed, failures, strict=True)
-            ]
+            nodes = [_worth_rechecking(found) for found in failures]
             scores, error = self._fine.times(fabric.network, fabric.ports, key, nodes)
         step_s = mean_step_s(campaign, scores)
         resilience, slowdown = -gpus_cut_off / graph.gpus, None
@@ -78,7 +78,7 @@ class Evaluator:
 
     def explain(self, candidate: Candidate) -> Explanation:
         """The breakdown of the candidate's screen scores."""
-        screen, cut_off, failures = self._study(candidate.wiring.graph, every_leaf=True)
+        screen, cut_off, failures = self._study(candidate.wiring.graph)
         workloads = {
             job.job.workload.name: explain_job(screen, job, found, cut_off)
             for job, found in zip(self._packed, failures, strict=True)
@@ -114,16 +114,14 @@ class Evaluator:
             ],
         )
 
-    def _study(
-        self, graph: Graph, every_leaf: bool
-    ) -> tuple[Screen, Integers, list[list[Failure]]]:
+    def _study(self, graph: Graph) -> tuple[Screen, Integers, list[list[Failure]]]:
         """The screen, the GPUs that each switch cuts off, and if none, each job's failures."""
         forwarding, cut_off = connectivity(graph, self.campaign)
         screen, jobs = self._screen(graph, forwarding), self._packed
         return (
             screen,
             cut_off,
-            [[] for _ in jobs] if cut_off.any() else worst_failures(screen, jobs, every_leaf),
+            [[] for _ in jobs] if cut_off.any() else worst_failures(screen, jobs),
         )
 
     def _screen(self, graph: Graph, forwarding: bool) -> Screen:
@@ -178,9 +176,9 @@ class Evaluator:
         return KnownWirings(self.campaign)
 
 
-def _to_recheck(screen: Screen, job: ScreenedJob, failures: list[Failure]) -> list[int]:
-    if not failures:
-        return []
-    outcomes = [(failure.nodes, job.phase_times(failure.paces.__getitem__)) for failure in failures]
-    _, network, ports = screen.fabric
-    return worth_rechecking(job.job, job.phase_times(screen.pace), outcomes, network, ports)
+def _worth_rechecking(failures: list[Failure]) -> list[int]:
+    return [
+        failure.node
+        for failure in failures[:_RECHECKED_FAILURES]
+        if failure.step_s >= failures[0].step_s * (1 - _RECHECKED_BAND)
+    ]

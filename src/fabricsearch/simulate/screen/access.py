@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.keys import Keys, empty_table, mix, number_keys
@@ -15,6 +15,7 @@ from fabricsearch.simulate.screen.outage import Outage
 from fabricsearch.simulate.screen.plans import Plans, Wired, add_exchange
 from fabricsearch.simulate.screen.rows import Rows, no_rows, row_for
 from fabricsearch.simulate.screen.servers import Pairs, Servers
+from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
 _NEGLIGIBLE = 1e-12
@@ -26,6 +27,7 @@ class Demand(NamedTuple):
 
     source: Indices
     target: Indices
+    stages: Indices
     sizes: Floats
     """Two columns: the sum of the flows' sizes, and of their squares."""
 
@@ -44,7 +46,7 @@ def access_loads(wired: Wired, plans: Plans, chosen: Indices, keys: Keys, outage
     servers, pairs, leaves = wired.servers, wired.pairs, len(outage.after)
     room = min(leaves * leaves, len(chosen) * plans.sizes.shape[1])
     table, loads = empty_table(room), no_rows(len(servers.class_of), plans.loads.shape[2])
-    demand = Demand(np.empty(room, np.int32), np.empty(room, np.int32), np.empty((room, 2)))
+    demand = room_for_demand(room)
     number, example = number_keys(keys)
     first, members = group_by(number, len(example))
     for index in range(len(members)):
@@ -57,8 +59,21 @@ def access_loads(wired: Wired, plans: Plans, chosen: Indices, keys: Keys, outage
         _add_loads(pairs.proxies, alike, plans.loads[slot], loads)
         for need in range(3):
             needs[need] = max(needs[need], plans.needs[slot, need])
-    source, target, sizes = demand
-    return Access(loads, Demand(source[:count], target[:count], sizes[:count]), needs)
+    return Access(loads, first_demands(demand, count), needs)
+
+
+@inline_kernel
+def room_for_demand(rows: int) -> Demand:
+    """Rows to be filled in."""
+    columns = np.empty((3, rows), np.int32)
+    return Demand(columns[0], columns[1], columns[2], np.empty((rows, 2)))
+
+
+@inline_kernel
+def first_demands(demand: Demand, rows: int) -> Demand:
+    """The rows that have been filled in."""
+    source, target, stages, sizes = demand
+    return Demand(source[:rows], target[:rows], stages[:rows], sizes[:rows])
 
 
 @kernel
@@ -107,8 +122,9 @@ def _add_demands(
                 row = table[slot] - 1
             if row < 0:
                 row, count, table[slot] = count, count + 1, count + 1
-                demand.source[row], demand.target[row] = start, end
+                demand.source[row], demand.target[row], demand.stages[row] = start, end, 0
                 demand.sizes[row, 0] = demand.sizes[row, 1] = 0.0
+            demand.stages[row] |= pairs.stages[pair]
             demand.sizes[row, 0] += pairs.exchanges[pair] * size
             demand.sizes[row, 1] += pairs.exchanges[pair] * square
     return count
@@ -128,21 +144,38 @@ def _add_loads(proxies: Groups, alike: Indices, plan: Floats, loads: Rows) -> No
                     sums[slot] += (index - start) * added[slot]
 
 
+@inner_kernel
+def raise_to(peaks: Floats, stages: int, load: float) -> None:
+    """Raise the peak of each stage in a mask to at least `load`."""
+    for lane in range(len(peaks)):
+        if stages >> lane & 1:
+            peaks[lane] = max(peaks[lane], load)
+
+
 @kernel
-def busiest_access(ports: Ports, loads: Rows, host_gbps: float, scale_up_gbps: float) -> float:
-    """The highest load a Gbps on any port, host link or scale-up link of some servers."""
+def add_server_peaks(
+    ports: Ports, stages: Stages, loads: Rows, host_gbps: float, scale_up_gbps: float, peaks: Floats
+) -> None:
+    """Raise each stage's peak to the load a Gbps on its ports, host links and scale-up links.
+
+    Where GPUs forward, any stage may be using a host link.
+    """
     gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
-    port = host = scale_up = 0.0
     for row in range(loads.used[0]):
-        for gpu in range(gpus):
-            for way in range(2):
+        server, sums = loads.items[row], loads.sums[row]
+        for way in range(2):
+            port = host = scale_up = 0.0
+            for gpu in range(gpus):
                 total = 0.0
                 for i in range(count):
-                    load = loads.sums[row, way * gpus * (count + 2) + gpu * count + i]
-                    gbps = ports.gbps[loads.items[row] * gpus + gpu, i]
+                    load = sums[way * gpus * (count + 2) + gpu * count + i]
+                    gbps = ports.gbps[server * gpus + gpu, i]
                     total += load
                     if gbps and load > port * gbps:
                         port = load / gbps
-                host = max(host, total)
-                scale_up = max(scale_up, loads.sums[row, gpus * (count + way) + gpu])
-    return max(port, host / host_gbps, scale_up / scale_up_gbps)
+                host, scale_up = max(host, total), max(scale_up, sums[gpus * (count + way) + gpu])
+            raise_to(peaks, stages.masks[server, way], max(port, host / host_gbps))
+            either_way = stages.masks[server, 0] | stages.masks[server, 1]
+            raise_to(peaks, either_way, scale_up / scale_up_gbps)
+            if ports.forwarding:
+                raise_to(peaks, (1 << len(peaks)) - 1, host / host_gbps)

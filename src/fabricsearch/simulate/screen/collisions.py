@@ -11,6 +11,7 @@ import numpy as np
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Indices, Network
+from fabricsearch.simulate.screen.access import raise_to
 from fabricsearch.simulate.screen.keys import Keys, empty_table, mix
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN, SQUARE, SQUARED_MEAN
 from fabricsearch.simulate.screen.rows import Rows
@@ -22,80 +23,102 @@ _CELLS = 509
 _MAX_VARIANCE = 25.0
 _MAX_COUNTS = 96
 
+_Fit = tuple[float, float, float, float]
+
 
 class Tally(NamedTuple):
-    """Links with nearly the same uncertain load, by kind."""
+    """Links with the same stages and nearly the same uncertain load, by kind."""
 
-    floor: float
-    """The highest load a Gbps that some link is sure to reach."""
+    floor: Floats
+    """For each stage, the highest load a Gbps that one of its resources is sure to reach."""
     keys: Keys
+    stages: Indices
     sums: Floats
     """The four sums of `links`, a Gbps and added over the kind's links; then their number."""
 
 
-class _Kinds(NamedTuple):
-    table: Indices
-    keys: Keys
+class Links(NamedTuple):
+    """Every edge's four sums and stages."""
+
     sums: Floats
+    stages: Indices
 
 
-def no_tally() -> Tally:
+def no_tally(lanes: int) -> Tally:
     """Of no links."""
-    return Tally(0.0, np.zeros(0, np.int64), np.zeros((0, 5)))
+    return Tally(np.zeros(lanes), np.zeros(0, np.int64), np.zeros(0, np.int32), np.zeros((0, 5)))
 
 
 @kernel
 def retallied(
-    tally: Tally, network: Network, leaf_gbps: Floats, old: Floats, new: Rows, flows: int
-) -> Tally:
-    """A tally after some edges' loads have gone from `old` to `new`. The floor never falls.
+    tally: Tally, network: Network, leaf_gbps: Floats, old: Links, change: Rows, flows: int
+) -> tuple[Tally, int]:
+    """A tally after a change to some edges, and the stages of the kinds that changed.
 
-    Each message is `flows` flows, and 0 is spraying. A flow must enter its last leaf by one of that
-    leaf's links, which total `leaf_gbps`, so there its chance is at least the link's share of them.
+    Floors never fall, and no link loses a stage. Each message is `flows` flows, and 0 is spraying.
+    A flow must enter its last leaf by one of that leaf's links, which total `leaf_gbps`, so there
+    its chance is at least the link's share of them.
     """
-    room = len(tally.keys) + (2 * new.used[0] if flows else 0)
-    kinds = _Kinds(empty_table(room), np.empty(room, np.int64), np.empty((room, 5)))
-    count = 0
+    room = len(tally.keys) + (2 * change.used[0] if flows else 0)
+    keys, stages, sums = np.empty(room, np.int64), np.empty(room, np.int32), np.empty((room, 5))
+    new, table, count = Tally(tally.floor.copy(), keys, stages, sums), empty_table(room), 0
     for row in range(len(tally.keys)):
-        kind, count = _kind_for(kinds, count, tally.keys[row])
+        kind, count = _kind_for(new, table, count, tally.keys[row], tally.stages[row])
         for column in range(5):
-            kinds.sums[kind, column] = tally.sums[row, column]
-    count, floor = _retally(kinds, count, network, leaf_gbps, old, new, flows)
-    return Tally(max(floor, tally.floor), kinds.keys[:count], kinds.sums[:count])
+            sums[kind, column] = tally.sums[row, column]
+    count, changed = _retally(new, table, count, network, leaf_gbps, old, change, flows)
+    return Tally(new.floor, keys[:count], stages[:count], sums[:count]), changed
 
 
 @inner_kernel
 def _retally(
-    kinds: _Kinds,
+    tally: Tally,
+    table: Indices,
     count: int,
     network: Network,
     leaf_gbps: Floats,
-    old: Floats,
-    new: Rows,
+    old: Links,
+    change: Rows,
     flows: int,
-) -> tuple[int, float]:
-    floor = 0.0
-    for change in range(2 * new.used[0]):
-        edge, added = new.items[change >> 1], change & 1
-        moments = new.sums[change >> 1] if added else old[edge]
-        gbps, head = float(network.gbps[edge]), network.head[edge]
-        square, squared_mean = moments[SQUARE], moments[SQUARED_MEAN]
-        if flows and head < network.leaves:
-            squared_mean = max(squared_mean, square * gbps / leaf_gbps[head])
-        if flows == 0 or moments[MEAN] < _ROUNDING or squared_mean > square * (1 - _ROUNDING):
-            if moments[CERTAIN] + moments[MEAN] > floor * gbps:
-                floor = (moments[CERTAIN] + moments[MEAN]) / gbps
-            continue
-        scale, square_scale = 1 / gbps, 1 / (gbps * gbps * flows)
-        certain, mean = moments[CERTAIN] * scale, moments[MEAN] * scale
-        square, squared_mean = square * square_scale, squared_mean * square_scale
-        key = _bucket(certain + mean, 7) << 42 | _bucket(mean, 3) << 28
-        key |= _bucket(square - squared_mean, 3) << 14 | _bucket(squared_mean, 2)
-        kind, count = _kind_for(kinds, count, key)
-        links = network.links[edge] * (2.0 * added - 1)
-        for column, value in enumerate((certain, mean, square, squared_mean, 1.0)):
-            kinds.sums[kind, column] += links * value
-    return count, floor
+) -> tuple[int, int]:
+    """Take out every changed edge's old load, then put in its new one."""
+    changed, floor, floor_stages, last_key, kind = 0, 0.0, 0, 0, 0
+    for added in range(2):
+        for row in range(change.used[0]):
+            edge = change.items[row]
+            stages = old.stages[edge] | change.stages[row] * added
+            certain = old.sums[edge, CERTAIN] + added * change.sums[row, CERTAIN]
+            mean = old.sums[edge, MEAN] + added * change.sums[row, MEAN]
+            square = old.sums[edge, SQUARE] + added * change.sums[row, SQUARE]
+            squared_mean = old.sums[edge, SQUARED_MEAN] + added * change.sums[row, SQUARED_MEAN]
+            gbps, head = float(network.gbps[edge]), network.head[edge]
+            if flows and head < network.leaves:
+                squared_mean = max(squared_mean, square * gbps / leaf_gbps[head])
+            if flows == 0 or mean < _ROUNDING or squared_mean > square * (1 - _ROUNDING):
+                if added and (stages != floor_stages or certain + mean > floor * gbps):
+                    floor, floor_stages = (certain + mean) / gbps, stages
+                    raise_to(tally.floor, stages, floor)
+                continue
+            scale = 1 / gbps
+            certain, mean, scale = certain * scale, mean * scale, scale * scale / flows
+            square, squared_mean = square * scale, squared_mean * scale
+            key = _bucket(certain + mean, 7) << 42 | _bucket(mean, 3) << 28
+            key = mix(
+                key | _bucket(square - squared_mean, 3) << 14 | _bucket(squared_mean, 2), stages
+            )
+            if key != last_key:
+                kind, count = _kind_for(tally, table, count, key, stages)
+            changed, last_key, links = (
+                changed | stages,
+                key,
+                network.links[edge] * (2.0 * added - 1),
+            )
+            tally.sums[kind, CERTAIN] += links * certain
+            tally.sums[kind, MEAN] += links * mean
+            tally.sums[kind, SQUARE] += links * square
+            tally.sums[kind, SQUARED_MEAN] += links * squared_mean
+            tally.sums[kind, _LINKS] += links
+    return count, changed
 
 
 @inner_kernel
@@ -105,52 +128,92 @@ def _bucket(value: float, bits: int) -> int:
 
 
 @inner_kernel
-def _kind_for(kinds: _Kinds, count: int, key: int) -> tuple[int, int]:
+def _kind_for(tally: Tally, table: Indices, count: int, key: int, stages: int) -> tuple[int, int]:
     """The key's row, and the count of rows now."""
-    table, mask = kinds.table, len(kinds.table) - 1
-    slot = mix(key, key) & mask
-    while table[slot] and kinds.keys[table[slot] - 1] != key:
-        slot = (slot + 1) & mask
+    slot = key & (len(table) - 1)
+    while table[slot] and tally.keys[table[slot] - 1] != key:
+        slot = (slot + 1) & (len(table) - 1)
     if not table[slot]:
-        kinds.keys[count], table[slot] = key, count + 1
+        tally.keys[count], tally.stages[count], table[slot] = key, stages, count + 1
         for column in range(5):
-            kinds.sums[count, column] = 0.0
+            tally.sums[count, column] = 0.0
         count += 1
     return table[slot] - 1, count
 
 
 @kernel
-def expected_peak(sums: Floats, floor: float, growth: float) -> float:
-    """E[max(floor, every link's load)], if there were `growth` times as many uncertain flows.
+def expected_peaks(tally: Tally, stages: int, growth: float) -> Floats:
+    """For some stages, E[max(floor, its links' loads)] with `growth` times the uncertain flows.
 
-    Each count k of each kind is a step of the maximum's distribution function, by the factor
-    (P(count < k) / P(count <= k)) ^ links. Steps are gathered into cells rather than sorted.
+    Other stages get their floor. Each count k of each kind is a step of the maximum's distribution
+    function, by the factor (P(count < k) / P(count <= k)) ^ links. Steps are gathered into cells,
+    from the lowest that the peak can be to the highest, rather than sorted.
     """
-    fits = np.zeros((len(sums), 5))
-    ceiling = floor
-    for kind in range(len(sums)):
-        if sums[kind, _LINKS] > 0.5:
-            base, size, trials, chance = _fit(sums[kind], growth)
-            spread = np.sqrt(trials * chance * (1 - chance))
-            top = base + size * min(trials + 1, trials * chance + 6.5 * spread + 9)
-            fits[kind, 0], fits[kind, 1], fits[kind, 2], fits[kind, 3] = base, size, trials, chance
-            fits[kind, 4], ceiling = top, max(ceiling, top)
-            floor = max(floor, base + size * max(0.0, trials * chance - 6.5 * spread - 9))
-    cells = np.zeros((_CELLS + 1, 3))
-    chances = np.empty(_MAX_COUNTS)
-    for kind in range(len(sums)):
-        if fits[kind, 4] > floor:
-            _add_steps(fits[kind], round(sums[kind, _LINKS]), floor, ceiling, chances, cells)
-    peak, below = floor, 1.0
-    for cell in range(_CELLS, -1, -1):
-        if cells[cell, 1] > 0:
-            peak += below * cells[cell, 0] * cells[cell, 2] / cells[cell, 1]
-            below *= 1 - cells[cell, 0]
-    return peak
+    floor, ceiling = tally.floor.copy(), tally.floor.copy()
+    for kind in range(len(tally.sums)):
+        if tally.sums[kind, _LINKS] > 0.5 and tally.stages[kind] & stages:
+            lowest, highest = _reach(_fit(tally.sums[kind], growth))
+            raise_to(floor, tally.stages[kind] & stages, lowest)
+            raise_to(ceiling, tally.stages[kind] & stages, highest)
+    cells, steps = np.empty((len(floor), _CELLS + 1, 3)), np.empty(_MAX_COUNTS)
+    _gather_steps(tally, stages, growth, floor, ceiling, steps, cells)
+    for lane in range(len(floor)):
+        below = 1.0
+        for cell in range(_CELLS if ceiling[lane] > floor[lane] else -1, -1, -1):
+            if cells[lane, cell, 1] > 0:
+                floor[lane] += (
+                    below * cells[lane, cell, 0] * cells[lane, cell, 2] / cells[lane, cell, 1]
+                )
+                below *= 1 - cells[lane, cell, 0]
+    return floor
 
 
 @inner_kernel
-def _fit(sums: Floats, growth: float) -> tuple[float, float, float, float]:
+def _gather_steps(
+    tally: Tally,
+    stages: int,
+    growth: float,
+    floor: Floats,
+    ceiling: Floats,
+    steps: Floats,
+    cells: Floats,
+) -> None:
+    """A cell holds the chance that the maximum steps in it, and a weighted mean of where."""
+    for lane in range(len(floor)):
+        for cell in range((_CELLS + 1) * (ceiling[lane] > floor[lane])):
+            cells[lane, cell, 0] = cells[lane, cell, 1] = cells[lane, cell, 2] = 0.0
+    for kind in range(len(tally.sums)):
+        lanes = tally.stages[kind] & stages
+        if tally.sums[kind, _LINKS] < 0.5 or not lanes:
+            continue
+        fit, least = _fit(tally.sums[kind], growth), np.inf
+        for lane in range(len(floor)):
+            least = min(least, floor[lane]) if lanes >> lane & 1 else least
+        if _reach(fit)[1] <= least:
+            continue
+        top, count = _steps(fit, round(tally.sums[kind, _LINKS]), least, steps)
+        for lane in range(len(floor)):
+            span = ceiling[lane] - floor[lane]
+            for index in range(count if lanes >> lane & 1 and span > 0 else 0):
+                height, step = top - index * fit[1] - floor[lane], steps[index]
+                if height > 0:
+                    cell = cells[lane, min(_CELLS, int(height / span * _CELLS))]
+                    cell[0] += step * (1 - cell[0])
+                    cell[1] += step
+                    cell[2] += step * height
+
+
+@inner_kernel
+def _reach(fit: _Fit) -> tuple[float, float]:
+    """Loads below and above which a link almost never is."""
+    base, size, trials, chance = fit
+    margin = 6.5 * np.sqrt(trials * chance * (1 - chance)) + 9
+    lowest, highest = max(0.0, trials * chance - margin), min(trials + 1, trials * chance + margin)
+    return base + size * lowest, base + size * highest
+
+
+@inner_kernel
+def _fit(sums: Floats, growth: float) -> _Fit:
     """The load as base + size x Binomial(trials, chance).
 
     A wide binomial gives way to a narrower one with the same mean, variance and skew.
@@ -167,23 +230,20 @@ def _fit(sums: Floats, growth: float) -> tuple[float, float, float, float]:
 
 
 @inner_kernel
-def _add_steps(
-    fit: Floats, links: int, floor: float, ceiling: float, chances: Floats, cells: Floats
-) -> None:
-    """A cell holds the chance that the maximum steps in it, and a weighted mean of where."""
-    base, size, trials, chance = fit[0], fit[1], fit[2], fit[3]
-    lowest, counts = _binomial(trials, chance, chances)
-    for index in range(counts - 1, -1, -1):
-        height = base + size * (lowest + index) - floor
-        if height <= 0:
-            break
-        step = 1 - _power(chances[index - 1] / chances[index], links) if index else 1.0
-        cell = min(_CELLS, int(height / (ceiling - floor) * _CELLS))
-        cells[cell, 0] += step * (1 - cells[cell, 0])
-        cells[cell, 1] += step
-        cells[cell, 2] += step * height
-        if step > 1 - _ROUNDING:
-            break
+def _steps(fit: _Fit, links: int, floor: float, out: Floats) -> tuple[float, int]:
+    """From the highest load down: the chance that some link has it, given that none has more.
+
+    Returns the highest load and the number of chances written.
+    """
+    base, size, trials, chance = fit
+    lowest, counts = _binomial(trials, chance, out[::-1])
+    top, last = base + size * (lowest + counts - 1), len(out) - counts
+    for index in range(counts):
+        if top - index * size <= floor or (index and out[index - 1] > 1 - _ROUNDING):
+            return top, index
+        at = last + index
+        out[index] = 1 - _power(out[at + 1] / out[at], links) if index < counts - 1 else 1.0
+    return top, counts
 
 
 @inner_kernel

@@ -22,7 +22,7 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN
 from fabricsearch.simulate.screen.phase import Phase
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.workload.compose import step_time_s
+from fabricsearch.simulate.workload.compose import PHASES, step_times_s
 from fabricsearch.simulate.workload.costs import Floats
 
 _FAILURES_SHOWN = 5
@@ -40,8 +40,8 @@ def explain_job(
         if gpus_cut_off[switch]
     ]
     worst += [
-        SwitchFailure(_graph_node(screen, failure.nodes[0]), failure.step_s / step_s)
-        for failure in failures[:_FAILURES_SHOWN]
+        SwitchFailure(_graph_node(screen, failure.node), failure.step_s / step_s)
+        for failure in failures
     ]
     return WorkloadExplanation(step_s, _parts(screen, job), list(_bottlenecks(screen, job)), worst)
 
@@ -55,25 +55,24 @@ def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
 
 def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     """Switch the phases on one by one."""
-    times = job.phase_times(screen.pace)
-    order = "all_to_all_s", "send_forward_s", "send_backward_s"
-    steps_s = [
-        step_time_s(job.job, **{phase: times[phase] for phase in order[:n]}) for n in (0, 1, 3)
-    ]
-    steps_s.append(step_time_s(job.job, **times))
+    order = ("all_to_all_s",), ("send_forward_s", "send_backward_s"), PHASES
+    times_s = job.phase_times_s(screen.pace, 1 + len(order))
+    for case in range(len(times_s)):
+        times_s[case, [phase not in sum(order[:case], ()) for phase in PHASES]] = 0
+    steps_s = step_times_s(job.job, times_s).tolist()
     compute_s = float(np.bincount(job.job.schedule.stage, job.job.compute_s).max())
     return StepParts(compute_s, *(max(0.0, b - a) for a, b in pairwise([compute_s, *steps_s])))
 
 
 def _bottlenecks(screen: Screen, job: ScreenedJob) -> Iterator[Bottleneck]:
-    times = job.phase_times(screen.pace)
+    times = dict(zip(PHASES, job.phase_times_s(screen.pace)[0], strict=True))
     for name in get_args(PhaseName):
         if transfers := [t for t in job.transfers if t.phase == f"{name}_s"]:
-            longest = max(transfers, key=lambda t: screen.pace(t.load).load * t.gigabits.max())
+            longest = max(transfers, key=lambda t: screen.pace(t.load)[t.lane] @ t.gigabits)
             phase = screen.phase(longest.load)
             resources = list(_busiest_resources(screen, phase))
             busiest = max(resources, key=lambda each: each.load)
-            collisions = round(phase.healthy.load / busiest.load, 6)
+            collisions = round(float(phase.healthy[:-1].max()) / busiest.load, 6)
             if collisions > 1.01 and resources[-1].kind == "switch link":
                 busiest = resources[-1]
             if name == "send_backward":
@@ -110,7 +109,7 @@ def _busiest_resources(screen: Screen, phase: Phase) -> Iterator[_Busiest]:
         yield _Busiest(load * (1 - 1e-9), kind, (gpu,), gbps, equals)
     between = np.flatnonzero(np.maximum(network.tail, network.head) < graph.switches)
     if len(between):
-        moments = phase.loaded.links[screen.merged.edges_for(network)[between]]
+        moments = phase.loaded.links.sums[screen.merged.edges_for(network)[between]]
         loads = (moments[:, CERTAIN] + moments[:, MEAN]) / network.gbps[between]
         load, equals, (link,) = _peak(np.repeat(loads, network.links[between]))
         edge = np.repeat(between, network.links[between])[link]

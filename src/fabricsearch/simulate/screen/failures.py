@@ -5,11 +5,11 @@ a bound to be no worse than one that is.
 """
 
 from collections.abc import Iterator, Sequence
-from functools import cache
+from functools import cache, partial
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
-from moocore import is_nondominated
 
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.jobs import Load, ScreenedJob
@@ -21,46 +21,47 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.symmetry import Symmetries
 from fabricsearch.simulate.workload.costs import Floats
 
-_NOISE_BITS = 12
-"""Paces that differ only in this many last bits differ by rounding error."""
+_MOST_LISTED = 5
+_ALIKE = 1e-3
+"""Failures whose step times differ by less than this share are listed once."""
 _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
 
-_FIRST: Indices = np.zeros(1, np.int32)
+_HUGE = 1e30
 
 _Orbits = dict[Load, Indices]
 """For each load and node of the merged network, the lowest node that is just like it."""
 
 
 class Failure(NamedTuple):
-    """A job with any one of some nodes of the network down."""
+    """A job's step time with one node of the network down."""
 
     step_s: float
-    nodes: tuple[int, ...]
-    paces: dict[Load, Pace]
+    node: int
 
 
-def worst_failures(
-    screen: Screen, jobs: Sequence[ScreenedJob], every_leaf: bool = False
-) -> list[list[Failure]]:
-    """For each job, unlike failures with the worst first. No switch may cut GPUs off.
-
-    Unless `every_leaf` is asked for, a leaf is left out if another is as bad in every phase.
-    """
-    loads = list(dict.fromkeys(load for job in jobs for load in job.loads))
+def worst_failures(screen: Screen, jobs: Sequence[ScreenedJob]) -> list[list[Failure]]:
+    """For each job, a few unlike failures with the worst first. No switch may cut GPUs off."""
+    network, loads = screen.fabric.network, dict.fromkeys(k for job in jobs for k in job.loads)
     symmetries = Symmetries(screen.fabric.ports, screen.servers.class_of, screen.merged)
     orbits = {load: symmetries.orbits(load.rotations) for load in loads}
     paces = _leaf_paces(screen, orbits) if loads else {}
-    found = [list(_unlike_leaves(job, paces, every_leaf)) for job in jobs]
-    if loads and screen.fabric.graph.switches > screen.fabric.network.leaves:
+    found = [_leaf_failures(job, orbits, paces) for job in jobs]
+    if loads and screen.fabric.graph.switches > network.leaves:
         uppers = _UpperSwitches(screen, orbits)
-        limits_s = [max(failure.step_s for failure in failures) for failures in found]
+        limits_s = [max(failures).step_s for failures in found]
         suspects = uppers.set_apart(list(map(uppers.suspects, jobs, limits_s)))
-        for failures, worse in zip(
-            found, map(uppers.worse_than, jobs, limits_s, suspects), strict=True
-        ):
-            failures += worse
-    return [sorted(failures, key=lambda f: (-f.step_s, f.nodes)) for failures in found]
+        for job, limit_s, places, failures in zip(jobs, limits_s, suspects, found, strict=True):
+            failures += uppers.simulated(job, limit_s, places)
+    return [list(islice(_unlike(failures), _MOST_LISTED)) for failures in found]
+
+
+def _unlike(failures: list[Failure]) -> Iterator[Failure]:
+    last_s = np.inf
+    for failure in sorted(failures, key=lambda each: (-each.step_s, each.node)):
+        if failure.step_s < last_s * (1 - _ALIKE):
+            last_s = failure.step_s
+            yield failure
 
 
 def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
@@ -75,17 +76,13 @@ def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
     }
 
 
-def _unlike_leaves(job: ScreenedJob, paces: dict[Load, Floats], every: bool) -> Iterator[Failure]:
-    if not job.loads:
-        yield Failure(job.step_s(lambda _: Pace(0, 0)), (0,), {})
-        return
-    table = np.hstack([paces[load] for load in job.loads])
-    kind, example = number_keys(row_keys((table.view(np.int64) >> _NOISE_BITS).view(np.int32)))
-    worth_it = every | is_nondominated(table[example], maximise=True)
-    for leaf in example[worth_it].tolist():
-        failed = {load: Pace(*paces[load][leaf]) for load in job.loads}
-        alike = np.flatnonzero(kind == kind[leaf]).tolist()
-        yield Failure(job.step_s(failed.__getitem__), tuple(alike), failed)
+def _leaf_failures(job: ScreenedJob, orbits: _Orbits, paces: dict[Load, Floats]) -> list[Failure]:
+    leaves = np.zeros(1, np.int32)
+    if job.loads:
+        like = np.stack([orbits[load][: len(paces[load])] for load in job.loads], axis=1)
+        leaves = number_keys(row_keys(like))[1]
+    steps_s = job.steps_s(lambda load: paces[load][leaves], len(leaves))
+    return list(map(Failure, steps_s.tolist(), leaves.tolist()))
 
 
 class _UpperSwitches:
@@ -105,12 +102,12 @@ class _UpperSwitches:
         like = np.stack([np.where(all_twins, o[cells], -nodes) for o in orbits.values()], axis=1)
         unlike = number_keys(row_keys(like))[1]
         self._nodes, self._all_twins = nodes[unlike], all_twins[unlike]
-        self._like = dict(zip(orbits, like[unlike].T.tolist(), strict=True))
+        self._like = dict(zip(orbits, like[unlike].T, strict=True))
         paths = shortest_paths(network, screen.distance[example[:leaves]].T[merged.cell_of])
         growth = load_growth(paths, self._nodes)
         self._growth = np.ceil(growth * _GROWTH_STEPS) / _GROWTH_STEPS
-        self._bound = cache(lambda load, factor: screen.phase(load).bound(factor))
-        self._paces: dict[tuple[Load, int], Pace] = {}
+        self._bound = cache(lambda factor, load: screen.phase(load).bound(factor))
+        self._paces: dict[Load, dict[int, Pace]] = {load: {} for load in orbits}
 
     def suspects(self, job: ScreenedJob, limit_s: float) -> Indices:
         """The places of those whose growth may take a job's step past a limit, by bisection."""
@@ -118,7 +115,7 @@ class _UpperSwitches:
         low, high = 0, len(factors)
         while high - low > 1:
             middle = (low + high) // 2
-            harmless = job.step_s(self._bounds(job, factors[middle]).__getitem__) <= limit_s
+            harmless = job.step_s(partial(self._bound, factors[middle])) <= limit_s
             low, high = (middle, high) if harmless else (low, middle)
         return np.flatnonzero(self._growth > factors[low]).astype(np.int32)
 
@@ -132,29 +129,43 @@ class _UpperSwitches:
         self._apart = self._screen.with_apart(self._nodes[places])
         return (np.intersect1d(of_job, places) for of_job in suspects)
 
-    def worse_than(self, job: ScreenedJob, limit_s: float, places: Indices) -> Iterator[Failure]:
-        """Simulate one load after another, until the bounds on the rest clear the switch."""
-        step_s = cache(lambda paces: job.step_s(dict(paces).__getitem__))
-        loads = sorted(job.loads, key=lambda load: -job.sensitivity_s(self._screen.pace, load))
-        for place in places[np.argsort(-self._growth[places], kind="stable")].tolist():
-            paces = self._bounds(job, self._growth[place])
-            for load in loads:
-                if len(paces) == len(loads) and step_s(tuple(paces.items())) <= limit_s:
-                    break
-                paces[load] = self._pace(load, place)
-            if (failed_s := step_s(tuple(paces.items()))) > limit_s:
-                limit_s = failed_s
-                yield Failure(failed_s, (int(self._nodes[place]),), paces)
+    def simulated(self, job: ScreenedJob, limit_s: float, places: Indices) -> list[Failure]:
+        """Simulate the most exposed load first, and the next only where bounds leave a doubt."""
+        if not len(places):
+            return []
+        factors, level = np.unique(self._growth[places], return_inverse=True)
+        paces = {
+            load: np.stack([self._bound_or_worst(factor, load) for factor in factors])[level]
+            for load in job.loads
+        }
+        for load in sorted(job.loads, key=partial(self._step_without_s, job)):
+            paces[load] = self._paces_of(load, places)
+            steps_s = job.steps_s(paces.__getitem__, len(places))
+            doubtful = steps_s > limit_s
+            places, paces = places[doubtful], {k: rows[doubtful] for k, rows in paces.items()}
+            if not len(places):
+                return []
+        return list(map(Failure, steps_s[doubtful].tolist(), self._nodes[places].tolist()))
 
-    def _bounds(self, job: ScreenedJob, growth: float) -> dict[Load, Pace]:
-        return {load: self._bound(load, growth) for load in job.loads if growth < np.inf}
+    def _bound_or_worst(self, growth: float, load: Load) -> Pace:
+        return self._bound(growth, load) if growth < np.inf else self._screen.pace(load) + _HUGE
 
-    def _pace(self, load: Load, place: int) -> Pace:
-        key = load, self._like[load][place]
-        if key not in self._paces:
-            paces = self._apart.paces_without(self._nodes[place : place + 1], {load: _FIRST})
-            self._paces[key] = Pace(*paces[load][0])
-        return self._paces[key]
+    def _step_without_s(self, job: ScreenedJob, load: Load) -> float:
+        return job.step_s(lambda other: self._screen.pace(other) * (other is not load))
+
+    def _paces_of(self, load: Load, places: Indices) -> Floats:
+        known, like = self._paces[load], self._like[load][places].tolist()
+        missing = {
+            alike: place for alike, place in zip(like, places, strict=True) if alike not in known
+        }
+        if missing:
+            nodes, all_of_them = (
+                self._nodes[[*missing.values()]],
+                np.arange(len(missing), dtype=np.int32),
+            )
+            paces = self._apart.paces_without(nodes, {load: all_of_them})[load]
+            known.update(zip(missing, paces, strict=True))
+        return np.stack([known[alike] for alike in like])
 
 
 def _remainder_keys(merged: Merged, twins: Merged, nodes: Indices) -> list[int]:

@@ -1,19 +1,23 @@
 """When GPUs forward, a port carries its GPU's own traffic and that of others."""
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.routing.network import NONE, Network
+from fabricsearch.simulate.routing.network import NONE, Indices, Network
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN, first_edge
 from fabricsearch.simulate.screen.rows import Rows, row_for
+from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
 
 @kernel
-def join_forwarded(network: Network, ports: Ports, servers: Rows, links: Rows) -> None:
+def join_forwarded(
+    network: Network, ports: Ports, stages: Stages, servers: Rows, links: Rows
+) -> None:
     """Add to servers what their GPUs forward, and to GPUs' edges their own traffic."""
     own = servers.sums[: servers.used[0]].copy()
     _charge_servers(network, ports, servers, links)
     _charge_edges(network, ports, servers, own, links)
+    _mark_edges(network, ports.gpus_per_server, stages.masks, links)
 
 
 @inner_kernel
@@ -44,3 +48,12 @@ def _charge_edges(network: Network, ports: Ports, servers: Rows, own: Floats, li
                     while network.gbps[edge] != ports.gbps[gpu, port]:
                         edge += 1
                     links.sums[row_for(links, edge), CERTAIN] += load / network.links[edge]
+
+
+@inner_kernel
+def _mark_edges(network: Network, gpus_per_server: int, masks: Indices, links: Rows) -> None:
+    for row in range(links.used[0]):
+        tail, head = network.tail[links.items[row]], network.head[links.items[row]]
+        gpu = max(tail, head) - network.node_of[0]
+        if gpu >= 0:
+            links.stages[row] |= masks[gpu // gpus_per_server, int(head > tail)]

@@ -1,7 +1,6 @@
 """A campaign's jobs as the screen uses them. Jobs that have the same traffic share its pattern."""
 
 import hashlib
-from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple
@@ -9,10 +8,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.pattern import Pattern, make_pattern
 from fabricsearch.simulate.screen.phase import Pace
+from fabricsearch.simulate.screen.stages import Stages, lane_of_stage, stages_of
 from fabricsearch.simulate.screen.symmetry import Rotation, rotations_of
-from fabricsearch.simulate.workload.compose import step_time_s
+from fabricsearch.simulate.workload.compose import PHASES, step_times_s
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
@@ -23,26 +24,28 @@ _GIGABITS_PER_BYTE = 8e-9
 class Load:
     """Traffic to be routed. Each message is `flows` hashed flows, or sprayed if that is 0."""
 
-    def __init__(self, pattern: Pattern, flows: int, campaign: Campaign) -> None:
-        self.pattern, self.flows, self._cluster = pattern, flows, campaign.cluster
+    def __init__(self, pattern: Pattern, stages: Stages, flows: int, gpus_per_server: int) -> None:
+        self.pattern, self.stages, self.flows = pattern, stages, flows
+        self._gpus_per_server = gpus_per_server
 
     @cached_property
     def rotations(self) -> list[Rotation]:
         """Those that leave the traffic as it is."""
-        size = self._cluster.gpus_per_server
-        return rotations_of(self.pattern, self._cluster.gpus // size, size)
+        return rotations_of(self.pattern, self.stages, self._gpus_per_server)
 
 
 class Transfer(NamedTuple):
-    """One load's part in one of a job's phases."""
+    """One load's part in one of a job's phases. The arrays are indexed by stage."""
 
     phase: str
-    """An argument of `step_time_s`."""
+    """One of `PHASES`."""
     load: Load
+    lane: Indices
+    """Whose pace the stage has."""
     gigabits: Floats
-    """For each stage, in all the messages between two GPUs."""
+    """In all the messages between two GPUs."""
     latency_s: Floats
-    """For each stage, what each link of the longest route adds to those messages."""
+    """What each link of the longest route adds to those messages."""
 
 
 class ScreenedJob(NamedTuple):
@@ -56,22 +59,23 @@ class ScreenedJob(NamedTuple):
         """Each one once."""
         return list(dict.fromkeys(transfer.load for transfer in self.transfers))
 
-    def phase_times(self, pace_of: Callable[[Load], Pace]) -> dict[str, Floats]:
-        """Every stage is charged the pace of the slowest, for its own bytes."""
-        times_s: dict[str, Floats] = defaultdict(lambda: np.zeros(self.job.workload.parallel.pp))
-        for phase, load, gigabits, latency_s in self.transfers:
+    def phase_times_s(self, pace_of: Callable[[Load], Pace], cases: int = 1) -> Floats:
+        """Indexed by case, `PHASES` and stage. A load has one pace, or a row for each case."""
+        times_s = np.zeros((cases, len(PHASES), self.job.workload.parallel.pp))
+        for phase, load, lane, gigabits, latency_s in self.transfers:
             pace = pace_of(load)
-            times_s[phase] += pace.load * gigabits + pace.links * latency_s
+            times_s[:, PHASES.index(phase)] += (
+                pace[..., lane] * gigabits + pace[..., -1:] * latency_s
+            )
         return times_s
 
-    def step_s(self, pace_of: Callable[[Load], Pace]) -> float:
-        """The step's time. It never falls when a pace's load or links rise."""
-        return step_time_s(self.job, **self.phase_times(pace_of))
+    def steps_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
+        """The step's time in each case. It never falls when any part of a pace rises."""
+        return step_times_s(self.job, self.phase_times_s(pace_of, cases))
 
-    def sensitivity_s(self, pace_of: Callable[[Load], Pace], load: Load) -> float:
-        """The step's time if one load alone were a tenth slower."""
-        slower = pace_of(load)._replace(load=1.1 * pace_of(load).load)
-        return self.step_s(lambda other: slower if other is load else pace_of(other))
+    def step_s(self, pace_of: Callable[[Load], Pace]) -> float:
+        """The step's time in one case."""
+        return float(self.steps_s(pace_of, 1)[0])
 
 
 class Loads:
@@ -79,7 +83,7 @@ class Loads:
 
     def __init__(self, campaign: Campaign) -> None:
         self._campaign = campaign
-        self._known: dict[tuple[bytes, int], Load] = {}
+        self._known: dict[bytes, Load] = {}
 
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads. Backward sends mirror forward ones, at their pace."""
@@ -95,8 +99,11 @@ class Loads:
             gigabits = np.zeros(job.workload.parallel.pp)
             gigabits[traffic.stage] = traffic.message_bytes * steps * _GIGABITS_PER_BYTE
             latency_s = (gigabits > 0) * (steps * self._campaign.cluster.hop_latency_us * 1e-6)
-            routed = job.send_forward if traffic is job.send_backward else traffic
-            transfers.append(Transfer(phase, self._load(job, (routed, 1.0)), gigabits, latency_s))
+            lane = lane_of_stage(len(gigabits))
+            if traffic is job.send_backward:
+                traffic, lane = job.send_forward, np.roll(lane, 1)
+            load = self._load(job, (traffic, 1.0))
+            transfers.append(Transfer(phase, load, lane, gigabits, latency_s))
         if job.all_reduce and job.workload.dp_overlap:
             transfers.append(self._overlapped(job))
         return ScreenedJob(job, transfers)
@@ -111,17 +118,19 @@ class Loads:
         most_bytes = max(size_bytes for _, size_bytes in parts)
         load = self._load(job, *((traffic, size / most_bytes) for traffic, size in parts))
         gigabits = np.full(workload.parallel.pp, most_bytes * _GIGABITS_PER_BYTE)
-        return Transfer("overlapped_s", load, gigabits, np.zeros(len(gigabits)))
+        return Transfer(
+            "overlapped_s", load, lane_of_stage(len(gigabits)), gigabits, np.zeros(len(gigabits))
+        )
 
     def _load(self, job: Job, *parts: tuple[Traffic, float]) -> Load:
-        campaign = self._campaign
-        flows = job.workload.flows_per_pair if campaign.routing == "ecmp" else 0
-        digest = hashlib.sha256()
+        cluster, stages = self._campaign.cluster, job.workload.parallel.pp
+        flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
+        digest = hashlib.sha256(b"%d %d" % (flows, stages))
         for traffic, size in parts:
-            rows = np.hstack([traffic.senders, traffic.receivers])
+            rows = np.column_stack([traffic.senders, traffic.receivers, traffic.stage])
             digest.update(repr((rows.shape, size)).encode() + rows[rows[:, 0].argsort()].tobytes())
-        key = digest.digest(), flows
-        if key not in self._known:
-            pattern = make_pattern(parts, campaign.cluster.gpus_per_server)
-            self._known[key] = Load(pattern, flows, campaign)
+        if (key := digest.digest()) not in self._known:
+            pattern = make_pattern(parts, cluster.gpus_per_server)
+            masks = stages_of((traffic for traffic, _ in parts), stages, cluster)
+            self._known[key] = Load(pattern, masks, flows, cluster.gpus_per_server)
         return self._known[key]

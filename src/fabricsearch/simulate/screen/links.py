@@ -32,6 +32,8 @@ class _Front(NamedTuple):
 
     held: Floats
     """By node: the four sums, then that of w^2 over the flows that have had no choice."""
+    stages: Indices
+    """By node: a mask of the stages whose traffic it holds."""
     waiting: Indices
     """By distance: 1 + a node there that holds traffic, or 0."""
     behind: Indices
@@ -48,7 +50,7 @@ def spread(
     Node u stands for `merged[u]` switches that carry equal loads.
     """
     nodes = distance.shape[1]
-    lists = np.zeros(nodes + 1, np.int32), np.zeros(nodes, np.int32)
+    lists = np.zeros(nodes, np.int32), np.zeros(nodes + 1, np.int32), np.zeros(nodes, np.int32)
     front = _Front(np.zeros((nodes, 5)), *lists, np.empty(len(network.head), np.int32))
     _spread(
         network, merged, distance, demand, group_by(demand.target, network.leaves), front, loads
@@ -66,7 +68,7 @@ def _spread(
     loads: Rows,
 ) -> None:
     """All traffic to one leaf moves together, from the farthest nodes first."""
-    held, waiting, behind, hops = front
+    held, stages, waiting, behind, hops = front
     for leaf in range(network.leaves):
         away, farthest = distance[leaf], 0
         for row in by_target.members[by_target.first[leaf] : by_target.first[leaf + 1]]:
@@ -76,19 +78,20 @@ def _spread(
                     behind[node], waiting[away[node]] = waiting[away[node]] + 1, node + 1
                 held[node, CERTAIN] += demand.sizes[row, 0]
                 held[node, _CERTAIN_SQUARE] += demand.sizes[row, 1]
+                stages[node] |= demand.stages[row]
                 farthest = max(farthest, away[node])
         for length in range(farthest, 0, -1):
             while waiting[length]:
                 node = waiting[length] - 1
                 waiting[length], behind[node] = behind[node] - 1, 0
                 count = _next_hops(network, away, node, leaf, hops)
-                _pass_on(network, merged[node], node, hops, count, held, loads)
+                _pass_on(network, merged[node], node, count, front, loads)
                 for index in range(count if length > 1 else 0):
                     below = network.head[hops[index]]
                     if not behind[below]:
                         behind[below], waiting[length - 1] = waiting[length - 1] + 1, below + 1
         for column in range(5 if farthest else 0):
-            held[leaf, column] = 0.0
+            held[leaf, column], stages[leaf] = 0.0, 0
 
 
 @inner_kernel
@@ -119,8 +122,10 @@ def _next_hops(network: Network, away: Distances, node: int, leaf: int, hops: In
 
 @inner_kernel
 def _pass_on(
-    network: Network, merged: int, node: int, hops: Indices, count: int, held: Floats, loads: Rows
+    network: Network, merged: int, node: int, count: int, front: _Front, loads: Rows
 ) -> None:
+    held, hops = front.held, front.hops
+    stages, front.stages[node] = front.stages[node], 0
     certain, certain_square = held[node, CERTAIN], held[node, _CERTAIN_SQUARE]
     mean, square, squared_mean = held[node, MEAN], held[node, SQUARE], held[node, SQUARED_MEAN]
     for column in range(5):
@@ -140,7 +145,9 @@ def _pass_on(
         edge = hops[index]
         share, links = network.gbps[edge] * share_per_gbps, float(network.links[edge])
         crossing = mean * share, square * share, squared_mean * merged * share * share
-        on_link, below = loads.sums[row_for(loads, edge)], held[network.head[edge]]
+        row, below = row_for(loads, edge), network.head[edge]
+        loads.stages[row] |= stages
+        front.stages[below] |= stages
         for column in range(3):
-            on_link[MEAN + column] += crossing[column]
-            below[MEAN + column] += crossing[column] * links
+            loads.sums[row, MEAN + column] += crossing[column]
+            held[below, MEAN + column] += crossing[column] * links

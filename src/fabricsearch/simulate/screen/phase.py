@@ -4,14 +4,27 @@ When each flow's max-min weight is its size, the first link to fill is the one w
 Gbps. Its flows are the slowest and keep it full until they end together, so that ratio is the time.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inline_kernel, kernel
+from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Indices, Network
-from fabricsearch.simulate.screen.access import Demand, access_loads, busiest_access
-from fabricsearch.simulate.screen.collisions import Tally, expected_peak, no_tally, retallied
+from fabricsearch.simulate.screen.access import (
+    Demand,
+    access_loads,
+    add_server_peaks,
+    first_demands,
+    room_for_demand,
+)
+from fabricsearch.simulate.screen.collisions import (
+    Links,
+    Tally,
+    expected_peaks,
+    no_tally,
+    retallied,
+)
 from fabricsearch.simulate.screen.forwarding import join_forwarded
 from fabricsearch.simulate.screen.links import MOMENTS, spread
 from fabricsearch.simulate.screen.outage import Detours, Outage, set_outage
@@ -20,14 +33,9 @@ from fabricsearch.simulate.screen.rows import Rows, add_table, no_rows
 from fabricsearch.simulate.screen.servers import disturbed_pairs
 from fabricsearch.simulate.workload.costs import Floats
 
-
-class Pace(NamedTuple):
-    """A pattern's time, for messages of any size."""
-
-    load: float
-    """Messages for each Gbps of the busiest resource."""
-    links: int
-    """On the longest route."""
+Pace = Floats
+"""For each stage's lane, the messages for each Gbps of its busiest resource; then the links on the
+longest route. It gives a pattern's time for messages of any size."""
 
 
 class Core(NamedTuple):
@@ -47,12 +55,9 @@ class Loaded(NamedTuple):
 
     servers: Floats
     """Rows as in `Plans`, filled in for the proxies."""
-    links: Floats
-    """A row for each edge, as in `spread`."""
+    links: Links
     demand: Demand
     tally: Tally
-    access_load: float
-    """The highest load a Gbps in any server."""
 
 
 class Phase:
@@ -67,22 +72,35 @@ class Phase:
         links = no_rows(len(core.network.head), MOMENTS)
         spread(core.network, core.merged, distance, demand, links)
         if wired.ports.forwarding:
-            join_forwarded(core.network, wired.ports, servers, links)
-        unloaded = np.zeros(links.sums.shape)
-        tally = retallied(no_tally(), core.network, core.leaf_gbps, unloaded, links, flows)
-        access_load = busiest_access(wired.ports, servers, core.host_gbps, core.scale_up_gbps)
-        self.loaded = Loaded(servers.dense(), links.dense(), demand, tally, access_load)
-        load = expected_peak(tally.sums, max(tally.floor, access_load), 1.0)
-        self.healthy = Pace(load, int(self.needs[LONGEST]))
+            join_forwarded(core.network, wired.ports, wired.stages, servers, links)
+        loaded = Links(np.zeros(links.sums.shape), np.zeros(len(links.sums), np.int32))
+        tally, stages = retallied(
+            no_tally(wired.stages.lanes), core.network, core.leaf_gbps, loaded, links, flows
+        )
+        self._link_floor = tally.floor.copy()
+        add_server_peaks(
+            wired.ports, wired.stages, servers, core.host_gbps, core.scale_up_gbps, tally.floor
+        )
+        self.healthy: Pace = np.append(expected_peaks(tally, stages, 1.0), self.needs[LONGEST])
+        self._parts = servers, links, demand, tally
+
+    @cached_property
+    def loaded(self) -> Loaded:
+        """Its loads, in tables that failures can look up."""
+        servers, links, demand, tally = self._parts
+        stages = np.append(np.int32(0), links.stages)[links.row_of]
+        return Loaded(servers.dense(), Links(links.dense(), stages), demand, tally)
 
     def bound(self, growth: float) -> Pace:
         """The most that it can take if loads between switches grow by at most this factor."""
+        tally, pace = self.loaded.tally, self.healthy.copy()
         if self.wired.ports.forwarding:
-            return self.healthy._replace(load=growth * self.healthy.load)
-        tally = self.loaded.tally
-        floor = max(self.loaded.access_load, tally.floor * (1.0 if self._flows else growth))
-        load = expected_peak(tally.sums, floor, growth)
-        return self.healthy._replace(load=max(load, self.healthy.load))
+            pace[:-1] *= growth
+            return pace
+        if not self._flows:
+            tally = tally._replace(floor=np.maximum(tally.floor, growth * self._link_floor))
+        pace[:-1] = np.maximum(pace[:-1], expected_peaks(tally, -1, growth))
+        return pace
 
     def during(self, failures: Detours, chosen: Indices, spare: Outage) -> Floats:
         """A row for each of the `chosen` failures: its pace, which is never better than healthy."""
@@ -102,12 +120,14 @@ def _failed_paces(
     chosen: Indices,
     spare: Outage,
 ) -> Floats:
-    paces = np.empty((len(chosen), 2))
+    paces = np.empty((len(chosen), wired.stages.lanes + 1))
     for row, index in enumerate(chosen):
         outage = Outage(failures.nodes[index] + 0, spare.before, spare.after, spare.stretched)
         changes = failures.changes[failures.first[index] : failures.first[index + 1]]
         set_outage(outage, changes, True)
-        paces[row, 0], paces[row, 1] = _failed_pace(wired, core, healthy, plans, outage, flows)
+        peaks, paces[row, -1] = _failed_pace(wired, core, healthy, plans, outage, flows)
+        for lane, peak in enumerate(peaks):
+            paces[row, lane] = peak
         set_outage(outage, changes, False)
     return paces
 
@@ -115,41 +135,50 @@ def _failed_paces(
 @inline_kernel
 def _failed_pace(
     wired: Wired, core: Core, healthy: Loaded, plans: Plans, outage: Outage, flows: int
-) -> tuple[float, int]:
+) -> tuple[Floats, int]:
     chosen, keys = disturbed_pairs(wired.servers, wired.pairs, outage)
     servers, change, needs = access_loads(wired, plans, chosen, keys, outage)
     links = _link_changes(core, healthy.demand, change, outage)
     if wired.ports.forwarding:
-        join_forwarded(core.network, wired.ports, servers, links)
+        join_forwarded(core.network, wired.ports, wired.stages, servers, links)
+    tally, stages = retallied(
+        healthy.tally, core.network, core.leaf_gbps, healthy.links, links, flows
+    )
     add_table(servers, healthy.servers)
-    add_table(links, healthy.links)
-    tally = retallied(healthy.tally, core.network, core.leaf_gbps, healthy.links, links, flows)
-    access_load = busiest_access(wired.ports, servers, core.host_gbps, core.scale_up_gbps)
-    floor = max(tally.floor, access_load, healthy.access_load)
-    return expected_peak(tally.sums, floor, 1.0), needs[LONGEST]
+    add_server_peaks(
+        wired.ports, wired.stages, servers, core.host_gbps, core.scale_up_gbps, tally.floor
+    )
+    for lane, floor in enumerate(tally.floor):
+        stages |= (floor > healthy.tally.floor[lane]) << lane
+    return expected_peaks(tally, stages, 1.0), needs[LONGEST]
 
 
 @inline_kernel
 def _link_changes(core: Core, healthy: Demand, change: Demand, outage: Outage) -> Rows:
     """Move the demand that has the failed node on a path. Other paths are as they were."""
     before, node = outage.before, outage.node
-    room = len(healthy.source) + len(change.source)
-    source, target = np.empty(room, np.int32), np.empty(room, np.int32)
-    sizes, count = np.empty((room, 2)), 0
+    moved, count = room_for_demand(len(healthy.source) + len(change.source)), 0
     for row in range(len(healthy.source)):
         start, end = healthy.source[row], healthy.target[row]
         if before[start, node] + before[end, node] == before[start, end]:
-            source[count], target[count] = start, end
-            sizes[count, 0], sizes[count, 1] = -healthy.sizes[row, 0], -healthy.sizes[row, 1]
+            _copy_demand(healthy, row, -1.0, moved, count)
             count += 1
     links = no_rows(len(core.network.head), MOMENTS)
-    spread(core.network, core.merged, before, Demand(source[:count], target[:count], sizes), links)
+    spread(core.network, core.merged, before, first_demands(moved, count), links)
     for row in range(count):
-        sizes[row, 0], sizes[row, 1] = -sizes[row, 0], -sizes[row, 1]
+        _copy_demand(moved, row, -1.0, moved, row)
     for row in range(len(change.source)):
-        source[count], target[count] = change.source[row], change.target[row]
-        sizes[count, 0], sizes[count, 1] = change.sizes[row, 0], change.sizes[row, 1]
-        count += 1
-    moved = Demand(source[:count], target[:count], sizes)
+        _copy_demand(change, row, 1.0, moved, count + row)
+    moved = first_demands(moved, count + len(change.source))
     spread(core.network, core.merged, outage.after, moved, links)
     return links
+
+
+@inner_kernel
+def _copy_demand(old: Demand, row: int, sign: float, new: Demand, to: int) -> None:
+    new.source[to], new.target[to], new.stages[to] = (
+        old.source[row],
+        old.target[row],
+        old.stages[row],
+    )
+    new.sizes[to, 0], new.sizes[to, 1] = sign * old.sizes[row, 0], sign * old.sizes[row, 1]

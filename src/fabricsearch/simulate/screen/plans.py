@@ -10,6 +10,7 @@ from fabricsearch.simulate.routing.ports import Ports, choose_gpus, gpu_distance
 from fabricsearch.simulate.screen.keys import Keys
 from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.servers import Pairs, Servers
+from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
 LONGEST, RELAYED, INDIRECT = range(3)
@@ -24,6 +25,7 @@ class Wired(NamedTuple):
     ports: Ports
     servers: Servers
     pattern: Pattern
+    stages: Stages
     pairs: Pairs
 
 
@@ -54,7 +56,7 @@ def add_exchange(
     wired: Wired, distance: Distances, exchange: int, sign: float, plans: Plans, slot: int
 ) -> None:
     """Add `sign` times one exchange to a plan."""
-    ports, servers, pattern, _ = wired
+    ports, servers, pattern = wired.ports, wired.servers, wired.pattern
     gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
     scale_out, scale_in, port_in = gpus * count, gpus * (count + 1), gpus * (count + 2)
     source, target = pattern.source[exchange], pattern.target[exchange]

@@ -16,6 +16,8 @@ class Rows(NamedTuple):
     row_of: Indices
     """For each item, 1 + its row, or 0."""
     items: Indices
+    stages: Indices
+    """For each row, a mask of the stages that use its item."""
     sums: Floats
 
     def dense(self) -> Floats:
@@ -29,7 +31,8 @@ class Rows(NamedTuple):
 def no_rows(items: int, width: int) -> Rows:
     """An empty table."""
     used, row_of = np.zeros(1, np.int32), np.zeros(items, np.int32)
-    return Rows(used, row_of, np.empty(items, np.int32), np.empty((items, width)))
+    columns = np.empty(items, np.int32), np.empty(items, np.int32), np.empty((items, width))
+    return Rows(used, row_of, *columns)
 
 
 @inner_kernel
@@ -38,6 +41,7 @@ def row_for(rows: Rows, item: int) -> int:
     if not rows.row_of[item]:
         row = rows.used[0]
         rows.items[row], rows.row_of[item], rows.used[0] = item, row + 1, row + 1
+        rows.stages[row] = 0
         for column in range(rows.sums.shape[1]):
             rows.sums[row, column] = 0.0
     return int(rows.row_of[item] - 1)

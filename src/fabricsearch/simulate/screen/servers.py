@@ -7,9 +7,10 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, packed, row_keys
+from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, row_keys
 from fabricsearch.simulate.screen.outage import Outage
 from fabricsearch.simulate.screen.pattern import Pattern
+from fabricsearch.simulate.screen.stages import Stages
 
 
 class Servers(NamedTuple):
@@ -28,7 +29,7 @@ class Servers(NamedTuple):
 
 
 class Pairs(NamedTuple):
-    """Exchanges that have the same source class, target class and motif.
+    """Exchanges that have the same source class, target class, motif and stages.
 
     Servers of one class that take the same parts in the same pairs have the same loads, whatever
     fails. Only the first of them, their proxy, is followed.
@@ -36,6 +37,7 @@ class Pairs(NamedTuple):
 
     source: Indices
     target: Indices
+    stages: Indices
     example: Indices
     """One of its exchanges."""
     exchanges: Indices
@@ -73,17 +75,30 @@ def _list_leaves(leaf: Indices, leaves: int) -> tuple[Indices, Indices, Indices]
     return count, listed, place
 
 
-def class_pairs(pattern: Pattern, servers: Servers, distance: Distances, alone: bool) -> Pairs:
+def class_pairs(
+    pattern: Pattern, stages: Stages, servers: Servers, distance: Distances, alone: bool
+) -> Pairs:
     """Sort a pattern's exchanges into pairs of classes. With `alone`, every server is a proxy."""
-    source, target = servers.class_of[pattern.source], servers.class_of[pattern.target]
-    pair_of, example = number_keys(packed(pattern.motif, source, target))
-    source, target = source[example], target[example]
+    pair_of, example = number_keys(_pair_keys(pattern, stages.masks, servers.class_of))
+    source, target = pattern.source[example], pattern.target[example]
+    masks = stages.masks[source, 0] & stages.masks[target, 1]
+    source, target = servers.class_of[source], servers.class_of[target]
     signature = _signatures(servers, distance, source, target, pattern.motif[example])
     start = np.arange(len(servers.class_of)) if alone else servers.class_of.astype(np.int64)
     number, first = number_keys(_parts_taken(pattern, pair_of, start))
     proxies = _proxies(pattern, pair_of, len(example), first[number])
     exchanges = np.bincount(pair_of).astype(np.int32)
-    return Pairs(source, target, example, exchanges, signature, first[number], proxies)
+    return Pairs(source, target, masks, example, exchanges, signature, first[number], proxies)
+
+
+@kernel
+def _pair_keys(pattern: Pattern, masks: Indices, class_of: Indices) -> Keys:
+    keys = np.empty(len(pattern.source), np.int64)
+    for exchange in range(len(keys)):
+        source, target = pattern.source[exchange], pattern.target[exchange]
+        kind = pattern.motif[exchange] << 32 | masks[source, 0] & masks[target, 1]
+        keys[exchange] = mix(kind, class_of[source] << 32 | class_of[target])
+    return keys
 
 
 @kernel

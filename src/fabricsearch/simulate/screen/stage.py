@@ -7,7 +7,6 @@ import numpy as np
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import NONE, Indices, distances
-from fabricsearch.simulate.routing.ports import host_gbps
 from fabricsearch.simulate.screen.jobs import Load
 from fabricsearch.simulate.screen.merging import merge_alike
 from fabricsearch.simulate.screen.outage import Outage, Paths, detours, shortest_paths
@@ -32,10 +31,10 @@ class Screen:
         self.servers = server_classes(fabric.ports, network.leaves)
         capacity_gbps = network.gbps.astype(np.float64) * network.links
         leaf_gbps = np.bincount(network.head, capacity_gbps, network.leaves).astype(np.float64)
-        server_gbps = float(host_gbps(fabric.ports, cluster)), float(cluster.scale_up_gbps)
+        can_bind = cluster.host_gbps < fabric.ports.gbps.sum(axis=1).max()
+        server_gbps = float(cluster.host_gbps if can_bind else np.inf), float(cluster.scale_up_gbps)
         self._core = Core(network, self.merged.sizes, leaf_gbps, *server_gbps)
         self._phases: dict[Load, Phase] = {}
-        self._paces: dict[Load, Pace] = {}
 
     def phase(self, load: Load) -> Phase:
         """A load's phase, which is kept so that switches can be failed under it."""
@@ -45,9 +44,7 @@ class Screen:
 
     def pace(self, load: Load) -> Pace:
         """A load's pace with every switch up."""
-        if load not in self._paces:
-            self._paces[load] = (self._phases.get(load) or self._new_phase(load)).healthy
-        return self._paces[load]
+        return self.phase(load).healthy
 
     def paces_without(self, nodes: Indices, wanted: dict[Load, Indices]) -> dict[Load, Floats]:
         """Each load's paces with one node down, for the places in `nodes` that it wants.
@@ -65,8 +62,10 @@ class Screen:
 
     def _new_phase(self, load: Load) -> Phase:
         ports = self.fabric.ports
-        pairs = class_pairs(load.pattern, self.servers, self.distance, alone=ports.forwarding)
-        wired = Wired(ports, self.servers, load.pattern, pairs)
+        pairs = class_pairs(
+            load.pattern, load.stages, self.servers, self.distance, alone=ports.forwarding
+        )
+        wired = Wired(ports, self.servers, load.pattern, load.stages, pairs)
         return Phase(wired, self._core, self.distance, load.flows)
 
     @cached_property

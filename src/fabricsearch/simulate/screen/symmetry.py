@@ -11,9 +11,10 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import Keys, mix, number_keys
+from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, row_keys
 from fabricsearch.simulate.screen.merging import Merged, link_keys, refined
 from fabricsearch.simulate.screen.pattern import Pattern
+from fabricsearch.simulate.screen.stages import Stages
 
 _MAX_GUESSES = 64
 _MAX_FAILED_SWAPS = 2
@@ -30,11 +31,16 @@ class Rotation(NamedTuple):
 _STILL = Rotation(1, 0, 0)
 
 
-def rotations_of(pattern: Pattern, servers: int, gpus_per_server: int) -> list[Rotation]:
-    """The rotations that leave a pattern as it is."""
+def rotations_of(pattern: Pattern, stages: Stages, gpus_per_server: int) -> list[Rotation]:
+    """The rotations that leave a pattern and its stages as they are."""
+    servers = len(stages.masks)
     turns = [Rotation(1, 0, turn) for turn in _divisors(gpus_per_server)[:-1]]
     steps = [
         Rotation(block, step, 0) for block in _divisors(servers) for step in _divisors(block)[:-1]
+    ]
+    kind = number_keys(row_keys(stages.masks))[0]
+    steps = [
+        r for r in steps if (np.roll(kind.reshape(-1, r.block), r.step, 1).ravel() == kind).all()
     ]
     original = _pattern_key(pattern, gpus_per_server, _STILL)
     return [r for r in turns + steps if _pattern_key(pattern, gpus_per_server, r) == original]

@@ -5,15 +5,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inline_kernel, kernel
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job, PhaseTimes
 from fabricsearch.simulate.workload.schedule import NO_PASS, Schedule
 
+PHASES = (*PhaseTimes._fields, "overlapped_s")
+
 
 class _Overlap(NamedTuple):
     dp: float
-    dp_s: Floats
     ep: float
     pp: bool
 
@@ -32,27 +33,51 @@ def step_time_s(
     fast fabric. The result never falls when a phase's time rises. `overlapped_s` is what the
     overlapped share of the all-reduce takes, if other traffic slows it.
     """
-    given = all_reduce_s, send_forward_s, send_backward_s, all_to_all_s
-    phases = PhaseTimes(*map(np.maximum, job.within_servers, given))
-    workload = job.workload
-    early_s = np.maximum(
-        workload.dp_overlap * (phases.all_reduce_s + job.server_reduce_s), overlapped_s
-    )
-    overlap = _Overlap(
-        float(workload.dp_overlap), early_s, float(workload.ep_overlap), workload.pp_overlap
-    )
-    return _longest_path_s(
-        job.schedule, job.compute_s, job.all_to_alls, job.server_reduce_s, phases, overlap
+    given = all_reduce_s, send_forward_s, send_backward_s, all_to_all_s, overlapped_s
+    times_s = np.empty((1, len(PHASES), len(job.server_reduce_s)))
+    for phase, time_s in enumerate(given):
+        times_s[0, phase] = time_s
+    return float(step_times_s(job, times_s)[0])
+
+
+def step_times_s(job: Job, times_s: Floats) -> Floats:
+    """`step_time_s` for many cases. `times_s` is indexed by case, `PHASES` and stage."""
+    workload, times_s = job.workload, times_s.copy()
+    times_s[:, :-1] = np.maximum(job.within_servers, times_s[:, :-1])
+    early_s = workload.dp_overlap * (times_s[:, 0] + job.server_reduce_s)
+    times_s[:, -1] = np.maximum(early_s, times_s[:, -1])
+    overlap = _Overlap(float(workload.dp_overlap), float(workload.ep_overlap), workload.pp_overlap)
+    return _longest_paths_s(
+        job.schedule, job.compute_s, job.all_to_alls, job.server_reduce_s, times_s, overlap
     )
 
 
 @kernel
+def _longest_paths_s(
+    schedule: Schedule,
+    compute_s: Floats,
+    all_to_alls: NDArray[np.int64],
+    server_reduce_s: Floats,
+    times_s: Floats,
+    overlap: _Overlap,
+) -> Floats:
+    steps_s = np.empty(len(times_s))
+    for case, of_case in enumerate(times_s):
+        phases = PhaseTimes(of_case[0], of_case[1], of_case[2], of_case[3])
+        steps_s[case] = _longest_path_s(
+            schedule, compute_s, all_to_alls, server_reduce_s, phases, of_case[4], overlap
+        )
+    return steps_s
+
+
+@inline_kernel
 def _longest_path_s(
     schedule: Schedule,
     compute_s: Floats,
     all_to_alls: NDArray[np.int64],
     server_reduce_s: Floats,
     phases: PhaseTimes,
+    overlapped_s: Floats,
     overlap: _Overlap,
 ) -> float:
     """A pass starts when its stage is free and its input has arrived. Sends queue up.
@@ -80,6 +105,6 @@ def _longest_path_s(
     step_s = 0.0
     for stage in range(len(free_s)):
         reduce_s = phases.all_reduce_s[stage] + server_reduce_s[stage]
-        early_s = gradients_s[stage] + overlap.dp_s[stage]
+        early_s = gradients_s[stage] + overlapped_s[stage]
         step_s = max(step_s, max(free_s[stage], early_s) + (1 - overlap.dp) * reduce_s)
     return step_s
