@@ -54,7 +54,7 @@ def test_legal_genomes_fit_their_ports_and_never_undercut_their_bounds(campaign)
         assert bound.watts <= bill.watts * (1 + 1e-9), genome
         assert bound.switches <= bill.switches, genome
     assert set(outcomes) <= {"built", "connectivity", "max_tiers", "cable_reach"}
-    assert outcomes["built"] > outcomes.total() / 5
+    assert outcomes["built"] >= 30
 
 
 def test_snapping_leaves_a_legal_genome_alone(campaign):

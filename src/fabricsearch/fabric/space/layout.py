@@ -41,9 +41,8 @@ class Layout:
         self._loads: list[Ports] = []
         """For each tier, the ports in use on its fullest switch."""
 
-    def settle(self, wish: Genome) -> Genome:
-        """The legal genome with the wish's structure. Raises `DeadEnd`."""
-        spanning = _spanning_tier(wish)
+    def settle(self, wish: Genome, spanning: int | None) -> Genome:
+        """The legal genome in which tier `spanning` joins all servers. Raises `DeadEnd`."""
         for index, tier in enumerate(wish.tiers):
             settled: Attached | Upper
             if isinstance(tier, Attached):
@@ -159,7 +158,7 @@ class Layout:
         return Bundle(lower, upper, gbps, uplinks, pod_size, planes, plane_stride, upper_stride)
 
 
-def _spanning_tier(wish: Genome) -> int | None:
+def spanning_tier(wish: Genome) -> int | None:
     """The tier that must join all servers by itself: the top of a plain stack."""
     tiers = wish.tiers
     if wish.bundles or tiers[0].dimensions:

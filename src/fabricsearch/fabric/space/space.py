@@ -12,7 +12,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
-from fabricsearch.fabric.space.layout import Layout
+from fabricsearch.fabric.space.layout import Layout, spanning_tier
 from fabricsearch.fabric.space.legal import Legal
 from fabricsearch.fabric.space.values import Choose, DeadEnd, Odometer, at_random, nearest
 
@@ -77,7 +77,10 @@ class Space:
             if random.random() < (0.6 / (attached - 1) if upper < attached else 0.06)
         ]
         wish = Genome(tuple(tiers), tuple(bundles[: self._scope.bundles]))
-        return self._settle(wish, at_random(random)) if self.allows(wish) else None
+        # Without side links, several networks seldom join all servers unless one does so alone.
+        plain = not bundles and not any(tier.dimensions for tier in tiers)
+        spanning = len(tiers) - 1 if plain and random.random() < 0.8 else None
+        return self._settle(wish, at_random(random), spanning) if self.allows(wish) else None
 
     def bulk(self, genome: Genome) -> float:
         """Its switches over those of a three-tier Clos of the largest switch, on the same ports."""
@@ -98,9 +101,10 @@ class Space:
             while odometer.advance():
                 yield self._settle(wish, odometer.choose)
 
-    def _settle(self, wish: Genome, choose: Choose) -> Genome | None:
+    def _settle(self, wish: Genome, choose: Choose, spanning: int | None = None) -> Genome | None:
+        layout = Layout(self._campaign, self._legal, self._bounds, choose)
         try:
-            return _in_order(Layout(self._campaign, self._legal, self._bounds, choose).settle(wish))
+            return _in_order(layout.settle(wish, spanning or spanning_tier(wish)))
         except DeadEnd as dead_end:
             self.dead_ends[dead_end.limit] += 1
             return None
