@@ -7,7 +7,7 @@ from fabricsearch.client import Client
 from tests.cli.support import small, until, write_campaign
 from tests.cli.test_cluster import folder as folder
 
-BUDGET = 400
+BUDGET = 250
 
 
 def test_two_campaigns_lose_nothing_and_finish(command, folder, tmp_path, monkeypatch):

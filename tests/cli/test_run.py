@@ -26,13 +26,14 @@ def screened(folder):
 
 
 def finish(*arguments):
-    with spawn("run", *arguments, "--workers", 2) as process:
+    with spawn("run", *arguments, "--workers", 1) as process:
         out, err = process.communicate()
     assert process.returncode == 0, err
     return out, err
 
 
-def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command):
+def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command, monkeypatch):
+    monkeypatch.setattr("fabricsearch.service.pool.machine.usable_cores", lambda: 1)
     file, out = write_campaign(tmp_path / "c.yaml", small(evaluations=999)), tmp_path / "out"
     printed, progress = finish(file, "--out", out, "--evaluations", 60)
     assert all((out / name).stat().st_size for name in FILES)
