@@ -117,6 +117,6 @@ def test_mistakes_are_refused_before_anything_is_written(command, folder, argume
 def test_a_cluster_is_never_written_over_another(command, folder):
     assert command("cluster", "init", "a.invalid", "--data", folder).status == 0
     plan = (folder / "plan.json").read_text()
-    assert "not an empty folder" in command("cluster", "init", "b.invalid", "--data", folder).err
+    assert "in the way" in command("cluster", "init", "b.invalid", "--data", folder).err
     assert "other machines" in command("cluster", "up", "--data", folder).err
     assert (folder / "plan.json").read_text() == plan

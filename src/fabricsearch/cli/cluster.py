@@ -46,7 +46,10 @@ def up(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for it.")] = 90,
     as_json: JsonOption = False,
 ) -> None:
-    """Start a cluster on this machine, or whatever of it has died."""
+    """Start a cluster on this machine, or whatever of it has died.
+
+    Only --workers can change once the cluster exists.
+    """
     from fabricsearch.service.node import layout, local
 
     settings = layout.Settings(

@@ -45,8 +45,9 @@ def create(
     """Write a new cluster, with a new identity, that starts empty or from an etcd snapshot."""
     check_size(len(addresses))
     _check_addresses(addresses, settings.servers, settings.tls)
-    if folder.exists() and not (folder.is_dir() and next(folder.iterdir(), None) is None):
-        raise InputError(f"{folder} is not an empty folder: a new cluster needs one of its own")
+    for name in (Plan.FILE, WORKER_FOLDER, "n[0-9]*", "ca.*", "node.*"):
+        for found in folder.glob(name):
+            raise InputError(f"{found} is in the way: a new cluster needs a folder of its own")
     cluster = secrets.token_hex(8)
     nodes = {f"n{number}": address for number, address in enumerate(addresses, 1)}
     plan = Plan(

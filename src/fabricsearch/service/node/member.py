@@ -114,6 +114,7 @@ class MemberKeeper:
         elif self._etcd and self._etcd.poll() is not None:
             log.warning("etcd ended with status %d", self._etcd.returncode)
             self._failures += 1
+            self._awaiting = "its etcd member ended: the node's log says why"
         elif self._etcd or not self.disk.changed():
             return
         await self._stop()
