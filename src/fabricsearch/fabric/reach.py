@@ -86,9 +86,8 @@ def gpus_cut_off(graph: Graph, server_gpus: int, forwarding: bool) -> Integers:
     contacts = _contacts(network, component)
     if network.servers == 1 or (contacts.component_servers == network.servers).sum() > 1:
         return np.zeros(graph.switches, np.int64)
-    cut_off, unsure = _cut_off_without_splitting(network, component, contacts)
-    splitting = _splitting_switches(network, component, contacts.component_servers)
-    for switch in splitting.union(unsure.tolist()):
+    cut_off = _cut_off_without_splitting(network, component, contacts)
+    for switch in _splitting_switches(network, component, contacts.component_servers):
         cut_off[switch] = _servers_cut_off(_without(network, switch))
     return cut_off * server_gpus
 
@@ -146,17 +145,29 @@ def _parted_servers(servers: int, contacts: _Contacts) -> tuple[int, int] | None
     reached[loneliest] = reached[contacts.server[np.isin(contacts.component, own)]] = True
     if not reached.all():
         return loneliest, int(reached.argmin())
-    members: dict[int, int] = defaultdict(int)
-    touched = defaultdict(list)
-    for server, component in zip(
-        contacts.server.tolist(), contacts.component.tolist(), strict=True
-    ):
-        members[component] |= 1 << server
-        touched[server].append(component)
-    for server, own_components in touched.items():
-        if missed := (1 << servers) - 1 - reduce(or_, (members[c] for c in own_components)):
-            return server, missed.bit_length() - 1
+    missed = _Missed(servers, contacts)
+    for server in range(servers):
+        if others := missed.by(server):
+            return server, others.bit_length() - 1
     return None
+
+
+class _Missed:
+    """The servers that a server cannot reach, as the bits of an integer."""
+
+    def __init__(self, servers: int, contacts: _Contacts) -> None:
+        self._everyone = (1 << servers) - 1
+        self._members: dict[int, int] = defaultdict(int)
+        self._touched: dict[int, list[int]] = defaultdict(list)
+        pairs = zip(contacts.server.tolist(), contacts.component.tolist(), strict=True)
+        for server, component in pairs:
+            self._members[component] |= 1 << server
+            self._touched[server].append(component)
+
+    def by(self, server: int, without: int = -1) -> int:
+        """Those that it misses once it has lost touch with the component `without`."""
+        reached = (self._members[c] for c in self._touched[server] if c != without)
+        return self._everyone - reduce(or_, reached, 1 << server)
 
 
 def _servers_cut_off(network: _Network) -> int:
@@ -168,10 +179,11 @@ def _servers_cut_off(network: _Network) -> int:
 
 def _cut_off_without_splitting(
     network: _Network, component: Integers, contacts: _Contacts
-) -> tuple[Integers, Integers]:
-    """Servers cut off by each switch if its component stays whole, and the switches left in doubt.
+) -> Integers:
+    """Servers cut off by each switch, if its component stays whole.
 
-    Such a switch matters only to servers that have no other switch in its component.
+    Such a switch matters only to servers that have no other switch in its component, and parts one
+    of them from another server exactly if the rest of its components don't reach every server.
     """
     sizes = contacts.component_servers
     own = component[network.switch]
@@ -186,9 +198,14 @@ def _cut_off_without_splitting(
     lost = np.bincount(network.switch[sole], minlength=network.switches)
     parts = np.zeros(network.switches, np.bool_)
     parts[network.switch[sole & (peers_left < network.servers - 1)]] = True
+    if len(unsure := np.flatnonzero(sole & ~parts[network.switch])):
+        missed = _Missed(network.servers, contacts)
+        doubts = zip(network.server[unsure].tolist(), own[unsure].tolist(), strict=True)
+        parted = [bool(missed.by(server, without)) for server, without in doubts]
+        parts[network.switch[unsure[parted]]] = True
     second, largest = np.sort(np.append(sizes, (1, 1)))[-2:]
     kept = np.where(sizes[component] == largest, np.maximum(largest - lost, second), largest)
-    return np.where(parts, network.servers - kept, 0), np.flatnonzero((lost > 0) & ~parts)
+    return np.where(parts, network.servers - kept, 0)
 
 
 def _splitting_switches(network: _Network, component: Integers, sizes: Integers) -> set[int]:
