@@ -3,6 +3,7 @@
 Modules that define commands import their libraries inside each command, so that help is quick.
 """
 
+import io
 import sys
 from typing import Annotated, NoReturn
 
@@ -55,6 +56,8 @@ def _options(
 
 def main() -> None:
     """Run the command line. Only a fault in fabricsearch itself ends in a traceback."""
+    if isinstance(sys.stdout, io.TextIOWrapper):  # Not every terminal can show every script.
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="fabricsearch")
     except InputError as error:
