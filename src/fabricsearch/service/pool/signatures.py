@@ -1,12 +1,12 @@
 """The argument types with which Python calls each kernel, so that all can be compiled at once.
 
 The list is only a hint: a kernel that it lacks or has wrong is compiled when it is first called.
-After changing kernels' arguments, run `python -m fabricsearch.service.pool.signatures` twice: the
-first run compiles, which also loads kernels that only other kernels call.
+After changing kernels' arguments, write it again: `python -m fabricsearch.service.pool.signatures`.
 """
 
 import json
 import pkgutil
+import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -63,6 +63,9 @@ def _loaded() -> Iterator[str]:
 if __name__ == "__main__":
     from fabricsearch.simulate.proof import proof_digest
 
+    # Compiling would also load the kernels that only other kernels call, so a child does that.
+    compile_all = "from fabricsearch.service.pool.engine import prove; prove()"
+    subprocess.run([sys.executable, "-c", compile_all], check=True)
     proof_digest()
     # Kernels with the most arguments tend to take the longest, so they start first.
     LIST.write_text("".join(sorted(_loaded(), key=lambda line: (-len(line), line))))
