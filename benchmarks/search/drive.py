@@ -1,17 +1,20 @@
 """Run an explorer against simulated workers, each of which takes a task's real CPU time."""
 
 import heapq
-from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future
+from functools import partial
 from itertools import count
+from queue import SimpleQueue
 
 from benchmarks.search.scorer import Score, Scorer
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result
 
-_QUEUED_A_CORE = 32
+_QUEUED_A_CORE = 8
+
+Scored = SimpleQueue[tuple[float, Task, Future[Score]]]
 
 
 class Cluster:
@@ -28,14 +31,18 @@ class Cluster:
 
     def run(self, explorer: Explorer) -> Iterator[tuple[Result, float]]:
         """Each result as it is saved, with its CPU time, until the explorer has no more to ask."""
+        scored: Scored = SimpleQueue()
         lookahead = _QUEUED_A_CORE * (self._scorer.cores - 1)
-        started: deque[tuple[float, Task, Future[Score]]] = deque()
+        scoring = 0
         ending: list[tuple[float, int, Task, Score]] = []
         while True:
-            while len(started) + len(ending) < self._workers and (task := explorer.ask(self._fine)):
-                started.append((self.now_s, task, self._scorer.submit(task)))
-            while started and (len(started) > lookahead or not ending):
-                start_s, task, future = started.popleft()
+            while scoring + len(ending) < self._workers and (task := explorer.ask(self._fine)):
+                note = partial(_note, scored, self.now_s, task)
+                self._scorer.submit(task).add_done_callback(note)
+                scoring += 1
+            while scoring and (scoring > lookahead or not ending or not scored.empty()):
+                start_s, task, future = scored.get()
+                scoring -= 1
                 score = future.result()
                 heapq.heappush(ending, (start_s + score.cpu_s, next(self._order), task, score))
             if not ending:
@@ -56,3 +63,7 @@ class Cluster:
             explorer.tell(result := score.result(task))
             return result
         return None
+
+
+def _note(scored: Scored, start_s: float, task: Task, future: Future[Score]) -> None:
+    scored.put((start_s, task, future))

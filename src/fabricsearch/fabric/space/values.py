@@ -62,10 +62,10 @@ def at_random(random: Random) -> Choose:
 
     def choose(values: Values, wish: int) -> int:
         luck = random.random()
-        if luck < 0.35 or not values:
+        if luck < 0.55 or not values:
             return nearest(values, wish)
         value = random.choice(values)
-        return nearest(values, 1 << value.bit_length() >> 1) if luck < 0.85 else value
+        return nearest(values, 1 << value.bit_length() >> 1) if luck < 0.95 else value
 
     return choose
 
