@@ -196,7 +196,7 @@ def _gather_steps(
             span = ceiling[lane] - floor[lane]
             for index in range(count if lanes >> lane & 1 and span > 0 else 0):
                 height, step = top - index * fit[1] - floor[lane], steps[index]
-                if height > 0:
+                if height > span * _ROUNDING:
                     cell = cells[lane, min(_CELLS, int(height / span * _CELLS))]
                     cell[0] += step * (1 - cell[0])
                     cell[1] += step

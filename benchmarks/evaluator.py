@@ -1,0 +1,82 @@
+"""Time the screen on one core, on the candidates that a real search proposes.
+
+A candidate's time is the CPU time of its graph, key, cost, phases and failures. With --results it
+is drawn from the results.jsonl of a finished run; otherwise the search runs here, one at a time.
+"""
+
+import argparse
+import random
+import resource
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.proof import proof_digest
+from fabricsearch.simulate.result import Result
+
+
+def searched(evaluator, evaluations):
+    """Each new result of a search, and its time."""
+    explorer, keys = Explorer(evaluator.campaign, evaluations), set()
+    while task := explorer.ask(fine=False):
+        start_s = time.process_time()
+        try:
+            candidate = evaluator.prepare(task.design)
+        except Unbuildable as error:
+            explorer.unbuildable(task, error.limit)
+            continue
+        if candidate.wiring.key in keys:
+            explorer.duplicate(task, candidate.wiring.key)
+            continue
+        keys.add(candidate.wiring.key)
+        result = msgspec.structs.replace(evaluator.score(candidate, "screen"), source=task.source)
+        yield result, time.process_time() - start_s
+        explorer.tell(result)
+
+
+def sampled(evaluator, evaluations, path):
+    """Some of a run's screen results, scored again, and their times."""
+    results = msgspec.json.Decoder(Result).decode_lines(path.read_bytes())
+    designs = [result.design for result in results if result.stage == "screen"]
+    for design in random.Random(0).sample(designs, min(evaluations, len(designs))):
+        start_s = time.process_time()
+        result = evaluator.score(evaluator.prepare(design), "screen")
+        yield result, time.process_time() - start_s
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campaign", type=Path, nargs="?", default=Path("examples/16k.yaml"))
+    parser.add_argument("--evaluations", type=int, default=2000)
+    parser.add_argument("--results", type=Path, help="a run's results.jsonl")
+    parser.add_argument("--log", type=Path, help="write each time and result here, as JSON lines")
+    options = parser.parse_args()
+    proof_digest()
+    print(f"imports, kernels and proof: {time.process_time():.1f} s")
+    evaluator = Evaluator(load_campaign(options.campaign))
+    if options.results:
+        timed = sampled(evaluator, options.evaluations + 1, options.results)
+    else:
+        timed = searched(evaluator, options.evaluations + 1)
+    print(f"first candidate, with the campaign's set-up: {next(timed)[1]:.2f} s")
+    times_ms = []
+    with (options.log or Path("/dev/null")).open("wb", buffering=0) as log:
+        for result, cpu_s in timed:
+            times_ms.append(1000 * cpu_s)
+            log.write(msgspec.json.encode([cpu_s, result]) + b"\n")
+    median, p90, p99 = np.percentile(times_ms, [50, 90, 99])
+    print(
+        f"{len(times_ms)} candidates: mean {np.mean(times_ms):.1f} ms, median {median:.1f}, "
+        f"90th percentile {p90:.0f}, 99th {p99:.0f}, most {max(times_ms):.0f}"
+    )
+    print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MB")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,105 @@
+"""Hold the max-min solver against SimGrid, on the same hashed flows and paths.
+
+python -m validation.screen.maxmin [examples/1k.yaml] [--designs zcube hpn] [--most-flows 40000]
+
+It needs Debian's python3-simgrid. With mixed sizes every flow's finishing time is compared. With
+the phase's own sizes the last one is, and so are the CPU times.
+"""
+
+import argparse
+import json
+import subprocess
+import time
+from itertools import islice, product
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.simulate.maxmin import Uses, max_min_rates
+from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from validation.screen.naive import NaiveFabric
+
+TOLERANCE = 1e-6
+SIMGRID = ["/usr/bin/python3", str(Path(__file__).with_name("simgrid_replay.py"))]
+MIXED_FLOWS = 1500
+
+
+def finishing_times(paths, size, capacity):
+    """Share equally, run until some flow ends, and share again."""
+    first = np.cumsum([0, *map(len, paths)]).astype(np.int32)
+    uses = Uses(first, np.concatenate(paths).astype(np.int32), np.ones(first[-1]))
+    start_s = time.process_time()
+    left, running, finished, now = size.copy(), np.ones(len(size)), np.zeros(len(size)), 0.0
+    while running.any():
+        rate = max_min_rates(uses, running, capacity)
+        span = np.divide(left, rate, out=np.full(len(left), np.inf), where=rate > 0)
+        step = span.min()
+        now, left, ended = now + step, left - rate * step, span <= step * (1 + 1e-9)
+        finished[ended], running[ended] = now, 0
+    return finished, time.process_time() - start_s
+
+
+def simgrid(paths, size, capacity, each):
+    problem = {"paths": paths, "size": size.astype(int).tolist(), "capacity": capacity.tolist()}
+    text = json.dumps(problem | {"each": each})
+    return json.loads(subprocess.check_output(SIMGRID, input=text, text=True))
+
+
+def hashed_flows(fabric, traffic, random):
+    """The links and bytes of each flow between servers, on a random shortest path."""
+    size = fabric.cluster.gpus_per_server
+    for senders, receivers, _, message_bytes in zip(*(x.tolist() for x in traffic), strict=True):
+        for sender, receiver in product(senders, receivers):
+            shares = fabric.route(sender, receiver)[2] if sender // size != receiver // size else {}
+            for (port, (gpu, leaf, *rest)), share in shares.items():
+                path, distance = [port], fabric.distance_to(leaf)
+                while (node := path[-1][1]) != leaf:
+                    nearer = [x for x in fabric.onward(node) if distance[x[1]] < distance[node]]
+                    path.append(random.choice(nearer))
+                yield [*path, (leaf, gpu, *rest)], round(share * message_bytes)
+
+
+def compare(flows, random):
+    """The largest relative difference, and SimGrid's CPU time and ours."""
+    number = {}
+    paths = [[number.setdefault(link, len(number)) for link in path] for path, _ in flows]
+    capacity = np.array([link[2] * 1e9 / 8 for link in number])
+    mixed = np.array([random.randint(10**6, 10**9) for _ in paths[:MIXED_FLOWS]], np.float64)
+    ours, _ = finishing_times(paths[:MIXED_FLOWS], mixed, capacity)
+    gap = np.abs(simgrid(paths[:MIXED_FLOWS], mixed, capacity, True)["finished"] / ours - 1).max()
+    size = np.array([size_bytes for _, size_bytes in flows], np.float64)
+    (ours, cpu_s), theirs = finishing_times(paths, size, capacity), simgrid(paths, size, capacity, False)
+    return max(gap, abs(theirs["last"] / ours.max() - 1)), theirs["cpu_s"], cpu_s
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campaign", type=Path, nargs="?", default=Path("examples/1k.yaml"))
+    parser.add_argument("--designs", nargs="+", default=["rail-optimized", "hpn", "zcube"])
+    parser.add_argument("--most-flows", type=int, default=40_000)
+    options = parser.parse_args()
+    campaign, random = load_campaign(options.campaign), Random(0)
+    job = place_job(campaign.workloads[-1], campaign.cluster, SCATTERED)
+    phases = {"DP": job.all_reduce[0].traffic, "PP": job.send_forward, "EP": job.all_to_all}
+    rows = []
+    for design, (phase, traffic) in product(options.designs, phases.items()):
+        graph = named_baseline(design, campaign).candidate.wiring.graph
+        fabric = NaiveFabric(graph, campaign.cluster, forwarding=False)
+        if flows := list(islice(hashed_flows(fabric, traffic, random), options.most_flows)):
+            gap, their_s, our_s = row = compare(flows, random)
+            rows.append(row)
+            print(
+                f"{design:15} {phase} {len(flows):6} flows: differ by {gap:.1e}; "
+                f"SimGrid {their_s:.2f} s, ours {1000 * our_s:.1f} ms, {their_s / our_s:.0f} times",
+                flush=True,
+            )
+    gaps, their_s, our_s = np.transpose(rows)
+    print(f"largest difference {gaps.max():.1e}; {their_s.sum() / our_s.sum():.0f} times faster")
+    raise SystemExit(int(gaps.max() > TOLERANCE))
+
+
+if __name__ == "__main__":
+    main()
