@@ -58,6 +58,8 @@ def test_a_campaign_from_submission_to_deletion(service, command, tmp_path):
     assert (extended["state"], extended["budget"]) == ("done", 150)
     results = [json.loads(line) for line in command("results", name).out.splitlines()]
     assert sum(r["stage"] == "screen" and r["source"] != "user" for r in results) == 150
+    assert command("results", name, "--json").json == results
+    assert command("results", name, "--after", results[-1]["position"], "--json").json == []
     assert command("audit", name, "--json").json["ok"]
 
     members = command("front", name, "--json").json["members"]

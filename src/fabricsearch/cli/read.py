@@ -112,13 +112,17 @@ def results(
     after: Annotated[int, typer.Option(min=0, help="Leave out positions up to this one.")] = 0,
     json: JsonOption = False,
 ) -> None:
-    """Print every saved result, as JSON lines."""
+    """Print every saved result, as JSON lines or one --json array."""
     from msgspec.json import encode
 
-    sys.stdout.buffer.writelines(
-        encode(r) + b"\n" for r in open_source(source).results(stage, after)
-    )
-    sys.stdout.flush()
+    lines, out = map(encode, open_source(source).results(stage, after)), sys.stdout.buffer
+    if json:
+        out.write(b"[" + next(lines, b""))
+        out.writelines(b",\n" + line for line in lines)
+        out.write(b"]\n")
+    else:
+        out.writelines(line + b"\n" for line in lines)
+    out.flush()
 
 
 @app.command()
