@@ -59,7 +59,7 @@ def run(
     steps = [step for name in scenarios for step in SCENARIOS[name]]
     with suppress(StalledError):
         asyncio.run(run_trial(rig, _load(campaign, budget, seed), steps))
-    check(rig.records)
+    check(rig.records, faultless=real_agents and scenarios == ["calm"])
     shutil.rmtree(rig.cluster, ignore_errors=True)
 
 
@@ -94,11 +94,9 @@ def relay(folder: Path, relayed_folder: Path, record: Record) -> None:
 
 
 @app.command()
-def worker(
-    folder: Path, record: Record, slots: int = 16, task_s: float = 0.1, rival_share: float = 0.1
-) -> None:
+def worker(folder: Path, record: Record) -> None:
     """Be a recording worker with invented scores. Never point it at a cluster that is in use."""
-    asyncio.run(Worker(Recorder(record), slots, task_s, rival_share).run(Access.of_worker(folder)))
+    asyncio.run(Worker(Recorder(record)).run(Access.of_worker(folder)))
 
 
 @app.command()

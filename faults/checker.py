@@ -120,7 +120,8 @@ def fresh_reads(history: History) -> Iterator[str]:
 
 def whole_streams(history: History) -> Iterator[str]:
     """Results come in order with no gap, up to a whole and fresh position, or visibly break."""
-    for event in [*history.all(FinalLog), *history.all(Stream)]:
+    streams: list[FinalLog | Stream] = [*history.all(FinalLog), *history.all(Stream)]
+    for event in streams:
         positions = [row.position for row in event.rows]
         if positions != sorted(positions):
             yield f"{_name(event)} is out of order"
@@ -191,7 +192,7 @@ def refuses(history: History) -> Iterator[str]:
 def resumes(history: History) -> Iterator[str]:
     """Saving came back after each fault, and every campaign came to its end."""
     yield from map(str, history.all(Stall))
-    if not (history.all(Listing) and history.all(Acknowledged) and history.all(Front)):
+    if not {Acknowledged, Front, Listing} <= set(map(type, history.events)):
         yield "the record lacks acknowledgements, fronts or the final listing"
     for status in _last_statuses(history):
         if status.state in ("queued", "running"):

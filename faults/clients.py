@@ -144,6 +144,7 @@ class Clients:
     load: Load
     ending: asyncio.Event = field(default_factory=asyncio.Event)
     """Once it is set, teams start nothing new."""
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
     campaigns: list[str] = field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -158,6 +159,7 @@ class Clients:
                 if self.campaigns:
                     tasks.create_task(self._read())
                 await asyncio.sleep(self._dice.expovariate(self.load.reads_per_s))
+        self.ended.set()
 
     async def read_everything(self) -> None:
         """The final log of each campaign, and what every server then says of it."""

@@ -6,14 +6,14 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from faults.history import History
-from faults.record import Acknowledged, Created, Fault, FinalLog, Granted, Status, partition_of
+from faults.record import Acknowledged, Fault, FinalLog, Granted, Status, partition_of
 
 SETTLE_S = 0.5
 """Work claimed sooner than this after a fault may have been leased before it, so is not counted."""
 
 
 def resumed_after_s(history: History, since: float) -> tuple[float, float]:
-    """The time until the last partition, and the last running campaign, saved new work."""
+    """The time until the last partition, and the last endless campaign, saved new work."""
     by_partition: dict[int, float] = {}
     by_campaign: dict[str, float] = {}
     saves = [ack for ack in history.all(Acknowledged) if ack.yours]
@@ -30,12 +30,12 @@ def resumed_after_s(history: History, since: float) -> tuple[float, float]:
 
 
 def elapsed_s(history: History) -> float:
-    """From the first submission until the last campaign was seen to be done."""
-    ends: dict[str, float] = {}
+    """From the first acknowledgement until the last campaign was first seen in its final state."""
+    ends: dict[tuple[str, int | None], float] = {}
     for status in history.all(Status):
-        if status.state == "done":
-            ends.setdefault(status.campaign, status.answered)
-    return max(ends.values()) - min(created.sent for created in history.all(Created))
+        ends.setdefault((status.campaign, status.final_position), status.answered)
+    start = min((ack.answered for ack in history.all(Acknowledged)), default=math.nan)
+    return max(ends.values(), default=math.nan) - start
 
 
 def summary(history: History) -> Iterator[str]:
@@ -44,14 +44,15 @@ def summary(history: History) -> Iterator[str]:
     saved = sum(len(final.rows) for final in history.all(FinalLog))
     grants = Counter((grant.campaign, grant.stage, grant.key) for grant in history.all(Granted))
     counted = sum({status.campaign: status.repeated for status in history.all(Status)}.values())
-    yield f"{saved} results; {grants.total() - len(grants)} granted again, {counted} repeated"
+    yield (
+        f"{saved} results in {elapsed_s(history):.1f} s; "
+        f"{grants.total() - len(grants)} granted again, {counted} counted as repeated"
+    )
     for fault in history.all(Fault):
         since, word = (fault.answered, "mended") if fault.stops_saving else (fault.sent, "made")
         partitions_s, campaigns_s = resumed_after_s(history, since)
-        yield (
-            f"{fault.name:52} saving in all partitions {partitions_s:4.1f} s, "
-            f"in all campaigns {campaigns_s:4.1f} s after it was {word}"
-        )
+        campaigns = "" if math.isnan(campaigns_s) else f", in all campaigns {campaigns_s:4.1f} s"
+        yield f"{fault.name:50} {word:6}: saving in all partitions {partitions_s:4.1f} s{campaigns}"
     times = [ack.answered for ack in history.all(Acknowledged) if ack.yours]
     silences = [f"{a:.1f} for {b - a:.1f} s" for a, b in pairwise(times) if b - a > 2]
     yield f"nothing was saved from {', '.join(silences)}" if silences else "saving never stopped"

@@ -107,5 +107,5 @@ class Node(Program):
 
 
 async def _copy_over(source: Path, target: Path) -> None:
-    command = ["cp", "--archive", "--sparse=always", "--no-target-directory", source, target]
-    await asyncio.to_thread(subprocess.run, command, check=True)
+    command = ["cp", "--archive", "--sparse=always", "--no-target-directory"]
+    await asyncio.to_thread(subprocess.check_call, [*command, str(source), str(target)])

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from faults.access import NETWORK_ERRORS, Access
-from faults.clients import Api
+from faults.clients import Api, Clients
 from faults.machines import FABRICSEARCH, FAKETIME, Node, Program
 from faults.network import Network
 from faults.record import DECODER, PARTITIONS, Acknowledged, Fault, Stall, partition_of
@@ -33,13 +33,13 @@ class Shape:
     servers: int = 1
     workers: int = 2
     real_agents: bool = False
-    worker_options: tuple[str, ...] = ()
     fake_clocks: bool = False
     hold_s: float = 0.0
     """The least time for which a fault stays in force, and for which calm follows."""
 
 
 class Rig:
+    clients: Clients
     api: Api
 
     def __init__(self, folder: Path, shape: Shape, seed: int) -> None:
@@ -66,12 +66,11 @@ class Rig:
         agent = [*FABRICSEARCH, "worker", str(self._relayed), "--workers=1"]
         command = agent if shape.real_agents else [*HARNESS, "worker", *recording]
         self.workers = [
-            Program([*command, *shape.worker_options], logs / f"worker{number}.log")
-            for number in range(shape.workers)
+            Program(command, logs / f"worker{number}.log") for number in range(shape.workers)
         ]
 
-    async def start(self, api: Api) -> None:
-        self.api = api
+    async def start(self, clients: Clients) -> None:
+        self.clients, self.api = clients, clients.api
         if self.shape.real_agents:
             self._relay.start()
             await self.until("the relay", (self._relayed / "worker.json").exists)

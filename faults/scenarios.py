@@ -5,6 +5,7 @@ While a majority is whole, saving must resume with the fault still in force.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import chain
 from signal import SIGKILL, SIGSTOP
 
 from faults.machines import Node, send
@@ -46,7 +47,8 @@ async def kill_breeders(rig: Rig) -> None:
 
 
 async def pause_breeders(rig: Rig) -> None:
-    send(max((node.processes(BREEDER) for node in rig.nodes), key=len), SIGSTOP)
+    breeders = [node.processes(BREEDER) for node in rig.nodes]
+    send(max(breeders, key=len), SIGSTOP)
     await rig.endure("a node's breeders paused", asyncio.sleep(LAPSE_S))
 
 
@@ -181,6 +183,24 @@ async def jump_clocks(rig: Rig) -> None:
         await rig.endure("clocks jump", asyncio.sleep(2))
 
 
+async def calm(rig: Rig) -> None:
+    """Ten campaigns with no fault, to time the next against."""
+    rig.clients.ending.set()
+    await rig.clients.ended.wait()
+
+
+async def keep_killing_workers(rig: Rig) -> None:
+    """Ten campaigns, while a worker is killed every 10 s and restarted a second later."""
+    rig.clients.ending.set()
+    await asyncio.sleep(5)
+    while not rig.clients.ended.is_set():
+        worker = rig.dice.choice(rig.workers)
+        await worker.kill()
+        await asyncio.sleep(1)
+        worker.start()
+        await asyncio.sleep(9)
+
+
 Scenario = Callable[[Rig], Awaitable[None]]
 GROUPS: dict[str, tuple[Scenario, ...]] = {
     "processes": (
@@ -192,5 +212,7 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
     "disks": (empty_disk, old_disk, reboot_all_with_old_disk, forgetful_majority),
     "clocks": (jump_clocks,),
 }  # fmt: skip
-SCENARIOS = {scenario.__name__: (scenario,) for group in GROUPS.values() for scenario in group}
-SCENARIOS |= GROUPS
+SCENARIOS = GROUPS | {
+    scenario.__name__: (scenario,)
+    for scenario in (*chain(*GROUPS.values()), calm, keep_killing_workers)
+}

@@ -24,7 +24,7 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario]) -> None
     async with rig.access.session(REQUEST_TIMEOUT_S) as session:
         api = Api(session, Recorder(rig.records / "clients.jsonl"))
         clients = Clients(api, rig.access.servers, load)
-        await rig.start(api)
+        await rig.start(clients)
         running = asyncio.create_task(clients.run())
         try:
             await rig.saving(FIRST_RESULT_S)

@@ -24,14 +24,14 @@ class Witness:
         if "attempt" not in message:
             return
         began, subject = self._first[message["attempt"]]
-        when = began, time.time(), server
+        step = began, time.time(), server, *subject
         if message["type"] == "stored":
             outcome = scores_of(message), message["position"], message["yours"]
-            self._record(Acknowledged(*when, *subject, *outcome))
+            self._record(Acknowledged(*step, *outcome))
         elif message["type"] == "go" and self._is_new(message):
-            self._record(Granted(*when, *subject))
+            self._record(Granted(*step))
         elif message["type"] == "invalid":
-            self._record(Refusal(*when, subject[0], "submit", 0, message["problem"]))
+            self._record(Refusal(*step[:4], "submit", 0, message["problem"]))
 
     def _is_new(self, message: Json) -> bool:
         step = message["type"], message["attempt"]

@@ -20,6 +20,9 @@ from faults.record import Json, Recorder, digest_of, partition_of
 from faults.witness import Witness
 
 REPEAT_S = 1.0
+SLOTS = 16
+TASK_S = 0.1
+RIVAL_SHARE = 0.1
 
 
 def invented_result(key: str, task: Json, simulator: str) -> Json:
@@ -39,9 +42,8 @@ def invented_result(key: str, task: Json, simulator: str) -> Json:
 
 
 class Worker:
-    def __init__(self, record: Recorder, slots: int, task_s: float, rival_share: float) -> None:
+    def __init__(self, record: Recorder) -> None:
         self._witness = Witness(record)
-        self._slots, self._task_s, self._rival_share = slots, task_s, rival_share
         self._name, self._cluster = secrets.token_hex(8), ""
         self._simulators = {"screen": "unknown", "fine": "unknown"}
         self._routes: Json = {"revision": -1, "partitions": [], "campaigns": {}}
@@ -60,7 +62,7 @@ class Worker:
             self._tasks.create_task(self._renew())
             while True:
                 self._ask()
-                await asyncio.sleep(self._task_s / 10)
+                await asyncio.sleep(TASK_S / 10)
 
     async def _stay_connected(self, session: aiohttp.ClientSession, server: str) -> None:
         while True:
@@ -74,7 +76,7 @@ class Worker:
     async def _converse(self, server: str, socket: aiohttp.ClientWebSocketResponse) -> None:
         """Ends with the connection, or once the routes have shown which simulators to claim."""
         simulators = self._simulators
-        hello = {"version": 1, "worker": self._name, "evaluators": self._slots}
+        hello = {"version": 1, "worker": self._name, "evaluators": SLOTS}
         await socket.send_json(hello | {"simulators": simulators})
         outbox = self._outboxes[server] = asyncio.Queue()
         writer = asyncio.create_task(self._write(outbox, socket))
@@ -126,10 +128,10 @@ class Worker:
     def _ask(self) -> None:
         """Asks one campaign for work. One that gives none is left alone for a while."""
         now = asyncio.get_running_loop().time()
-        free = self._slots - sum(map(len, self._leases.values()))
+        free = SLOTS - sum(map(len, self._leases.values()))
         ready = [name for name in self._routes["campaigns"] if self._asked.get(name, 0) < now]
         if free > 0 and ready:
-            name, count = random.choice(ready), min(free, 1 + self._slots // 4)
+            name, count = random.choice(ready), min(free, 1 + SLOTS // 4)
             self._asked[name] = now + 0.3
             ask = {"type": "ask", "ask": next(self._asks), "count": count, "fine": count}
             self._send(self._routes["campaigns"][name]["breeder"]["url"], ask | {"campaign": name})
@@ -148,10 +150,10 @@ class Worker:
         attempt = secrets.randbits(63)
         answer = await self._insist(claim, attempt)
         if answer == "go":
-            await asyncio.sleep(self._task_s * random.uniform(0.5, 1.5))
+            await asyncio.sleep(TASK_S * random.uniform(0.5, 1.5))
             result = invented_result(key, task, self._simulators[task["stage"]])
             submit = subject | {"type": "submit", "result": result}
-            if result["outcome"] == "scored" and random.random() < self._rival_share:
+            if result["outcome"] == "scored" and random.random() < RIVAL_SHARE:
                 self._provoke(submit)
             answer = await self._insist(submit, attempt)
             self._finished.append(claim)

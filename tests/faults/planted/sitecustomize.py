@@ -1,0 +1,80 @@
+"""Plants the bug named by PLANTED_BUG in every server process that has this folder on its path."""
+
+import asyncio
+import os
+import sys
+from collections import defaultdict
+
+
+def saves_results(transaction):
+    return len(transaction.puts) > 1 and transaction.puts[0][0].startswith(b"h/")
+
+
+def early_acknowledgement(store, commit, read):
+    """Answers with the position that it expects, and commits in the background."""
+    turns, background = defaultdict(asyncio.Lock), set()
+
+    async def write_behind(self, transaction):
+        async with turns[transaction.puts[0][0]]:
+            await until_answered(lambda: commit(self, transaction))
+
+    async def hasty(self, transaction):
+        if not saves_results(transaction):
+            return await remembering(self, commit, transaction)
+        background.add(asyncio.create_task(write_behind(self, transaction)))
+        return self.latest + 1
+
+    store.commit = hasty
+
+
+def missing_fence(store, commit, read):
+    """Commits without the guard on the partition's head."""
+
+    async def unfenced(self, transaction):
+        if saves_results(transaction):
+            transaction = transaction._replace(guards=transaction.guards[1:])
+        return await commit(self, transaction)
+
+    store.commit = unfenced
+
+
+def dropped_retry(store, commit, read):
+    """Takes a commit with an unknown outcome for landed, instead of sending it again."""
+
+    async def once(self, transaction):
+        try:
+            return await remembering(self, commit, transaction)
+        except Unavailable:
+            if saves_results(transaction):
+                return self.latest + 1
+            raise
+
+    store.commit = once
+
+
+def two_revisions(store, commit, read):
+    """Reads half of a campaign's lanes at one revision, and the rest at a later one."""
+
+    async def torn(self, *spans):
+        if sum(b"/b/" in span.start for span in spans) < 2:
+            return await read(self, *spans)
+        first = await read(self, *spans[: len(spans) // 2])
+        second = await read(self, *spans[len(spans) // 2 :])
+        return second._replace(spans=first.spans + second.spans)
+
+    store.read = torn
+
+
+async def remembering(self, commit, transaction):
+    revision = await commit(self, transaction)
+    self.latest = revision or self.latest
+    return revision
+
+
+if "fabricsearch.service.server" in sys.orig_argv:
+    from fabricsearch.service.log.writes import until_answered
+    from fabricsearch.store.base import Unavailable
+    from fabricsearch.store.etcd import EtcdStore
+
+    EtcdStore.latest = 0
+    globals()[os.environ["PLANTED_BUG"]](EtcdStore, EtcdStore.commit, EtcdStore.read)

@@ -1,0 +1,105 @@
+"""A small record that keeps every promise, and one wrong answer for each way to break one."""
+
+import ast
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+import faults
+from faults import record as r
+from faults.checker import PROMISES, no_waste, violations
+from faults.history import History
+
+CHEAP = r.Row("screen", "a", 5, (2.0, 0.5, 10), "search", "1")
+TIED = r.Row("screen", "b", 5, (2.0, 0.5, 10), "search", "2")
+WORSE = r.Row("screen", "c", 7, (2.0, 0.4, 10), "search", "3")
+RECHECKS = [replace(row, stage="fine", position=9) for row in (CHEAP, TIED)]
+ROWS = [CHEAP, TIED, WORSE, *RECHECKS]
+
+
+def at(time):
+    return time, time + 0.5, "https://host:7400", "id"
+
+
+def good_record():
+    record = {"created": r.Created(*at(0), "name")}
+    for attempt, row in enumerate(ROWS):
+        step = *at(row.position), row.stage, row.key, attempt
+        record[f"grant {attempt}"] = r.Granted(*step)
+        record[f"submit {attempt}"] = r.Submitted(*step, row.scores)
+        record[f"ack {attempt}"] = r.Acknowledged(*step, row.scores, row.position, True)
+    return record | {
+        "front": r.Front(*at(8), "screen", None, 7, 3, 0, [CHEAP, TIED]),
+        "old front": r.Front(*at(8), "screen", 5, 5, 2, 0, [CHEAP, TIED]),
+        "stream": r.Stream(*at(8), 0, ROWS[:3], True),
+        "broken stream": r.Stream(*at(8), 0, [CHEAP], False),
+        "lookup": r.Lookup(*at(8), "screen", "c", WORSE),
+        "evaluation": r.Evaluation(*at(8), "design", WORSE),
+        "refusal": r.Refusal(*at(21), "GET", 503, "no majority"),
+        "outage": r.Fault(20, 25, "outage", ["host"]),
+        "status": r.Status(*at(30), "done", "budget", 3, {"screen": 3, "fine": 2}, 0, 0, 9),
+        "log": r.FinalLog(*at(31), ROWS),
+        "listing": r.Listing(32, 33, {"id": "name"}),
+    }
+
+
+def test_the_good_record_passes():
+    assert violations(History(good_record().values()), [*PROMISES, no_waste]) == {}
+
+
+@pytest.mark.parametrize(
+    ("promise", "event", "change"),
+    [
+        ("durable", "ack 2", {"position": 6}),
+        ("durable", "ack 2", {"key": "lost"}),
+        ("durable", "lookup", {"row": replace(WORSE, digest="changed")}),
+        ("saved_once", "log", {"rows": [*ROWS, replace(WORSE, position=9)]}),
+        ("saved_once", "ack 1", {"key": "a"}),
+        ("genuine", "submit 2", {"scores": (1.0, 1.0, 1)}),
+        ("genuine", "status", {"disagreements": 1}),
+        ("stored_score", "lookup", {"row": None}),
+        ("exact_fronts", "front", {"members": [CHEAP]}),
+        ("exact_fronts", "front", {"members": [CHEAP, TIED, WORSE]}),
+        ("exact_fronts", "front", {"saved": 2}),
+        ("exact_fronts", "front", {"asked_upto": 5}),
+        ("fresh_reads", "old front", {"asked_upto": None}),
+        ("fresh_reads", "status", {"saved": {"screen": 3, "fine": 1}}),
+        ("whole_streams", "stream", {"rows": [CHEAP, WORSE]}),
+        ("whole_streams", "stream", {"rows": [CHEAP, TIED]}),
+        ("whole_streams", "stream", {"rows": [CHEAP, WORSE, TIED]}),
+        ("whole_streams", "broken stream", {"whole": True}),
+        ("one_campaign", "listing", {"names": {"id": "name", "twin": "name"}}),
+        ("one_campaign", "listing", {"names": {}}),
+        ("complete", "status", {"budget": 4}),
+        ("complete", "status", {"final_position": 7}),
+        ("complete", "log", {"rows": ROWS[:4]}),
+        ("complete", "log", {"rows": [*ROWS, replace(WORSE, key="late", position=11)]}),
+        ("refuses", "refusal", {"status": 500}),
+        ("refuses", "refusal", {"reason": ""}),
+        ("refuses", "lookup", {"sent": 21, "answered": 22}),
+        ("refuses", "ack 4", {"sent": 21, "answered": 22}),
+        ("resumes", "status", {"state": "running"}),
+        ("no_waste", "grant 1", {"key": "a"}),
+        ("no_waste", "status", {"budget": 2}),
+    ],
+)
+def test_a_wrong_answer_is_caught(promise, event, change):
+    record = good_record()
+    record[event] = replace(record[event], **change)
+    assert promise in violations(History(record.values()), [*PROMISES, no_waste])
+
+
+def test_a_design_with_two_results_is_caught():
+    events = [*good_record().values(), r.Evaluation(*at(9), "design", CHEAP)]
+    assert list(violations(History(events))) == ["stored_score"]
+
+
+def test_the_harness_imports_nothing_of_the_product():
+    imported = set()
+    for path in Path(faults.__file__).parent.glob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                imported |= {getattr(node, "module", None) or name.name for name in node.names}
+    assert "faults.record" in imported
+    assert not [name for name in imported if name.startswith("fabricsearch")]

@@ -1,0 +1,67 @@
+"""Real clusters under load and faults. Only correctness is asserted, and never a time."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from faults.checker import violations
+from faults.history import History
+from faults.machines import FAKETIME
+from faults.network import can_isolate
+from faults.record import read_record
+from faults.rig import HARNESS
+
+HERE = Path(__file__).parent
+pytestmark = [
+    pytest.mark.skipif(not can_isolate(), reason="needs ip, and user and network namespaces"),
+    pytest.mark.timeout(1500),
+]
+
+
+def run(arguments, folder, **environment):
+    return subprocess.run(
+        [*HARNESS, "run", *arguments.split(), f"--out={folder}"],
+        cwd=HERE.parents[1],
+        env=os.environ | environment,
+        capture_output=True,
+        text=True,
+    )
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "processes --real-agents --budget=40 --seed=1",
+        "nodes --seed=2",
+        "network --seed=3",
+        "disks --seed=4",
+        "kill_minority pause_minority split deafen kill_majority --nodes=5 --seed=5",
+        "empty_disk forgetful_majority reboot_all_with_old_disk --nodes=5 --seed=6",
+        pytest.param(
+            "clocks --seed=7", marks=pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
+        ),
+    ],
+)
+def test_promises_are_kept(arguments, tmp_path):
+    outcome = run(arguments, tmp_path)
+    assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {tmp_path}"
+
+
+@pytest.mark.parametrize(
+    ("bug", "promise"),
+    [
+        ("early_acknowledgement", "durable"),
+        ("missing_fence", "durable"),
+        ("dropped_retry", "durable"),
+        ("two_revisions", "exact_fronts"),
+    ],
+)
+def test_a_planted_bug_is_caught(bug, promise, tmp_path):
+    path = os.pathsep.join(filter(None, [str(HERE / "planted"), os.environ.get("PYTHONPATH")]))
+    outcome = run("split --budget=0", tmp_path, PLANTED_BUG=bug, PYTHONPATH=path)
+    assert outcome.returncode == 1
+    broken = violations(History(read_record(tmp_path / "record")))
+    assert promise in broken, outcome.stdout + outcome.stderr
+    assert "resumes" not in broken, "a run that did not finish proves nothing"
