@@ -67,6 +67,7 @@ class Node(Program):
         self.host, self.name = host, folder.name
         self._data, self._copy = folder / "data", folder / "old-data"
         self._marks, self._clock = folder / "marks", folder / "clock"
+        self._seed, self._seed_bytes = folder / "seed", (folder / "seed").read_bytes()
         self.environment["FABRICSEARCH_MARKS"] = str(self._marks)
 
     async def reboot(self) -> None:
@@ -75,7 +76,9 @@ class Node(Program):
         shutil.rmtree(self._marks, ignore_errors=True)
 
     def empty_disk(self) -> None:
-        shutil.rmtree(self._data)
+        """As after a new disk, onto which the folder from `cluster init` is copied again."""
+        shutil.rmtree(self._data, ignore_errors=True)
+        self._seed.write_bytes(self._seed_bytes)
 
     async def copy_disk(self) -> None:
         shutil.rmtree(self._copy, ignore_errors=True)

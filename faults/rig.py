@@ -149,7 +149,7 @@ class Rig:
 
     async def _healthy(self, server: str) -> bool:
         with suppress(*NETWORK_ERRORS):
-            async with self.api.session.get(f"{server}/healthz") as response:
+            async with asyncio.timeout(3), self.api.session.get(f"{server}/healthz") as response:
                 return response.ok
         return False
 

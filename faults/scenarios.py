@@ -4,9 +4,10 @@ While a majority is whole, saving must resume with the fault still in force.
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from itertools import chain
-from signal import SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from faults.machines import Node, send
 from faults.network import ROUTER
@@ -14,6 +15,11 @@ from faults.rig import Rig
 
 LAPSE_S = 6
 """Longer than a lease or a claim lives without renewal."""
+STORM_BLOWS = 20
+STORM_KINDS = (
+    "kill", "reboot", "pause", "kill etcd", "pause servers", "kill worker", "cut", "drop",
+    "empty disk", "old disk",
+)  # fmt: skip
 SERVER, BREEDER, ETCD = "service.server", "breeder.process", "--data-dir"
 
 
@@ -47,8 +53,8 @@ async def kill_breeders(rig: Rig) -> None:
 
 
 async def pause_breeders(rig: Rig) -> None:
-    breeders = [node.processes(BREEDER) for node in rig.nodes]
-    send(max(breeders, key=len), SIGSTOP)
+    busiest = max(rig.nodes, key=lambda node: len(node.processes(BREEDER)))
+    send(busiest.processes(BREEDER), SIGSTOP)
     await rig.endure("a node's breeders paused", asyncio.sleep(LAPSE_S))
 
 
@@ -183,6 +189,55 @@ async def jump_clocks(rig: Rig) -> None:
         await rig.endure("clocks jump", asyncio.sleep(2))
 
 
+async def storm(rig: Rig) -> None:
+    """Faults of every kind that overlap and cut recoveries short. Only one disk ever goes bad."""
+    unlucky = rig.dice.choice(rig.nodes)
+    await unlucky.copy_disk()
+
+    async def blow() -> None:
+        for _ in range(STORM_BLOWS):
+            await _strike(rig, unlucky)
+            await asyncio.sleep(rig.dice.uniform(0, 2))
+            if rig.dice.random() < 0.4:
+                rig.network.heal()
+                for program in [*rig.nodes, *rig.workers]:
+                    program.start()
+                    program.signal(SIGCONT)
+                await asyncio.sleep(rig.dice.uniform(0, 5))
+
+    await rig.endure("a storm", blow())
+
+
+async def _strike(rig: Rig, unlucky: Node) -> None:
+    node, other = rig.dice.sample(rig.nodes, 2)
+    worker = rig.dice.choice(rig.workers)
+    kind = rig.dice.choice(STORM_KINDS)
+    print(f"{time.time():.1f}   {kind}: {node.name}, {other.name} or {unlucky.name}", flush=True)
+    match kind:
+        case "kill":
+            await node.kill()
+        case "reboot":
+            await node.reboot()
+        case "pause":
+            node.signal(SIGSTOP)
+        case "kill etcd":
+            send(node.processes(ETCD), SIGKILL)
+        case "pause servers":
+            send(node.processes(SERVER), SIGSTOP)
+        case "kill worker":
+            await worker.kill()
+        case "cut":
+            rig.network.cut([node.host], hosts(rig.nodes))
+        case "drop":
+            rig.network.drop([node.host], [other.host])
+        case "empty disk":
+            await unlucky.reboot()
+            unlucky.empty_disk()
+        case "old disk":
+            await unlucky.kill()
+            await unlucky.roll_back_disk()
+
+
 async def calm(rig: Rig) -> None:
     """Ten campaigns with no fault, to time the next against."""
     rig.clients.ending.set()
@@ -214,5 +269,5 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
 }  # fmt: skip
 SCENARIOS = GROUPS | {
     scenario.__name__: (scenario,)
-    for scenario in (*chain(*GROUPS.values()), calm, keep_killing_workers)
+    for scenario in (*chain(*GROUPS.values()), storm, calm, keep_killing_workers)
 }
