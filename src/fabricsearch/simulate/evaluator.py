@@ -81,7 +81,7 @@ class Evaluator:
         screen, cut_off, failures = self._study(candidate.wiring.graph)
         workloads = {
             job.job.workload.name: explain_job(screen, job, found, cut_off)
-            for job, found in zip(self._packed, failures, strict=True)
+            for job, found in zip(_on(screen, self._packed), failures, strict=True)
         }
         return Explanation(workloads, routing_needs(screen, self._packed + self._scattered))
 
@@ -121,7 +121,7 @@ class Evaluator:
         return (
             screen,
             cut_off,
-            [[] for _ in jobs] if cut_off.any() else worst_failures(screen, jobs),
+            [[] for _ in jobs] if cut_off.any() else worst_failures(screen, _on(screen, jobs)),
         )
 
     def _screen(self, graph: Graph, forwarding: bool) -> Screen:
@@ -129,17 +129,17 @@ class Evaluator:
         return Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
 
     def _mean_s(self, screen: Screen, jobs: list[ScreenedJob]) -> float:
-        return over_workloads(self.campaign, (job.step_s(screen.pace) for job in jobs))
+        return over_workloads(self.campaign, (job.step_s(screen.pace) for job in _on(screen, jobs)))
 
     def _screened(self, screen: Screen, failures: list[list[Failure]]) -> tuple[WorkloadScore, ...]:
-        scattered_s = [job.step_s(screen.pace) for job in self._scattered]
+        scattered_s = [job.step_s(screen.pace) for job in _on(screen, self._scattered)]
         return tuple(
             WorkloadScore(
                 packed_s=job.step_s(screen.pace),
                 scattered_s=scattered_s[index] if scattered_s else None,
                 failure_s=failures[index][0].step_s if failures[index] else None,
             )
-            for index, job in enumerate(self._packed)
+            for index, job in enumerate(_on(screen, self._packed))
         )
 
     def _jobs(self, shuffle: int | None) -> list[ScreenedJob]:
@@ -174,6 +174,10 @@ class Evaluator:
     @cached_property
     def _known(self) -> KnownWirings:
         return KnownWirings(self.campaign)
+
+
+def _on(screen: Screen, jobs: list[ScreenedJob]) -> list[ScreenedJob]:
+    return [job.on(screen.pace) for job in jobs]
 
 
 def _worth_rechecking(failures: list[Failure]) -> list[int]:

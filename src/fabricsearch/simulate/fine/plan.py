@@ -5,7 +5,6 @@ one stage's part of one kind of traffic, over all replicas and copies.
 """
 
 from array import array
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -39,12 +38,9 @@ class Plan(NamedTuple):
 
 def transfers(job: Job) -> list[Traffic]:
     """Each kind of traffic, cut into stages. Some may be empty."""
-    kinds = job.send_forward, job.send_backward, job.all_to_all
-    cut = []
-    for traffic in (*kinds, *(one.traffic for one in job.all_reduce)):
-        rows = np.searchsorted(traffic.stage, np.arange(job.workload.parallel.pp + 1))
-        cut += [Traffic._make(part[a:b] for part in traffic) for a, b in pairwise(rows)]
-    return cut
+    kinds = [job.send_forward, job.send_backward, job.all_to_all]
+    kinds += [one.traffic for one in job.all_reduce]
+    return [kind.of_stage(stage) for kind in kinds for stage in range(job.workload.parallel.pp)]
 
 
 def step_plan(job: Job) -> Plan:

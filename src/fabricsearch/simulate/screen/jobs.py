@@ -1,7 +1,7 @@
 """A campaign's jobs as the screen uses them. Jobs that have the same traffic share its pattern."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cached_property
 from typing import NamedTuple
 
@@ -12,6 +12,7 @@ from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.pattern import Pattern, make_pattern
 from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.stages import Stages, lane_of_stage, stages_of
+from fabricsearch.simulate.screen.stagger import staggered_s
 from fabricsearch.simulate.screen.symmetry import Rotation, rotations_of
 from fabricsearch.simulate.workload.compose import PHASES, step_times_s
 from fabricsearch.simulate.workload.costs import Floats
@@ -34,6 +35,14 @@ class Load:
         return rotations_of(self.pattern, self.stages, self._gpus_per_server)
 
 
+class Alone(NamedTuple):
+    """One stage's load with no other stage sending, and the stages that it stands for."""
+
+    load: Load
+    stage: int
+    like: slice
+
+
 class Transfer(NamedTuple):
     """One load's part in one of a job's phases. The arrays are indexed by stage."""
 
@@ -46,28 +55,50 @@ class Transfer(NamedTuple):
     """In all the messages between two GPUs."""
     latency_s: Floats
     """What each link of the longest route adds to those messages."""
+    alone: tuple[Alone, ...] = ()
+    pooled: Load | None = None
+    """A hashed all-reduce with all stages in lane 0, since the unluckiest one ends the step."""
 
 
 class ScreenedJob(NamedTuple):
-    """A job, and the loads that decide its step time."""
+    """A job, and the loads that decide its step time. Use `on` to fit it to a wiring."""
 
     job: Job
     transfers: list[Transfer]
+    staggering_s: Floats | float = 0.0
+    """What the pipeline's staggering adds to each phase and stage. It is mostly below 0."""
 
     @property
     def loads(self) -> list[Load]:
         """Each one once."""
         return list(dict.fromkeys(transfer.load for transfer in self.transfers))
 
+    def on(self, pace_of: Callable[[Load], Pace]) -> "ScreenedJob":
+        """The job on the wiring that has these healthy paces."""
+        if self.job.workload.parallel.pp == 1:
+            return self
+        together_s = self.phase_times_s(pace_of)[0]
+        alone_s, unlucky_s = together_s.copy(), 0.0
+        for phase, load, lane, gigabits, _, alone, pooled in self.transfers:
+            pace = pace_of(load)[lane]
+            if pooled:
+                unlucky_s += max(0.0, pace_of(pooled)[0] - pace.max()) * gigabits.max()
+            for one, stage, like in alone:
+                gain = max(0.0, 1 - pace_of(one)[lane[stage]] / pace[stage])
+                alone_s[PHASES.index(phase), like] -= gain * (pace * gigabits)[like]
+        return self._replace(
+            staggering_s=staggered_s(self.job, together_s, alone_s, unlucky_s) - together_s
+        )
+
     def phase_times_s(self, pace_of: Callable[[Load], Pace], cases: int = 1) -> Floats:
         """Indexed by case, `PHASES` and stage. A load has one pace, or a row for each case."""
         times_s = np.zeros((cases, len(PHASES), self.job.workload.parallel.pp))
-        for phase, load, lane, gigabits, latency_s in self.transfers:
+        for phase, load, lane, gigabits, latency_s, *_ in self.transfers:
             pace = pace_of(load)
             times_s[:, PHASES.index(phase)] += (
                 pace[..., lane] * gigabits + pace[..., -1:] * latency_s
             )
-        return times_s
+        return times_s + self.staggering_s
 
     def steps_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
         """The step's time in each case. It never falls when any part of a pace rises."""
@@ -103,10 +134,26 @@ class Loads:
             if traffic is job.send_backward:
                 traffic, lane = job.send_forward, np.roll(lane, 1)
             load = self._load(job, (traffic, 1.0))
-            transfers.append(Transfer(phase, load, lane, gigabits, latency_s))
+            alone, pooled = tuple(self._alone(job, traffic)), None
+            if phase == "all_reduce_s" and alone and load.flows and not job.shuffled:
+                pooled = self._load(job, (traffic._replace(stage=0 * traffic.stage), 1.0))
+            transfers.append(Transfer(phase, load, lane, gigabits, latency_s, alone, pooled))
         if job.all_reduce and job.workload.dp_overlap:
             transfers.append(self._overlapped(job))
         return ScreenedJob(job, transfers)
+
+    def _alone(self, job: Job, traffic: Traffic) -> Iterator[Alone]:
+        """Each stage of a packed all-to-all is routed alone. Otherwise only the first is.
+
+        Its all-reduce is the one that ends a step, and shuffled stages are much alike.
+        """
+        busy = np.unique(traffic.stage).tolist()
+        if job.workload.parallel.pp == 1 or traffic is job.send_forward:
+            return
+        each = traffic is job.all_to_all and not job.shuffled
+        for stage in busy if each else busy[:1]:
+            like = slice(None) if job.shuffled else slice(stage, stage + 1)
+            yield Alone(self._load(job, (traffic.of_stage(stage), 1.0)), stage, like)
 
     def _overlapped(self, job: Job) -> Transfer:
         """The early part of the all-reduce, with the last micro-batch's sends and all-to-alls."""

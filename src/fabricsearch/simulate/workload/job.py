@@ -38,6 +38,7 @@ class Job(NamedTuple):
     """Traffic that the workload lacks has no rows."""
 
     workload: Workload
+    shuffled: bool
     schedule: Schedule
     compute_s: Floats
     """Of each pass in the schedule."""
@@ -79,6 +80,7 @@ def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) 
     last = np.arange(len(all_to_alls)) >= schedule.first_gradients[schedule.stage]
     return Job(
         workload,
+        shuffle is not None,
         schedule,
         np.stack([costs.forward_s, costs.backward_s])[way],
         all_to_alls,

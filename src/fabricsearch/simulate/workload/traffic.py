@@ -27,6 +27,11 @@ class Traffic(NamedTuple):
     message_bytes: Floats
     """The size of each of a row's messages. Equal within a stage."""
 
+    def of_stage(self, stage: int) -> "Traffic":
+        """What one stage sends."""
+        first, end = np.searchsorted(self.stage, [stage, stage + 1])
+        return Traffic._make(part[first:end] for part in self)
+
 
 class Round(NamedTuple):
     """Steps of an all-reduce that have the same messages: half scatter and half gather."""
