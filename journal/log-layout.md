@@ -45,8 +45,8 @@ Real screen results at 256 GPUs are 939 bytes of JSON.
 | 4 | 323 B | 311 B | 309 B |
 | 512 | 147 B (3 µs) | 135 B (15 µs) | 127 B (40 µs) |
 
-With the 67-byte row and 32 bytes of index, a repacked result takes about 235 bytes, and 200
-campaigns 4.7 GB. Left loose, a result took about 850 bytes of etcd's file, so 50 running campaigns
+With the 67-byte row and 32 bytes of index, a repacked result took about 235 bytes, which left 250
+campaigns no slack. Compressing the rows by column and halving the index brought that to about 200. Left loose, a result took about 850 bytes of etcd's file, so 50 running campaigns
 would have added 4 GB and passed the quota. Repacking therefore runs behind the search, not only
 after it. It must never pass the breeder's own reading, or the guard on `done` could find a lane's
 next key absent because it had been merged away.
@@ -62,7 +62,7 @@ stored bytes. A partition decodes each result once, to check it (under 10 µs). 
 
 Loading a finished campaign to answer for it means reading 20 MB. If one read in ten goes to a cold
 campaign, that alone sets the 99th percentile. So the counts and fronts are stored as a summary, and
-an index of keys and designs in 128 shards. The index leaves out users' own results, which the
+an index of keys and designs in 64 shards. The index leaves out users' own results, which the
 summary and the log's end hold in full. That makes its content depend on the control record alone,
 so a late or repeated write of a shard is harmless. Archiving is then only "keep the summary, delete
 the lanes".

@@ -4,7 +4,8 @@
     python -m benchmarks.service flood --data DIR --rate 50000 --campaigns 10 --agents 1000
 
 flood     durable results a second, and the time to acknowledge them
-reads     front, status and score requests; run it beside a flood of the same --name
+reads     front, status and score requests; run it beside a second flood of a --name
+stock     store --campaigns finished campaigns of --evaluations results
 busy      how busy campaigns keep the workers, with a 40-fold spread of times
 fairness  a team with 40 campaigns, and a small campaign on a full cluster
 barrier   a model of `busy` with a generation barrier
@@ -28,13 +29,15 @@ from benchmarks.service.barrier import barrier
 from benchmarks.service.cluster import Cluster
 from benchmarks.service.flood import flood
 from benchmarks.service.reads import reads
+from benchmarks.service.stock import stock
 from fabricsearch.campaign.model import MAX_EVALUATIONS
 
 
 async def _campaigns(cluster, options):
     async with cluster.api() as api:
         names = [f"{options.name}-{number}" for number in range(options.campaigns)]
-        return [await api.submit(name, MAX_EVALUATIONS) for name in names]
+        known = {status["name"]: status["id"] for status in await api.json("GET", "/v1/campaigns")}
+        return [known.get(name) or await api.submit(name, MAX_EVALUATIONS) for name in names]
 
 
 async def _end(cluster, options):
@@ -64,6 +67,7 @@ def _optuna(cluster, options):
 COMMANDS = {
     "flood": lambda c, options: flood(c, uvloop.run(_campaigns(c, options)), options),
     "reads": lambda c, options: reads(c, uvloop.run(_campaigns(c, options)), options),
+    "stock": stock,
     "busy": fleet.busy,
     "fairness": fleet.fairness,
     "barrier": lambda _, options: barrier(options),
@@ -88,7 +92,7 @@ def main():
     parser.add_argument("--rate", type=int, default=500, help="results or requests a second")
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--at", type=float, help="the Unix time at which to begin")
-    parser.add_argument("--evaluations", type=int, default=100_000, help="in each busy campaign")
+    parser.add_argument("--evaluations", type=int, default=100_000, help="in each campaign")
     parser.add_argument("--screen-s", type=float, default=0.1, help="a screen's mean time")
     parser.add_argument("--fine-s", type=float, default=2, help="a re-check's mean time")
     options = parser.parse_args()

@@ -14,8 +14,10 @@ import numpy as np
 import uvloop
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.config import WorkerConfig
+from fabricsearch.store.etcd_gateway import EtcdConfig
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -25,6 +27,14 @@ class Cluster:
         plan = Plan.load(folder)
         self.servers = plan.server_urls()
         self.ca = str(folder / "ca.pem") if plan.tls else None
+        self.partitions = plan.partitions
+        self.etcd = EtcdConfig(
+            endpoints=tuple(address.url(ETCD, plan.tls) for address in plan.nodes.values()),
+            cluster_id=plan.etcd_cluster_id,
+            quota_bytes=plan.quota_bytes,
+            folder=str(folder),
+            tls=plan.tls_files(folder),
+        )
         self.admin_token, self._worker_token = plan.admin_token, plan.worker_token
 
     def worker_config(self, evaluators):

@@ -48,12 +48,12 @@ class WaitingPool:
     async def close(self):
         self._tasks.clear()
 
-    def key(self, task, campaign_json, design):
+    def key(self, task, campaign_json, design, urgent):
         if campaign_json not in self._campaigns:
             campaign = msgspec.json.decode(campaign_json)
             self._campaigns[campaign_json] = campaign["name"], campaign["cluster"]["gpus"] / 16384
         self._tasks[task] = (*self._campaigns[campaign_json], design)
-        self._steps.append((task, self._tasks[task], None))
+        (self._steps.appendleft if urgent else self._steps.append)((task, self._tasks[task], None))
         self._dispatch()
 
     def score(self, task, stage):

@@ -1,35 +1,34 @@
 """Front, status and score requests at a set rate, nine in ten of them on three campaigns."""
 
 import asyncio
-import json
 import time
 from collections import defaultdict
 from random import Random
 
 import aiohttp
+import msgspec
 
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.flood import WARM_UP_S
+from benchmarks.service.synthetic import genomes
 
 HOT = 3
 
 
 async def _read(number, cluster, hot, rate, begin_at, end_at):
     random, seconds = Random(number), defaultdict(list)
-    designs = {}
+    designs = msgspec.to_builtins(genomes())
 
     async def one(api, campaign, due_at):
-        kind = random.choice(["front", "status", "score"] if campaign in designs else ["front"])
+        kind = random.choice(["front", "status", "score"])
         path = f"/v1/campaigns/{campaign}"
         try:
             if kind == "score":
-                await api.request("POST", f"{path}/evaluations", {"design": designs[campaign]})
+                await api.request("POST", f"{path}/evaluations", {"design": random.choice(designs)})
             elif kind == "status":
                 await api.request("GET", path)
             else:
-                front = await api.request("GET", f"{path}/front?stage=screen")
-                if campaign not in designs and (members := json.loads(front)["members"]):
-                    designs[campaign] = members[0]["design"]
+                await api.request("GET", f"{path}/front?stage=screen")
         except aiohttp.ClientError:
             kind = "refused"
         if due_at > begin_at + WARM_UP_S:
@@ -47,7 +46,7 @@ async def _read(number, cluster, hot, rate, begin_at, end_at):
 
 def reads(cluster, campaigns, options):
     """Time is counted from when a request was due, so a slow server cannot slow the load."""
-    begin_at = options.at or time.time() + 1
+    begin_at = options.at or time.time() + 5
     end_at, rate = begin_at + WARM_UP_S + options.seconds, options.rate / options.processes
     seconds = defaultdict(list)
     with spread(options.processes, _read, cluster, campaigns, rate, begin_at, end_at) as futures:

@@ -35,11 +35,12 @@ def result_for(key, stage, design):
         links=random.randrange(100_000),
         watts=random.randrange(2_000_000),
         design=design,
-        needs=random.randbytes(100),
+        needs=random.randbytes(20) * 5,
     )
 
 
-def genomes(count):
+def genomes(count=3000):
+    """The same in every process."""
     explorer = Explorer(load_campaign(EXAMPLES / "16k.yaml"), count, max_in_flight=count)
     return [explorer.ask(fine=False).design for _ in range(count)]
 
@@ -50,7 +51,7 @@ class Bodies:
     def __init__(self, random):
         self._random = random
         self._templates = []
-        for genome in genomes(500):
+        for genome in genomes():
             result = result_for(random.randbytes(16).hex(), "screen", genome)
             text = msgspec.json.encode(result).replace(result.key.encode(), b"%b")
             text = text.replace(b"%r" % result.step_time_s, b"%r")

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import STAGES, Result
@@ -74,6 +74,14 @@ async def test_repacking_keeps_every_result_position_and_earlier_front(world):
     await fresh_api(world)
     await checks.check_results(world, campaign)
     saved = world.store.results[campaign]
+    api = api_of(world)
+    for result in saved:
+        design = msgspec.convert(result["design"], Design)
+        assert (
+            json.loads(await api.lookup(None, campaign, result["stage"], result["key"])) == result
+        )
+        assert json.loads(await api.evaluate(None, campaign, design, result["stage"])) == result
+    assert await api.lookup(None, campaign, "screen", "0" * 32) is None
     for result in saved[::20]:
         await checks.check_front(world, campaign, "screen", result["position"])
         later = [r for r in saved if r["position"] > result["position"] and r["stage"] == "fine"]

@@ -33,7 +33,7 @@ async def write(link, random):
         ]
         sequences[lane] += 1
         rows, lines = b"".join(row for row, _ in pairs), [line for _, line in pairs]
-        batch = encode(Batch(sequences[lane], 0, 0, 0, rows, compressed(lines)))
+        batch = encode(Batch.of(sequences[lane], rows, compressed(lines)))
         await link.commit(Transaction(puts=[(layout.batch("c", lane, sequences[lane]), batch)]))
 
 
@@ -60,7 +60,7 @@ async def keep_reading(store, link, random, begin_s):
 @pytest.mark.parametrize("seed", range(15))
 def test_every_page_extends_a_whole_prefix(seed, monkeypatch):
     random = Random(seed)
-    monkeypatch.setattr("fabricsearch.service.log.repack.CHUNK_ROWS", random.choice([4, 30]))
+    monkeypatch.setattr("fabricsearch.service.log.repack.CHUNK_ROWS", random.choice([4, 30, 200]))
     monkeypatch.setattr("fabricsearch.service.log.cursor.PAGE_ROWS", random.choice([3, 1000]))
     monkeypatch.setattr("fabricsearch.service.log.lane._MOST_BATCHES", random.choice([2, 20]))
 

@@ -63,9 +63,9 @@ class Pool:
         self._steps = deque()
         self._ready = asyncio.Semaphore(0)
 
-    def key(self, task, campaign_json, design):
+    def key(self, task, campaign_json, design, urgent):
         self._tasks[task] = [campaign_json, design]
-        self._steps.append((task, self._tasks[task], None))
+        (self._steps.appendleft if urgent else self._steps.append)((task, self._tasks[task], None))
         self._ready.release()
 
     def score(self, task, stage):

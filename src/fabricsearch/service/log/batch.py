@@ -36,6 +36,7 @@ ROW = np.dtype(
 ROW_FIELDS = struct.Struct("<B16sqQdddQB?")
 Rows = NDArray[np.void]
 
+_MANY_ROWS = 64
 _KEY = re.compile("[0-9a-f]{32}")
 _COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(1), zstandard.ZstdDecompressor()
 
@@ -50,16 +51,41 @@ class Batch(Struct, frozen=True, array_like=True, gc=False):
     repeated: int
     """This and `disagreements` are the lane's totals so far."""
     disagreements: int
-    rows: bytes
+    count: int
+    columns: bytes
     bodies: bytes
+
+    @classmethod
+    def of(
+        cls,
+        sequence: int,
+        rows: bytes,
+        bodies: bytes,
+        totals: tuple[int, int] = (0, 0),
+        position: int = 0,
+    ) -> "Batch":
+        """Many rows are compressed: every row's first byte, then every row's second, and so on."""
+        count = len(rows) // ROW.itemsize
+        if count >= _MANY_ROWS:
+            rows = _COMPRESSOR.compress(_transposed(rows, count))
+        return cls(sequence, position, *totals, count, rows, bodies)
+
+    def rows(self) -> bytes:
+        if self.count < _MANY_ROWS:
+            return self.columns
+        return _transposed(_DECOMPRESSOR.decompress(self.columns), ROW.itemsize)
 
     def lines(self) -> list[bytes]:
         """One for each row, with position 0."""
         return _DECOMPRESSOR.decompress(self.bodies).splitlines()
 
 
+def _transposed(data: bytes, height: int) -> bytes:
+    return np.frombuffer(data, np.uint8).reshape(height, -1).T.tobytes()
+
+
 def compressed(lines: Sequence[bytes]) -> bytes:
-    """Quick for a few lines. Only the event loop's thread may call this, or `Batch.lines`."""
+    """Quick for a few lines. Like a batch's methods, it is for the event loop's thread only."""
     return _COMPRESSOR.compress(b"\n".join(lines))
 
 

@@ -59,7 +59,7 @@ class Import:
         self._waiting[partition], self._waiting_bytes[partition] = [], 0
         self._sequences[partition] = sequence = self._sequences[partition] + 1
         key = layout.batch(self._campaign, partition, sequence)
-        batch = Batch(sequence, 0, 0, 0, b"".join(rows), compressed(lines))
+        batch = Batch.of(sequence, b"".join(rows), compressed(lines))
         transaction = Transaction([self.marker, Guard(key, None)], [(key, encode(batch))])
         if not await landed(self._store, transaction):
             raise Unavailable("saving the reused results took too long: submit again")

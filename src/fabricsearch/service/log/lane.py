@@ -61,12 +61,12 @@ class Lane:
 
 
 def sizes_of(landed: Sequence[Landed]) -> list[int]:
-    return [len(each.batch.rows) // ROW.itemsize for each in landed]
+    return [each.batch.count for each in landed]
 
 
 def rows_of(landed: Sequence[Landed]) -> Rows:
     """The batches' rows, with their positions filled in."""
-    rows = np.frombuffer(bytearray().join(each.batch.rows for each in landed), ROW)
+    rows = np.frombuffer(bytearray().join(each.batch.rows() for each in landed), ROW)
     revisions = np.repeat([each.position for each in landed], sizes_of(landed))
     rows["position"] = np.where(rows["position"], rows["position"], revisions)
     return rows

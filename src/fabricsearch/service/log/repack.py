@@ -5,7 +5,7 @@ import math
 from collections.abc import Sequence
 
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.batch import ROW, Batch, compressed_tightly
+from fabricsearch.service.log.batch import Batch, compressed_tightly
 from fabricsearch.service.log.lane import Landed, Lane, rows_of
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.writes import landed
@@ -26,8 +26,8 @@ async def repack(store: Store, lane: Lane, guards: Sequence[Guard], end: float =
         for each in batches:
             if each.sequence >= end:
                 return await _merge(store, lane.campaign, run, guards)
-            its_rows = len(each.batch.rows) // ROW.itemsize
-            its_bytes = len(each.batch.rows) + len(each.batch.bodies)
+            its_rows = each.batch.count
+            its_bytes = len(each.batch.columns) + len(each.batch.bodies)
             if rows + its_rows > CHUNK_ROWS or size_bytes + its_bytes > CHUNK_BYTES:
                 if not await _merge(store, lane.campaign, run, guards):
                     return False
@@ -41,15 +41,11 @@ async def _merge(store: Store, campaign: str, run: list[Landed], guards: Sequenc
     if len(run) < 2:
         return True
     first, last = run[0], run[-1]
-    chunk = Batch(
-        first.batch.first_sequence,
-        last.position,
-        last.batch.repeated,
-        last.batch.disagreements,
-        rows_of(run).tobytes(),
-        await asyncio.to_thread(
-            compressed_tightly, [line for e in run for line in e.batch.lines()]
-        ),
+    lines = [line for each in run for line in each.batch.lines()]
+    bodies = await asyncio.to_thread(compressed_tightly, lines)
+    totals = (last.batch.repeated, last.batch.disagreements)
+    chunk = Batch.of(
+        first.batch.first_sequence, rows_of(run).tobytes(), bodies, totals, last.position
     )
     unmerged = [  # So that a try that timed out cannot land on top of a later merge.
         Guard(layout.batch(campaign, each.partition, each.sequence), encode(each.batch))

@@ -85,7 +85,7 @@ class Book:
 
     def batch_of(self, results: list[Pending]) -> bytes:
         rows, bodies = b"".join(r.row for r in results), compressed([r.line for r in results])
-        return encode(Batch(self.next_sequence, 0, self.repeated, self.disagreements, rows, bodies))
+        return encode(Batch.of(self.next_sequence, rows, bodies, self.totals()))
 
     def save(self, result: Pending, position: int) -> bytes:
         """Move a committed result to the saved ones, and return its row."""

@@ -22,6 +22,7 @@ class _Task:
     id: int
     campaign_json: bytes
     design: Design
+    urgent: bool
     step: Step = "key"
     home: int = -1
     """The evaluator that built its wiring."""
@@ -72,9 +73,12 @@ class EvaluatorPool:
         for loop in (await asyncio.wait(self._loops, return_when=asyncio.FIRST_COMPLETED))[0]:
             loop.result()
 
-    def key(self, task: int, campaign_json: bytes, design: Design) -> None:
-        """Build a wiring. `campaign_json` is a checked campaign's `model_dump_json`."""
-        self._tasks[task] = _Task(task, campaign_json, design)
+    def key(self, task: int, campaign_json: bytes, design: Design, urgent: bool = False) -> None:
+        """Build a wiring. `campaign_json` is a checked campaign's `model_dump_json`.
+
+        Both steps of an urgent task go to the first evaluator that is free.
+        """
+        self._tasks[task] = _Task(task, campaign_json, design, urgent)
         self._enqueue(self._tasks[task], self._to_key)
 
     def score(self, task: int, stage: Stage) -> None:
@@ -106,6 +110,9 @@ class EvaluatorPool:
             queue[task.id] = task
 
     async def _next(self, slot: int) -> _Task:
+        for queue in (self._to_score, self._to_key):
+            if urgent := next((task for task in queue.values() if task.urgent), None):
+                return queue.pop(urgent.id)
         overdue_s = time.monotonic() - _PATIENCE_S
         for task in self._to_score.values():
             if task.home == slot or task.queued_at_s < overdue_s:

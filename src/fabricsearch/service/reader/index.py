@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import SOURCES, design_column
+from fabricsearch.service.log.blobs import PART_BYTES
 from fabricsearch.service.log.cursor import Cursor, Page
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import decode, encode
@@ -23,8 +24,10 @@ from fabricsearch.service.reader.coalesced import Coalesced
 from fabricsearch.simulate.result import STAGES, Stage
 from fabricsearch.store.base import Guard, Span, Store, Transaction
 
-SHARDS = 128
-_WORD = np.dtype("<u8")
+SHARDS = 64
+_MOST_PARTITIONS = 64
+_WORD = np.dtype("<u4")
+_WORD_MASK = 2**32 - 1
 
 
 class Wanted(NamedTuple):
@@ -37,22 +40,22 @@ class Wanted(NamedTuple):
 
     @classmethod
     def key(cls, stage: Stage, key: str) -> "Wanted":
-        number = int.from_bytes(bytes.fromhex(key)[:8], "little")
+        number = int.from_bytes(bytes.fromhex(key)[:4], "little")
         return cls(stage, number ^ STAGES.index(stage), b'{"key":"%b","stage":' % key.encode())
 
     @classmethod
     def design(cls, stage: Stage, design: Design) -> "Wanted":
         text = b',"design":%b,"needs":' % msgspec.json.encode(design)
-        return cls(stage, design_column(design) ^ STAGES.index(stage), text)
+        return cls(stage, design_column(design) & _WORD_MASK ^ STAGES.index(stage), text)
 
     def among(self, lines: Sequence[bytes]) -> bytes | None:
         return next((line for line in lines if self.text in line), None)
 
 
-def _hashes(page: Page) -> NDArray[np.uint64]:
+def _hashes(page: Page) -> NDArray[np.uint32]:
     """Two for each result."""
-    keys = np.ascontiguousarray(page.rows["key"]).view(_WORD)[::2]
-    hashes: NDArray[np.uint64] = np.stack([keys, page.rows["design"]], axis=1)
+    keys = np.ascontiguousarray(page.rows["key"]).view(_WORD)[::4]
+    hashes: NDArray[np.uint32] = np.stack([keys, page.rows["design"].astype(_WORD)], axis=1)
     hashes ^= page.rows["stage"][:, None]
     return hashes
 
@@ -60,7 +63,7 @@ def _hashes(page: Page) -> NDArray[np.uint64]:
 async def _fetch(store: Store, campaign: str, places: list[int], wanted: Wanted) -> bytes | None:
     """A place stays good after repacking: the batch is then in the next one that exists."""
     for place in places:
-        sequence, partition = divmod(place, 256)
+        sequence, partition = divmod(place, _MOST_PARTITIONS)
         [entries] = (await store.read(layout.lane(campaign, partition, sequence, 1))).spans
         page = Page.of(Lane(campaign, partition, sequence).take(entries))
         alike = (_hashes(page) == wanted.hash).any(axis=1)
@@ -78,8 +81,8 @@ class Index:
         self._campaign = campaign
         self._cursor = Cursor.at_start(store, campaign, partitions)
         self._refresh = Coalesced(self._catch_up)
-        self._hashes = array("Q")
-        self._places = array("Q")
+        self._hashes = array("I")
+        self._places = array("I")
 
     async def find(self, wanted: Wanted) -> bytes | None:
         """The result as JSON, if it was saved before this call."""
@@ -100,7 +103,7 @@ class Index:
                 np.split(pairs[np.argsort(shards, kind="stable")], ends[:-1])
             )
         ]
-        step = max(1, min(SHARDS // 2, 2**19 // max(len(value) for _, value in puts)))
+        step = max(1, PART_BYTES // max(len(value) for _, value in puts))
         for start in range(0, SHARDS, step):
             if not await landed(self._store, Transaction(guards, puts[start : start + step])):
                 return False
@@ -115,7 +118,9 @@ class Index:
         async for page in self._cursor.catch_up():
             page = page[page.rows["source"] != SOURCES.index("user")]
             self._hashes.frombytes(_hashes(page).tobytes())
-            self._places.extend(each.sequence * 256 + each.partition for each in page.sources)
+            self._places.extend(
+                each.sequence * _MOST_PARTITIONS + each.partition for each in page.sources
+            )
 
 
 async def find_in_store(store: Store, campaign: str, wanted: Wanted) -> bytes | None:

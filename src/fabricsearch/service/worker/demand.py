@@ -8,11 +8,11 @@ from typing import NamedTuple
 from fabricsearch.service.protocol import Ask
 from fabricsearch.service.timing import RENEW_S
 from fabricsearch.service.worker.job import Job
-from fabricsearch.service.worker.shares import Account, Shares
+from fabricsearch.service.worker.shares import Account, Mean, Shares
 
 BACKLOG_S = 0.05
 """Work to keep waiting for each evaluator, on top of what the pool holds."""
-_TASK_WEIGHT_S = (0.004, 0.1)
+_TASK_S = (0.004, 0.1)
 _SLOW_ANSWER_S = 0.2
 _BACK_OFF_S = (0.01, 0.25)
 
@@ -41,10 +41,6 @@ class Supply:
         back_off_s = min(most_s, least_s + (now - self.supplied_at) / 4) if hungry else most_s
         return bool(self.breeder) and now >= max(self.slow_until, self.ran_short_at + back_off_s)
 
-    def weight_s(self) -> float:
-        """What a waiting task counts for in the backlog."""
-        return min(max(self.account.expected_s["screen"], _TASK_WEIGHT_S[0]), _TASK_WEIGHT_S[1])
-
 
 class _Asked(NamedTuple):
     supply: Supply
@@ -59,6 +55,8 @@ class Demand:
     def __init__(self, evaluators: int) -> None:
         self.supplies: dict[str, Supply] = {}
         self.shares = Shares()
+        self.mean = Mean(_TASK_S[1])
+        """Over all campaigns and both stages."""
         self._evaluators = evaluators
         self._asked: dict[int, _Asked] = {}
         self._asks = 0
@@ -72,26 +70,32 @@ class Demand:
         ready = [each for each in self.supplies.values() if each.queue and each.text is not None]
         return min(ready, key=self._rank).queue.popleft() if ready else None
 
+    def is_quick(self, job: Job) -> bool:
+        """Whether it would spend far longer behind the usual task than it takes itself."""
+        expected = self.supplies[job.campaign].account.expected[job.task.stage]
+        return expected.seconds < self.mean.seconds / 8
+
     def asks(self, held: int, fine_held: int, now: float) -> list[tuple[str, Ask]]:
         """No more re-checks are held than there are evaluators, so none waits for another."""
-        wanted_s = target_s = self._evaluators * BACKLOG_S
-        wanted_s -= sum(len(s.queue) * s.weight_s() for s in self.supplies.values() if s.queue)
-        wanted_s -= sum(a.ask.count * a.supply.weight_s() for a in self._asked.values())
-        if wanted_s < target_s / 4:
+        task_s = min(max(self.mean.seconds, _TASK_S[0]), _TASK_S[1])
+        target = math.ceil(self._evaluators * BACKLOG_S / task_s)
+        asked = sum(each.ask.count for each in self._asked.values())
+        wanted = target - asked - sum(len(supply.queue) for supply in self.supplies.values())
+        if wanted < target / 4:
             return []
         fine = self._evaluators - fine_held - sum(a.ask.fine for a in self._asked.values())
-        hungry = held + sum(a.ask.count for a in self._asked.values()) <= self._evaluators
+        hungry = held + asked <= self._evaluators
         open_now = [supply for supply in self.supplies.values() if supply.is_open(hungry, now)]
         asks = []
-        while open_now and wanted_s > 0:
+        while open_now and wanted > 0:
             supply = min(open_now, key=self._rank)
-            count = math.ceil(min(wanted_s, target_s / 2) / supply.weight_s())
+            count = min(wanted, math.ceil(target / 2))
             self._asks += 1
             ask = Ask(supply.campaign, self._asks, count, max(0, min(count, fine)))
-            charged_s = count * supply.account.expected_s["screen"]
+            charged_s = count * supply.account.expected["screen"].seconds
             self.shares.charge(supply.account, charged_s)
             self._asked[ask.ask] = _Asked(supply, ask, now, charged_s)
-            wanted_s, fine = wanted_s - count * supply.weight_s(), fine - ask.fine
+            wanted, fine = wanted - count, fine - ask.fine
             asks.append((supply.breeder, ask))
         return asks
 

@@ -12,6 +12,7 @@ from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
 from fabricsearch.service.protocol import (
     CLOSED,
+    USER_LEASE,
     Answer,
     Busy,
     Closed,
@@ -48,7 +49,7 @@ class Pool(Protocol):
     processes: int
     capacity: int
 
-    def key(self, task: int, campaign_json: bytes, design: Design) -> None: ...
+    def key(self, task: int, campaign_json: bytes, design: Design, urgent: bool) -> None: ...
     def score(self, task: int, stage: Stage) -> None: ...
     def drop(self, task: int) -> None: ...
 
@@ -132,7 +133,8 @@ class Worker:
             assert text is not None
             job.phase = Phase.KEYING
             self._pooled.add(job.attempt)
-            self._pool.key(job.attempt, text, job.design)
+            urgent = job.lease.startswith(USER_LEASE) or self._demand.is_quick(job)
+            self._pool.key(job.attempt, text, job.design, urgent)
         if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
             self.outgoing += self._demand.asks(len(self._pooled), self._fine_held, now)
 
@@ -164,7 +166,7 @@ class Worker:
             self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
         for lease, task in tasks.leases.items():
             supply = self._demand.supply(tasks.campaign, tasks.team)
-            expected_s = supply.account.expected_s[task.stage]
+            expected_s = supply.account.expected[task.stage].seconds
             self._demand.shares.charge(supply.account, expected_s)
             job = Job(
                 next(self._attempts), tasks.campaign, url, lease, task, task.design, expected_s
@@ -262,7 +264,8 @@ class Worker:
         account = self._demand.supplies[job.campaign].account
         self._demand.shares.charge(account, job.cpu_s - job.charged_s)
         if job.result:
-            account.learn(job.task.stage, job.cpu_s)
+            account.expected[job.task.stage].add(job.cpu_s)
+            self._demand.mean.add(job.cpu_s)
         self._fine_held -= job.task.stage == "fine"
         job.charged_s = None
 

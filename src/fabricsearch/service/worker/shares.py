@@ -8,7 +8,19 @@ from fabricsearch.simulate.result import Stage
 
 MEMORY_S = 10.0
 """Use fades with this time constant, so that nobody saves up credit while idle."""
-_LEARNING_RATE = 0.1
+_SAMPLES = 20
+
+
+@dataclass
+class Mean:
+    """Of the last few tasks' processor time. It starts as a guess."""
+
+    seconds: float
+    samples: int = 0
+
+    def add(self, seconds: float) -> None:
+        self.samples = min(self.samples + 1, _SAMPLES)
+        self.seconds += (seconds - self.seconds) / self.samples
 
 
 @dataclass
@@ -17,10 +29,9 @@ class Account:
 
     team: str
     used_s: float = 0
-    expected_s: dict[Stage, float] = field(default_factory=lambda: {"screen": 0.05, "fine": 1.0})
-
-    def learn(self, stage: Stage, cpu_s: float) -> None:
-        self.expected_s[stage] += _LEARNING_RATE * (cpu_s - self.expected_s[stage])
+    expected: dict[Stage, Mean] = field(
+        default_factory=lambda: {"screen": Mean(0.02), "fine": Mean(1.0)}
+    )
 
 
 class Shares:
