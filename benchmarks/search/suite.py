@@ -27,7 +27,7 @@ class Case(NamedTuple):
 
 
 SUITE = {
-    "enumerated": Case("examples/256.yaml", Scope(attached=1, tiers=2, dimensions=0, bundles=0)),
+    "enumerated": Case(f"{_OWN}/enumerated.yaml", Scope(1, tiers=2, dimensions=0, bundles=0)),
     "256": Case("examples/256.yaml"),
     "1k": Case("examples/1k.yaml"),
     "16k": Case("examples/16k.yaml"),
