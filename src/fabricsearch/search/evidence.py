@@ -27,12 +27,16 @@ class Trust(Struct, frozen=True, kw_only=True):
     verdict: Literal["settled", "moving", "too_short"]
     families: list[Family]
     """Those with the most members on the front first."""
+    too_slow: int = 0
+    """Wirings left unscored as their failures would take too long, since the breeder started."""
 
     def advice(self) -> str:
         """The verdict as a sentence."""
         moved = f"The last quarter of the search improved {1 - self.matched_share:.1%} of the front"
-        return {
+        verdict = {
             "settled": f"{moved}: it has settled.",
             "moving": f"{moved}: it is still moving, so extend the search.",
             "too_short": f"{moved}, but {self.evaluations:,} evaluations are too few to tell.",
         }[self.verdict]
+        skipped = f" Wirings that were too slow to score: {self.too_slow:,}."
+        return verdict + skipped * bool(self.too_slow)

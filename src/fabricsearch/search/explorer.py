@@ -12,6 +12,7 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.evidence import Trust
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
+from fabricsearch.search.rivals import Rivals, rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import Result
@@ -48,6 +49,8 @@ class Explorer:
         self._waiting = deque(_textbook_tasks(campaign))
         self._refusals: Counter[str] = Counter()
         self._fruitless = 0
+        self._rivals: Rivals = ()
+        self._rivals_due = 0
         for task in self._waiting:
             self._proposer.exclude(task.design)
         self._screened: set[Design] = set()
@@ -102,7 +105,7 @@ class Explorer:
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
-        return self._trust.trust()
+        return replace(self._trust.trust(), too_slow=self._refusals["effort"])
 
     @property
     def in_flight(self) -> int:
@@ -152,14 +155,17 @@ class Explorer:
             task = self._waiting.popleft()
             if task.design not in self._screened:
                 return self._screening.setdefault(task.design, task)
+        if len(self._screened) >= self._rivals_due:
+            self._rivals = rivals_of(self._trust.front())
+            self._rivals_due = len(self._screened) * 21 // 20 + 16
         if self._is_dry() or (genome := self._proposer.propose()) is None:
             return None
-        return self._screening.setdefault(genome, Task("screen", genome))
+        return self._screening.setdefault(genome, Task("screen", genome, rivals=self._rivals))
 
     def _note_known(self, task: Task, key: str) -> None:
         """A textbook design is re-checked even if its wiring was first saved by another name."""
         if task.known_as:
-            self._rechecks.request(replace(task, stage="fine", key=key))
+            self._rechecks.request(replace(task, stage="fine", key=key, rivals=None))
 
 
 def _textbook_tasks(campaign: Campaign) -> list[Task]:
@@ -171,6 +177,6 @@ def _textbook_tasks(campaign: Campaign) -> list[Task]:
     for build in textbook_builds(campaign):
         if build.genome not in turns:
             builds[build.family] += 1
-            task = Task("screen", build.genome, "textbook", build.family)
+            task = Task("screen", build.genome, "textbook", build.family, rivals=())
             turns[build.genome] = builds[build.family], task
     return [task for _, task in sorted(turns.values(), key=lambda turn: turn[0])]

@@ -17,3 +17,5 @@ class Task(Struct, frozen=True, gc=False):
     known_as: str | None = None
     key: str | None = None
     """Known for a fine task, whose wiring has been screened."""
+    rivals: tuple[tuple[float, float, float], ...] | None = None
+    """If given, a screen that would be slow may end as unbuildable: `beaten`, or `effort`."""

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from fabricsearch.search.evidence import Family, Trust
 from fabricsearch.search.family import family_of
-from fabricsearch.search.front import LiveFront
+from fabricsearch.search.front import LiveFront, Points
 from fabricsearch.search.match import CLOSE_MATCH, matched_share
 from fabricsearch.simulate.result import Result
 
@@ -34,6 +34,10 @@ class TrustTracker:
         self._last_quarter.append(result)
         if len(self._last_quarter) > (self._evaluations + 3) // 4:
             self._earlier_front.add(self._last_quarter.popleft())
+
+    def front(self) -> Points:
+        """The screen's front so far, by cost."""
+        return self._front.points()
 
     def trust(self) -> Trust:
         """The evidence so far."""

@@ -1,10 +1,11 @@
 """For each gene, the values that the catalogue and the genes before it leave legal."""
 
-from bisect import bisect_left
 from functools import cache
+from math import lcm
 
+from fabricsearch.campaign.hardware import Switch
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.catalogue import Catalogue, Ports, ports_fit
+from fabricsearch.fabric.catalogue import Catalogue, Ports
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
@@ -20,6 +21,16 @@ def with_ports(load: Ports, gbps: int, ports: int) -> Ports:
     return tuple(sorted(counts.items()))
 
 
+def _room(model: Switch, load: Ports, gbps: int) -> int:
+    """The ports of one speed that a load leaves, with speeds mixing pro rata."""
+    ports = model.ports
+    if gbps not in ports or any(speed not in ports for speed, _ in load):
+        return 0
+    whole = lcm(*ports.values())
+    used = sum(count * whole // ports[speed] for speed, count in load)
+    return max(0, (whole - used) * ports[gbps] // whole)
+
+
 class Legal:
     """Legal values under one campaign. Every answer is remembered, as few questions differ."""
 
@@ -30,7 +41,6 @@ class Legal:
         self._gpus = gpus = cluster.gpus
         cabled = {cable.gbps for cable in hardware.cables}
         self.speeds = tuple(sorted(cabled & {s for model in self._models for s in model.ports}))
-        self._most_ports = max(ports for model in self._models for ports in model.ports.values())
         self._most_nic_ports = campaign.limits.max_nics_per_gpu * max(
             n.ports for n in hardware.nics
         )
@@ -49,13 +59,7 @@ class Legal:
 
     def free_ports(self, load: Ports, gbps: int) -> int:
         """How many more ports of this speed the roomiest switch has."""
-        return bisect_left(
-            range(1, self._most_ports + 1),
-            True,
-            key=lambda ports: (
-                not any(ports_fit(m, with_ports(load, gbps, ports)) for m in self._models)
-            ),
-        )
+        return max([_room(model, load, gbps) for model in self._models])
 
     def link_speeds(self, *loads: Ports) -> Values:
         """Speeds at which each of these switches has a port left."""
