@@ -32,7 +32,7 @@ STORE = "store.sqlite"
 LOG = "service.log"
 _WRITTEN = (INPUT, STATUS, RESULTS, MARKED, REPORT, FRONT_CSV, *FRONTS.values())
 _LOCK = ".lock"
-_PATIENCE_S = 10
+_PATIENCE_S = 2
 _BUDGET = "search.evaluations"
 
 
@@ -86,7 +86,7 @@ def _follow(running: Remote, service: LocalService, folder: Path, progress: Live
         if status.state in ("queued", "running"):
             write_atomically(folder / STATUS, pretty_json(status))
 
-    running.wait(watch, _PATIENCE_S)
+    service.persist(lambda: running.wait(watch, _PATIENCE_S))
 
 
 def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:
@@ -98,9 +98,8 @@ def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:
     write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
     with atomic_path(folder / REPORT) as report:
         write_report(overview, report, workers)
-    write_atomically(
-        folder / STATUS, pretty_json(overview.status)
-    )  # Last: it vouches for the rest.
+    # The status comes last, because `done` vouches for the rest.
+    write_atomically(folder / STATUS, pretty_json(overview.status))
     return overview.status
 
 
@@ -171,11 +170,11 @@ def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | Non
     if copy:
         note_lost_scores(copy, ours)
         copy.delete()
-    budget = ours.status().budget
-    if campaign.search.evaluations > budget:
-        ours.extend(campaign.search.evaluations)
-    elif campaign.search.evaluations < budget:
-        note(f"This run keeps its earlier, larger budget of {budget:,} evaluations.")
+    status, wanted = ours.status(), campaign.search.evaluations
+    if wanted > status.budget or status.state == "failed":
+        ours.extend(max(wanted, status.budget))
+    if wanted < status.budget:
+        note(f"This run keeps its earlier, larger budget of {status.budget:,} evaluations.")
     return ours
 
 

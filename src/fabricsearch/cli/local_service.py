@@ -6,9 +6,10 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -18,6 +19,8 @@ from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.embedded_config import EmbeddedConfig
 from fabricsearch.service.lifetime import die_with
 from fabricsearch.service.node.config import WorkerConfig
+
+T = TypeVar("T")
 
 _POLL_S = 0.1
 _STOP_S = 5
@@ -57,9 +60,17 @@ class LocalService:
                 ended = f"The {module} process ended with status {code}. {self._log} ends with:"
                 raise Failure("\n".join([ended, *last_lines, "Run again to resume."]))
 
+    def persist(self, call: Callable[[], T]) -> T:
+        """Repeat a call for as long as the children live: a busy machine is no reason to stop."""
+        while True:
+            try:
+                return call()
+            except Unreachable:
+                self.check()
+
     def wait_for_worker(self) -> None:
         """Return once the agent has passed its proof and connected, or raise if it has ended."""
-        while not self.client.metrics().get("fabricsearch_workers_connected"):
+        while not self.persist(self.client.metrics).get("fabricsearch_workers_connected"):
             self.check()
             time.sleep(_POLL_S)
 
@@ -76,7 +87,7 @@ class LocalService:
 
 @contextlib.contextmanager
 def local_service(store: Path, log: Path, workers: int) -> Iterator[LocalService]:
-    """Requests may be sent at once: they queue on the socket until the server is ready."""
+    """A service that answers. Its worker, if it has one, may still be loading the kernels."""
     listener = socket.create_server(("127.0.0.1", 0))
     service = LocalService(log, listener)
     server = EmbeddedConfig(
@@ -95,6 +106,7 @@ def local_service(store: Path, log: Path, workers: int) -> Iterator[LocalService
         if workers:
             service.start("agent", agent)
         with service.client:
+            service.persist(service.client.whoami)
             yield service
     except Unreachable:
         service.check()

@@ -106,14 +106,18 @@ class Transport:
             raise Broken(str(error) or type(error).__name__) from None
 
     def fail_over(self, retries: Retries, error: Broken) -> None:
-        """Move to the next server. Give up only once all have been tried and time is up."""
+        """Move to the next server. Give up only once all have been tried twice and time is up.
+
+        Twice, because this process may itself have been paused during the first attempt.
+        """
         retries.reasons[self._servers[self._current]] = str(error)
         retries.count += 1
         self._current = (self._current + 1) % len(self._servers)
         if retries.count % len(self._servers):
             return
         untrusted = all("CERTIFICATE_VERIFY_FAILED" in text for text in retries.reasons.values())
-        if untrusted or time.monotonic() > retries.give_up_at_s:
+        spent = retries.count > len(self._servers) and time.monotonic() > retries.give_up_at_s
+        if untrusted or spent:
             lines = [f"{server}: {reason}" for server, reason in retries.reasons.items()]
             advice = ["Set FABRICSEARCH_CA to the cluster's ca.pem."] if untrusted else []
             raise Unreachable("\n".join(["No server would answer.", *lines, *advice]))
