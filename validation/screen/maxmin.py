@@ -71,7 +71,10 @@ def compare(flows, random):
     ours, _ = finishing_times(paths[:MIXED_FLOWS], mixed, capacity)
     gap = np.abs(simgrid(paths[:MIXED_FLOWS], mixed, capacity, True)["finished"] / ours - 1).max()
     size = np.array([size_bytes for _, size_bytes in flows], np.float64)
-    (ours, cpu_s), theirs = finishing_times(paths, size, capacity), simgrid(paths, size, capacity, False)
+    (ours, cpu_s), theirs = (
+        finishing_times(paths, size, capacity),
+        simgrid(paths, size, capacity, False),
+    )
     return max(gap, abs(theirs["last"] / ours.max() - 1)), theirs["cpu_s"], cpu_s
 
 

@@ -1,6 +1,8 @@
 """Score designs for one campaign. This is the way into `simulate`."""
 
-from functools import cached_property
+from collections.abc import Iterator, Sequence
+from functools import cached_property, partial
+from itertools import starmap, zip_longest
 
 import numpy as np
 
@@ -11,9 +13,10 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import is_routable, with_links_down
+from fabricsearch.simulate.effort import check_effort
 from fabricsearch.simulate.explanation import Explanation, LinksDown, Stress
 from fabricsearch.simulate.fine.stage import FineStage
-from fabricsearch.simulate.result import SIMULATOR, Result, Stage, WorkloadScore
+from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.scores import mean_step_s, over_workloads
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
@@ -41,13 +44,20 @@ class Evaluator:
         """Build, check, key and price a design. Raises Unbuildable."""
         return assemble(design, self.campaign)
 
-    def score(self, candidate: Candidate, stage: Stage) -> Result:
-        """The candidate's result, which depends on its key and the campaign alone."""
+    def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None = None) -> Result:
+        """The candidate's result, which depends on its key and the campaign alone.
+
+        A search passes `rivals`, even if it has none yet. Then a wiring whose failures would take
+        long to simulate may be given up with Unbuildable, as `check_effort` says.
+        """
         campaign, (key, graph), bill = self.campaign, candidate.wiring, candidate.bill
-        screen, cut_off, failures = self._study(graph)
+        screen, cut_off, jobs = self._open(graph)
         fabric, gpus_cut_off = screen.fabric, int(cut_off.max())
+        warn = None if rivals is None else partial(self._check, screen, jobs, bill.cost, rivals)
+        failures = [[] for _ in jobs] if gpus_cut_off else worst_failures(screen, jobs, warn)
         if stage == "screen":
-            scores, error = self._screened(screen, failures), None
+            failed_s = [found[0].step_s if found else None for found in failures]
+            scores, error = self._scores(screen, jobs, self._scattered_s(screen), failed_s), None
         else:
             nodes = [_worth_rechecking(found) for found in failures]
             scores, error = self._fine.times(fabric.network, fabric.ports, key, nodes)
@@ -78,10 +88,11 @@ class Evaluator:
 
     def explain(self, candidate: Candidate) -> Explanation:
         """The breakdown of the candidate's screen scores."""
-        screen, cut_off, failures = self._study(candidate.wiring.graph)
+        screen, cut_off, jobs = self._open(candidate.wiring.graph)
+        failures = [[] for _ in jobs] if cut_off.any() else worst_failures(screen, jobs)
         workloads = {
             job.job.workload.name: explain_job(screen, job, found, cut_off)
-            for job, found in zip(_on(screen, self._packed), failures, strict=True)
+            for job, found in zip(jobs, failures, strict=True)
         }
         return Explanation(workloads, routing_needs(screen, self._packed + self._scattered))
 
@@ -114,33 +125,48 @@ class Evaluator:
             ],
         )
 
-    def _study(self, graph: Graph) -> tuple[Screen, Integers, list[list[Failure]]]:
-        """The screen, the GPUs that each switch cuts off, and if none, each job's failures."""
+    def _open(self, graph: Graph) -> tuple[Screen, Integers, list[ScreenedJob]]:
+        """A wiring's screen, the GPUs that each switch cuts off, and the packed jobs on it."""
         forwarding, cut_off = connectivity(graph, self.campaign)
-        screen, jobs = self._screen(graph, forwarding), self._packed
-        return (
-            screen,
-            cut_off,
-            [[] for _ in jobs] if cut_off.any() else worst_failures(screen, _on(screen, jobs)),
-        )
+        screen = self._screen(graph, forwarding)
+        return screen, cut_off, [job.on(screen.pace) for job in self._packed]
+
+    def _check(
+        self,
+        screen: Screen,
+        jobs: list[ScreenedJob],
+        cost: float,
+        rivals: Rivals,
+        expected_s: float,
+        failed_s: list[float],
+    ) -> None:
+        def best_cases() -> Iterator[tuple[float, float]]:
+            resilience = self._ideal_s / over_workloads(self.campaign, failed_s)
+            for scattered_s in (lambda: self._least_s, lambda: self._scattered_s(screen)):
+                scores = self._scores(screen, jobs, scattered_s(), failed_s)
+                yield mean_step_s(self.campaign, scores), resilience
+
+        check_effort(self.campaign, expected_s, cost, best_cases(), rivals)
 
     def _screen(self, graph: Graph, forwarding: bool) -> Screen:
         cluster = self.campaign.cluster
         return Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
 
     def _mean_s(self, screen: Screen, jobs: list[ScreenedJob]) -> float:
-        return over_workloads(self.campaign, (job.step_s(screen.pace) for job in _on(screen, jobs)))
+        return over_workloads(self.campaign, _steps_s(screen, jobs))
 
-    def _screened(self, screen: Screen, failures: list[list[Failure]]) -> tuple[WorkloadScore, ...]:
-        scattered_s = [job.step_s(screen.pace) for job in _on(screen, self._scattered)]
-        return tuple(
-            WorkloadScore(
-                packed_s=job.step_s(screen.pace),
-                scattered_s=scattered_s[index] if scattered_s else None,
-                failure_s=failures[index][0].step_s if failures[index] else None,
-            )
-            for index, job in enumerate(_on(screen, self._packed))
-        )
+    def _scattered_s(self, screen: Screen) -> list[float]:
+        return _steps_s(screen, self._scattered)
+
+    @staticmethod
+    def _scores(
+        screen: Screen,
+        jobs: list[ScreenedJob],
+        scattered_s: list[float],
+        failed_s: Sequence[float | None],
+    ) -> tuple[WorkloadScore, ...]:
+        packed_s = [job.step_s(screen.pace) for job in jobs]
+        return tuple(starmap(WorkloadScore, zip_longest(packed_s, scattered_s, failed_s)))
 
     def _jobs(self, shuffle: int | None) -> list[ScreenedJob]:
         cluster, workloads = self.campaign.cluster, self.campaign.workloads
@@ -164,8 +190,13 @@ class Evaluator:
         return Evaluator(self.campaign.model_copy(update={"routing": routing}))
 
     @cached_property
+    def _least_s(self) -> list[float]:
+        """Each job's step time if the fabric took no time, in either placement."""
+        return [step_time_s(job.job) for job in self._packed]
+
+    @cached_property
     def _ideal_s(self) -> float:
-        return over_workloads(self.campaign, (step_time_s(job.job) for job in self._packed))
+        return over_workloads(self.campaign, self._least_s)
 
     @cached_property
     def _fine(self) -> FineStage:
@@ -176,8 +207,8 @@ class Evaluator:
         return KnownWirings(self.campaign)
 
 
-def _on(screen: Screen, jobs: list[ScreenedJob]) -> list[ScreenedJob]:
-    return [job.on(screen.pace) for job in jobs]
+def _steps_s(screen: Screen, jobs: list[ScreenedJob]) -> list[float]:
+    return [job.on(screen.pace).step_s(screen.pace) for job in jobs]
 
 
 def _worth_rechecking(failures: list[Failure]) -> list[int]:

@@ -4,9 +4,11 @@ Every switch is covered. Its failure is simulated, or is shown to equal one that
 a bound to be no worse than one that is.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from itertools import islice
+from operator import mul
+from time import thread_time
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +30,8 @@ _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
 
 _HUGE = 1e30
+_PROBES = 0.0, 0.3, 0.6, 0.9
+"""Where among the leaves to time a failure."""
 
 _Orbits = dict[Load, Indices]
 """For each load and node of the merged network, the lowest node that is just like it."""
@@ -40,20 +44,50 @@ class Failure(NamedTuple):
     node: int
 
 
-def worst_failures(screen: Screen, jobs: Sequence[ScreenedJob]) -> list[list[Failure]]:
+Warn = Callable[[float, list[float]], None]
+"""Is told the CPU time that some failures will take, and each job's worst step so far."""
+
+
+def worst_failures(
+    screen: Screen, jobs: Sequence[ScreenedJob], warn: Warn | None = None
+) -> list[list[Failure]]:
     """For each job, a few unlike failures with the worst first. No switch may cut GPUs off."""
-    network, loads = screen.fabric.network, dict.fromkeys(k for job in jobs for k in job.loads)
+    leaves, loads = screen.fabric.network.leaves, dict.fromkeys(k for j in jobs for k in j.loads)
+    if not loads:
+        return [[Failure(job.step_s(screen.pace), 0)] for job in jobs]
     symmetries = Symmetries(screen.fabric.ports, screen.servers.class_of, screen.merged)
     orbits = {load: symmetries.orbits(load.rotations) for load in loads}
-    paces = _leaf_paces(screen, orbits) if loads else {}
+    unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
+    if warn:
+        cpu_s, worst_s = _probe(screen, jobs, list(loads))
+        warn(sum(cpu_s[load] * len(unlike[load]) for load in loads), worst_s)
+    paces = _leaf_paces(screen, orbits, unlike)
     found = [_leaf_failures(job, orbits, paces) for job in jobs]
-    if loads and screen.fabric.graph.switches > network.leaves:
+    if screen.fabric.graph.switches > leaves:
         uppers = _UpperSwitches(screen, orbits)
         limits_s = [max(failures).step_s for failures in found]
-        suspects = uppers.set_apart(list(map(uppers.suspects, jobs, limits_s)))
+        suspects = list(map(uppers.suspects, jobs, limits_s))
+        if warn:
+            each_s = [sum(cpu_s[load] for load in job.loads) for job in jobs]
+            warn(sum(map(mul, each_s, map(len, suspects))), limits_s)
+        suspects = uppers.set_apart(suspects)
         for job, limit_s, places, failures in zip(jobs, limits_s, suspects, found, strict=True):
             failures += uppers.simulated(job, limit_s, places)
     return [list(islice(_unlike(failures), _MOST_LISTED)) for failures in found]
+
+
+def _probe(
+    screen: Screen, jobs: Sequence[ScreenedJob], loads: list[Load]
+) -> tuple[dict[Load, float], list[float]]:
+    """Fail a few leaves: each load's CPU time for one, and each job's worst step."""
+    nodes = (np.array(_PROBES) * screen.fabric.network.leaves).astype(np.int32)
+    every, cpu_s, paces = np.arange(len(nodes), dtype=np.int32), {}, {}
+    for load in loads:
+        screen.paces_without(nodes[:0], {load: every[:0]})  # One-off work is not timed.
+        start_s = thread_time()
+        paces |= screen.paces_without(nodes, {load: every})
+        cpu_s[load] = (thread_time() - start_s) / len(nodes)
+    return cpu_s, [float(job.steps_s(paces.__getitem__, len(nodes)).max()) for job in jobs]
 
 
 def _unlike(failures: list[Failure]) -> Iterator[Failure]:
@@ -64,10 +98,9 @@ def _unlike(failures: list[Failure]) -> Iterator[Failure]:
             yield failure
 
 
-def _leaf_paces(screen: Screen, orbits: _Orbits) -> dict[Load, Floats]:
+def _leaf_paces(screen: Screen, orbits: _Orbits, unlike: _Orbits) -> dict[Load, Floats]:
     """For each load, its pace with each leaf down."""
     leaves = screen.fabric.network.leaves
-    unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
     nodes = np.unique(np.concatenate(list(unlike.values())))
     wanted = {load: np.searchsorted(nodes, some).astype(np.int32) for load, some in unlike.items()}
     return {
@@ -119,7 +152,7 @@ class _UpperSwitches:
             low, high = (middle, high) if harmless else (low, middle)
         return np.flatnonzero(self._growth > factors[low]).astype(np.int32)
 
-    def set_apart(self, suspects: list[Indices]) -> Iterator[Indices]:
+    def set_apart(self, suspects: list[Indices]) -> list[Indices]:
         """Get ready to fail each job's suspects, and drop those that are like another."""
         places = np.unique(np.concatenate(suspects))
         keys = self._nodes[places].astype(np.int64)
@@ -127,7 +160,7 @@ class _UpperSwitches:
         keys[mixed] = _remainder_keys(self._screen.merged, self._twins, self._nodes[places[mixed]])
         places = places[number_keys(keys)[1]]
         self._apart = self._screen.with_apart(self._nodes[places])
-        return (np.intersect1d(of_job, places) for of_job in suspects)
+        return [np.intersect1d(of_job, places) for of_job in suspects]
 
     def simulated(self, job: ScreenedJob, limit_s: float, places: Indices) -> list[Failure]:
         """Simulate the most exposed load first, and the next only where bounds leave a doubt."""

@@ -1,0 +1,39 @@
+"""When a search should give a wiring up rather than wait for its failures.
+
+Most wirings take milliseconds, but where every leaf carries transit for every other they can take
+many minutes. Giving up saves nothing, so every score that is saved is exact.
+"""
+
+from collections.abc import Iterable
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.simulate.result import Rivals
+
+PATIENCE_S = 0.1
+"""Failures that promise to take longer are simulated only if the wiring may beat every rival."""
+MOST_S = 30.0
+"""Failures that promise to take longer are not simulated."""
+_USUAL_GPUS = 16_384
+"""Both limits are CPU times for up to this many GPUs, and grow in proportion beyond."""
+
+
+def check_effort(
+    campaign: Campaign,
+    expected_s: float,
+    cost: float,
+    best_cases: Iterable[tuple[float, float]],
+    rivals: Rivals,
+) -> None:
+    """Raise Unbuildable unless a wiring is worth the time expected.
+
+    `best_cases` yields ever tighter bounds: a least step time and a greatest resilience.
+    """
+    scale = max(1.0, campaign.cluster.gpus / _USUAL_GPUS)
+    if expected_s > MOST_S * scale:
+        problem = f"its switch failures would take about {expected_s:,.0f} s to simulate"
+        raise Unbuildable("effort", problem)
+    if expected_s > PATIENCE_S * scale and rivals:
+        for step_s, resilience in best_cases:
+            if any(c <= cost and s <= step_s and r >= resilience for c, s, r in rivals):
+                raise Unbuildable("beaten", "even at best, a known wiring beats it")
