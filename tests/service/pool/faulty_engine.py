@@ -30,6 +30,8 @@ def build(job):
 
 
 def score(job, candidate, stage):
+    if job.rivals is not None:
+        raise Unbuildable("beaten", repr(job.rivals))
     action, _, argument = job.design.csv.partition(" ")
     ACTIONS[action](argument)
     reason = f"{candidate.built_by} {os.getpid()}"

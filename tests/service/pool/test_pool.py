@@ -111,6 +111,16 @@ async def test_a_design_that_cannot_be_built_is_refused(start):
     assert (type(event), event.limit, event.problem) == (Refused, "max_cost", "too dear")
 
 
+@pytest.mark.parametrize("rivals", [(), ((5e6, 1.25, 0.5),)])
+async def test_rivals_reach_the_evaluator_which_may_refuse_to_score(start, rivals):
+    driver = await start()
+    driver.pool.key(7, b"{}", CableList(csv="fine"))
+    await driver.events.get()
+    driver.pool.score(7, "screen", rivals)
+    event = await driver.events.get()
+    assert (type(event), event.limit, event.problem) == (Refused, "beaten", repr(rivals))
+
+
 async def test_every_task_ends_once_and_a_dropped_one_is_never_heard_of(start):
     driver = await start(3)
     for task in range(300):

@@ -38,7 +38,7 @@ def build(job: Job) -> Candidate:
 
 def score(job: Job, candidate: Candidate, stage: Stage) -> Result:
     """The wiring's result."""
-    return _evaluator(job).score(candidate, stage)
+    return _evaluator(job).score(candidate, stage, job.rivals)
 
 
 def _evaluator(job: Job) -> Evaluator:

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import Result, Rivals, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.fabric.assemble import Candidate
@@ -27,6 +27,7 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     step: Step
     campaign_json: bytes
     design: Design
+    rivals: Rivals | None
 
 
 class Ending(Struct, frozen=True, array_like=True):

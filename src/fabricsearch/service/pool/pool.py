@@ -11,7 +11,7 @@ from fabricsearch.service.pool.forker import Forker
 from fabricsearch.service.pool.job import Job, Step
 from fabricsearch.service.pool.machine import default_memory_limit_bytes
 from fabricsearch.service.pool.process import EvaluatorProcess
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import Rivals, Stage
 
 _PATIENCE_S = 0.25
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
@@ -24,6 +24,7 @@ class _Task:
     design: Design
     urgent: bool
     step: Step = "key"
+    rivals: Rivals | None = None
     home: int = -1
     """The evaluator that built its wiring."""
     queued_at_s: float = 0
@@ -81,9 +82,9 @@ class EvaluatorPool:
         self._tasks[task] = _Task(task, campaign_json, design, urgent)
         self._enqueue(self._tasks[task], self._to_key)
 
-    def score(self, task: int, stage: Stage) -> None:
-        """Score a task that has been keyed."""
-        self._tasks[task].step = stage
+    def score(self, task: int, stage: Stage, rivals: Rivals | None = None) -> None:
+        """Score a task that has been keyed. Given rivals, a slow one may be refused instead."""
+        self._tasks[task].step, self._tasks[task].rivals = stage, rivals
         self._enqueue(self._tasks[task], self._to_score)
 
     def drop(self, task: int) -> None:
@@ -127,7 +128,8 @@ class EvaluatorPool:
         while True:
             task = await self._next(slot)
             evaluator = self._evaluators[slot]
-            event = await evaluator.run(Job(task.id, task.step, task.campaign_json, task.design))
+            job = Job(task.id, task.step, task.campaign_json, task.design, task.rivals)
+            event = await evaluator.run(job)
             if self._tasks.get(task.id) is task:
                 task.home = slot
                 if not isinstance(event, Keyed):
