@@ -4,6 +4,7 @@ import hashlib
 import sqlite3
 import time
 from concurrent.futures import Future, ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -83,9 +84,7 @@ class Scorer:
             future = self._pool.submit(_score, task)
         else:
             future.set_result(_score(task))
-        future.add_done_callback(
-            lambda done: self._unwritten.append((name, msgspec.msgpack.encode(done.result())))
-        )
+        future.add_done_callback(partial(self._remember, name))
         if len(self._unwritten) >= _WRITE_BATCH:
             self._write()
         return future
@@ -96,7 +95,7 @@ class Scorer:
 
     def screen_all(self, designs: list[Design]) -> list[Score]:
         """Every design's screen score."""
-        return self.score_all([Task("screen", design) for design in designs])
+        return self.score_all([Task("screen", design, rivals=()) for design in designs])
 
     def close(self) -> None:
         """End the processes and save the newest scores."""
@@ -104,6 +103,11 @@ class Scorer:
             self._pool.shutdown()
         self._write()
         self._cache.close()
+
+    def _remember(self, name: bytes, future: Future[Score]) -> None:
+        """Being beaten depends on the run, so that is not kept."""
+        if (score := future.result()).limit != "beaten":
+            self._unwritten.append((name, msgspec.msgpack.encode(score)))
 
     def _write(self) -> None:
         rows = [self._unwritten.pop() for _ in range(len(self._unwritten))]
@@ -123,7 +127,7 @@ def _start(campaign: Campaign) -> None:
 def _score(task: Task) -> Score:
     started = time.process_time()
     try:
-        result = _evaluator.score(_evaluator.prepare(task.design), task.stage)
+        result = _evaluator.score(_evaluator.prepare(task.design), task.stage, task.rivals)
     except Unbuildable as error:
         return Score(time.process_time() - started, error.limit)
     cpu_s = time.process_time() - started

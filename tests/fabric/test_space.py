@@ -22,7 +22,7 @@ CAMPAIGNS = {
     "odd count": lambda: small_campaign(gpus=1016, ports=64),
     "six a server": lambda: small_campaign(gpus=300, server=6, ports=36, gpu_forwarding=True),
     "big domains": lambda: small_campaign(gpus=1440, server=72, ports=144, max_nics_per_gpu=2),
-    "four tiers": lambda: small_campaign(gpus=512, ports=8, max_tiers=4),
+    "four tiers": lambda: small_campaign(gpus=256, ports=8, max_tiers=4),
 }
 
 

@@ -12,10 +12,10 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.evidence import Trust
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
-from fabricsearch.search.rivals import Rivals, rivals_of
+from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.trust import TrustTracker
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import Result, Rivals
 
 LEAST_IN_FLIGHT = 64
 MAX_FRUITLESS = 20_000

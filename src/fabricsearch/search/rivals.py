@@ -4,8 +4,7 @@ import numpy as np
 
 from fabricsearch.search.front import Points
 from fabricsearch.search.match import MATCH, Tolerance
-
-Rivals = tuple[tuple[float, float, float], ...]
+from fabricsearch.simulate.result import Rivals
 
 MOST_RIVALS = 16
 MARGIN = Tolerance(cost=0.01, step_time=0.04, resilience=0.04)

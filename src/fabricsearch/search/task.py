@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import Rivals, Stage
 
 
 class Task(Struct, frozen=True, gc=False):
@@ -17,5 +17,5 @@ class Task(Struct, frozen=True, gc=False):
     known_as: str | None = None
     key: str | None = None
     """Known for a fine task, whose wiring has been screened."""
-    rivals: tuple[tuple[float, float, float], ...] | None = None
+    rivals: Rivals | None = None
     """If given, a screen that would be slow may end as unbuildable: `beaten`, or `effort`."""

@@ -19,7 +19,7 @@ from fabricsearch.fabric.space.values import Choose, DeadEnd, Values, counts
 _ANY = 1 << 30
 _LONGEST_RING = 32
 _MOST_SPEED_UP = 4
-"""No set of links has more than this many times the bandwidth of all the GPUs' ports."""
+"""No set of links has more than this many times the bandwidth of all the GPUs can have."""
 
 
 class Layout:
@@ -33,7 +33,6 @@ class Layout:
         self._choose = choose
         self._gpu_load: Ports = ()
         self._spans: Values = ()
-        self._gpu_gbps = 0
         self._tiers: list[Attached | Upper] = []
         self._sizes: list[int] = []
         self._units: list[int] = []
@@ -75,7 +74,6 @@ class Layout:
         tier = Attached(gbps, run * fold, copies, stride, fold)
         self._gpu_load = with_ports(self._gpu_load, gbps, copies)
         self._spans += (run * stride,)
-        self._gpu_gbps += gbps * copies
         self._open_tier(attached_size(tier, self._gpus), stride * copies, gbps, tier.group)
         return tier
 
@@ -100,7 +98,9 @@ class Layout:
 
     def _spare_ports(self, tier: int, gbps: int) -> int:
         """Ports on each switch of a tier that one set of links may take."""
-        useful = _MOST_SPEED_UP * self._gpus * self._gpu_gbps // (gbps * self._sizes[tier])
+        useful = (
+            _MOST_SPEED_UP * self._gpus * self._legal.most_gpu_gbps() // (gbps * self._sizes[tier])
+        )
         return min(self._legal.free_ports(self._loads[tier], gbps), max(1, useful))
 
     def _blocks(

@@ -80,6 +80,10 @@ class Legal:
         """Speeds at which a GPU can have another port."""
         return tuple(gbps for gbps in self.speeds if self.copies(gpu_load, gbps))
 
+    def most_gpu_gbps(self) -> int:
+        """The most bandwidth that one GPU can have."""
+        return max(gbps * max(self.copies((), gbps)) for gbps in self.nic_speeds(()))
+
     def strides(self, earlier_spans: Values) -> Values:
         """Strides that fit the servers or the jobs, or that cross an earlier tier's groups."""
         return between(1, self._gpus // 2, self._spans, earlier_spans)
