@@ -43,10 +43,20 @@ def workloads(gpus):
         "experts": 32,
         "top_k": 2,
     }
-    everyone = {"layers": 1, **narrow, "experts": gpus, "top_k": 8, "seq_len": 2**18 // gpus}
+    everyone = {
+        "layers": 1,
+        **narrow,
+        "experts": 64,
+        "top_k": 8,
+        "seq_len": 4096 if gpus == 64 else 512,
+    }
     reduce = {**one_layer, "parallel": {"tp": 8}, "gradient_bytes": 8 if gpus == 64 else 3}
     return {
-        "all-to-all": ({**one_layer, "model": everyone, "parallel": {"ep": gpus}}, None),
+        # Groups of 64, since ns-3 searches a list of a node's connections for every packet.
+        "all-to-all": (
+            {**one_layer, "model": everyone, "parallel": {"ep": 64}},
+            None if gpus == 64 else 0,
+        ),
         "ring all-reduce": (reduce, 0),
         "halving-doubling": ({**reduce, "collective": "halving-doubling"}, None),
         "dense step": (
