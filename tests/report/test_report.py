@@ -11,6 +11,7 @@ from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.pages import front_page
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.report import samples
@@ -130,3 +131,14 @@ def test_a_design_that_cannot_be_studied_says_so_in_its_place(page, tmp_path):
     write_report(overview, tmp_path / "report.html", workers=1)
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.locator(".design")).to_contain_text("could not be studied")
+
+
+def test_an_open_design_outlasts_its_place_on_a_live_front(page, show):
+    first, better = samples.result(1, 200, 1.0, 0.5), samples.result(2, 100, 1.0, 0.5)
+    show([first])
+    later = front_page(Overview(CAMPAIGN, STATUS, samples.front([better]), []))
+    page.evaluate("page => explorer.update(page)", msgspec.to_builtins(later))
+    assert listed(page) == [better.key]
+    page.locator("#table").get_by_role("button", name="Compare").click()
+    expect(page.locator("#designs h2")).to_have_text("00000001 beside 00000002")
+    expect(page.locator("#comparison tfoot")).to_contain_text("-50.00%tie")

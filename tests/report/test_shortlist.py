@@ -6,7 +6,7 @@ import pytest
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.front_csv import front_csv
 from fabricsearch.report.point import points
-from fabricsearch.report.rivals import family_bests, rivals, rivals_section
+from fabricsearch.report.rivals import beating, family_bests, rivals_section
 from fabricsearch.report.shortlist import shortlist, shortlist_section
 from fabricsearch.search.front import front_of
 from tests.report.samples import front, random_members, result
@@ -60,8 +60,8 @@ def test_rivals_are_exactly_those_that_dominate(seed):
     members, proposal = random_members(seed), result(999, 700, 1.4, 0.3)
     expected = [member for member in members if front_of([member, proposal]) == [member]]
     assert expected
-    assert rivals(proposal, members) == expected
-    assert rivals(members[0], members) == []
+    assert beating(*points([proposal]), points(members)) == points(expected)
+    assert beating(*points(members[:1]), points(members)) == []
 
 
 def test_the_verdict_on_a_proposal_names_the_saving_and_the_gain():

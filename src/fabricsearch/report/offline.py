@@ -4,6 +4,7 @@ import base64
 import hashlib
 import multiprocessing
 import os
+import signal
 import threading
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -37,7 +38,13 @@ def write_report(overview: Overview, path: Path, workers: int) -> None:
     jobs = _jobs(overview, workers)
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(max(1, min(workers, len(jobs))), context, _end_with_parent) as pool:
-        designs = dict(zip(jobs, pool.map(_design_html, jobs.values()), strict=True))
+        # The processes start now and inherit the mask, which leaves Ctrl-C to this one.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
+        try:
+            finished = pool.map(_design_html, jobs.values())
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        designs = dict(zip(jobs, finished, strict=True))
     path.write_text(report_html(overview, designs), encoding="utf-8")
 
 

@@ -1,23 +1,14 @@
 """What beats a given wiring, such as a vendor's proposal or a textbook design."""
 
-from collections.abc import Iterable
-
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
-from fabricsearch.report.point import COLUMNS, Point, points
-from fabricsearch.simulate.result import Result
+from fabricsearch.report.point import COLUMNS, Point
 
 SHOWN = 8
 
 
-def rivals(result: Result, members: Iterable[Result]) -> list[Result]:
-    """The members that are no worse on any objective and better on one, cheapest first."""
-    front = points(members)
-    return [rival.result for point in points([result]) for rival in beating(point, front)]
-
-
 def beating(point: Point, front: list[Point]) -> list[Point]:
-    """The points of a front that dominate this one."""
+    """Those of a front that are no worse on any objective and better on one, in the same order."""
     return [
         rival
         for rival in front
@@ -40,7 +31,7 @@ def rivals_section(point: Point, front: list[Point]) -> Section:
 
 
 def textbook_section(marked: list[Point], front: list[Point]) -> Section:
-    """For each family, its build that is hardest to beat, and the cheapest wiring that does."""
+    """For each family, its fastest build, and the cheapest wiring that beats it."""
     rows = []
     for best in family_bests(marked):
         better = beating(best, front)
@@ -70,7 +61,7 @@ def family_bests(marked: list[Point]) -> list[Point]:
 def verdict(point: Point, better: list[Point]) -> str:
     """How a wiring fares against the front, in a sentence or two."""
     if not better:
-        return "Nothing found so far is as good on cost, step time and resilience at once."
+        return "Nothing found so far beats it on cost, step time and resilience at once."
     beat = "beats" if len(better) == 1 else "beat"
     sentence = f"{text.count(len(better), 'wiring')} on the front {beat} it."
     if (saving := point.cost - better[0].cost) > 0:

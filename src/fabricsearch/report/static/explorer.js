@@ -22,9 +22,11 @@ class Explorer {
     const restaged = this.page?.stage !== page.stage;
     this.page = page;
     for (const [id, html] of Object.entries(page.parts)) fill(byId(id), html);
-    const saved = this.picked.filter((key) => page.marks.some((mark) => mark.key === key));
-    const knee = page.marks.filter((mark) => !page.running && mark.roles.includes("knee"));
-    if (restaged || !saved.length) this.open(saved.length ? saved : knee.map((mark) => mark.key));
+    if (restaged) this.seen = new Map();
+    for (const mark of page.marks) this.seen.set(mark.key, mark);
+    if (restaged) this.open(this.picked);
+    const knee = page.marks.find((mark) => mark.roles.includes("knee"));
+    if (knee && !page.running && !this.picked.length) this.open([knee.key]);
     this.draw();
   }
 
@@ -34,8 +36,9 @@ class Explorer {
     byId("designs").scrollIntoView({ block: "start" });
   }
 
+  /** A design stays open, and can be compared, even after a better one has replaced it. */
   open(keys) {
-    const marks = keys.flatMap((key) => this.page.marks.find((mark) => mark.key === key) ?? []);
+    const marks = keys.flatMap((key) => this.seen.get(key) ?? []);
     this.picked = marks.map((mark) => mark.key);
     byId("designs").hidden = !marks.length;
     if (marks.length) this.designs.show(marks, this.page);
@@ -73,7 +76,7 @@ class Explorer {
 
 /** The number in a field, as people type it: `60M`, `$60,000,000`, `6e7` or `900 kW`. */
 function typedNumber(input) {
-  const typed = input.value.toLowerCase().replace(/[\s$€£¥_]|,(?=\d{3})/g, "");
+  const typed = input.value.toLowerCase().replace(/[\s$€£¥_]|(?<!^0),(?=\d{3})/g, "");
   const [, digits, multiple] = typed.match(/^(-?[\d.]+(?:e\d+)?)([kmb]?)[ws]?$/) ?? [];
   const number = Number((Number(digits) * MULTIPLES[multiple]).toPrecision(15));
   input.setCustomValidity(typed && Number.isNaN(number) ? "Type a number, such as 1.5 or 60M" : "");

@@ -6,4 +6,5 @@ function storedDesign(key) {
   return stored?.innerHTML ?? byId("unstudied").innerHTML.replaceAll("KEY", key.slice(0, 8));
 }
 
-new Explorer(document.body, storedDesign).update(JSON.parse(byId("page").textContent));
+const explorer = new Explorer(document.body, storedDesign);
+explorer.update(JSON.parse(byId("page").textContent));
