@@ -8,6 +8,7 @@ import argparse
 import random
 import resource
 import time
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -20,24 +21,29 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import proof_digest
 from fabricsearch.simulate.result import Result
 
+DROPPED = Counter()
+
 
 def searched(evaluator, evaluations):
-    """Each new result of a search, and its time."""
-    explorer, keys = Explorer(evaluator.campaign, evaluations), set()
+    """Each new result of a search, and its time with that of the proposals dropped before it."""
+    explorer, keys, cpu_s = Explorer(evaluator.campaign, evaluations), set(), 0.0
     while task := explorer.ask(fine=False):
-        start_s = time.process_time()
+        start_s, result = time.process_time(), None
         try:
             candidate = evaluator.prepare(task.design)
+            if candidate.wiring.key in keys:
+                explorer.duplicate(task, candidate.wiring.key)
+            else:
+                result = evaluator.score(candidate, "screen", task.rivals)
         except Unbuildable as error:
             explorer.unbuildable(task, error.limit)
-            continue
-        if candidate.wiring.key in keys:
-            explorer.duplicate(task, candidate.wiring.key)
-            continue
-        keys.add(candidate.wiring.key)
-        result = msgspec.structs.replace(evaluator.score(candidate, "screen"), source=task.source)
-        yield result, time.process_time() - start_s
-        explorer.tell(result)
+            DROPPED[error.limit] += 1
+        cpu_s += time.process_time() - start_s
+        if result:
+            keys.add(result.key)
+            explorer.tell(msgspec.structs.replace(result, source=task.source))
+            yield result, cpu_s
+            cpu_s = 0.0
 
 
 def sampled(evaluator, evaluations, path):
@@ -75,6 +81,7 @@ def main():
         f"{len(times_ms)} candidates: mean {np.mean(times_ms):.1f} ms, median {median:.1f}, "
         f"90th percentile {p90:.0f}, 99th {p99:.0f}, most {max(times_ms):.0f}"
     )
+    print(f"proposals dropped, by limit: {dict(DROPPED)}")
     print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MB")
 
 

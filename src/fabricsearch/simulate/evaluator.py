@@ -142,8 +142,9 @@ class Evaluator:
     ) -> None:
         def best_cases() -> Iterator[tuple[float, float]]:
             resilience = self._ideal_s / over_workloads(self.campaign, failed_s)
-            for scattered_s in (lambda: self._least_s, lambda: self._scattered_s(screen)):
-                scores = self._scores(screen, jobs, scattered_s(), failed_s)
+            for exact in (False, True):
+                scattered_s = self._scattered_s(screen) if exact else self._least_s
+                scores = self._scores(screen, jobs, scattered_s, failed_s)
                 yield mean_step_s(self.campaign, scores), resilience
 
         check_effort(self.campaign, expected_s, cost, best_cases(), rivals)

@@ -81,7 +81,8 @@ def _probe(
 ) -> tuple[dict[Load, float], list[float]]:
     """Fail a few leaves: each load's CPU time for one, and each job's worst step."""
     nodes = (np.array(_PROBES) * screen.fabric.network.leaves).astype(np.int32)
-    every, cpu_s, paces = np.arange(len(nodes), dtype=np.int32), {}, {}
+    every, cpu_s = np.arange(len(nodes), dtype=np.int32), {}
+    paces: dict[Load, Floats] = {}
     for load in loads:
         screen.paces_without(nodes[:0], {load: every[:0]})  # One-off work is not timed.
         start_s = thread_time()

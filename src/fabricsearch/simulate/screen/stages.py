@@ -20,7 +20,7 @@ class Stages(NamedTuple):
 
     lanes: int
     masks: Indices
-    """By server, for what it sends (0) and receives (1). A message belongs to its sender's stage."""
+    """By server, for what it sends (0) and receives (1). A message is of its sender's stage."""
 
 
 def lane_of_stage(stages: int) -> Indices:
