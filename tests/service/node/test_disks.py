@@ -69,8 +69,9 @@ async def test_a_bad_disk_and_a_lagging_member_do_not_elect_a_leader(cluster, fa
     async with nodes.store() as store:
         with pytest.raises(Unavailable):
             await store.read()
-    async with aiohttp.request("GET", nodes.plan.server_urls()[1] + "/healthz") as reply:
-        assert reply.status == 503
+    url = nodes.plan.server_urls()[1] + "/healthz"
+    async with aiohttp.ClientSession() as keeps_alive, keeps_alive.get(url) as reply:
+        assert (reply.status, reply.headers["Connection"]) == (503, "close")
         assert "n2 is not serving yet: this node" in (await reply.json())["error"]
     nodes.start("n1")
     await nodes.check()

@@ -70,8 +70,11 @@ def _refusing(site: Site, keeper: MemberKeeper) -> contextlib.AbstractAsyncConte
     """Stands in for the servers until the node has caught up, to say why it does not serve."""
 
     async def refuse(_: web.Request) -> web.Response:
-        why = f"node {site.name} is not serving yet: {keeper.report().awaiting}"
-        return web.json_response({"error": why}, status=503, headers={"Retry-After": "1"})
+        awaiting = keeper.report().awaiting or "its servers are starting"
+        why = f"node {site.name} is not serving yet: {awaiting}"
+        response = web.json_response({"error": why}, status=503, headers={"Retry-After": "1"})
+        response.force_close()  # A connection that is kept could outlive the stand-in.
+        return response
 
     tls = site.tls.server_context() if site.tls else None
     offsets = server_offsets(site.plan.servers)
