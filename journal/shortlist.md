@@ -15,6 +15,11 @@ simulator). Its step times ran from 1.10 to 3.1 s, and its costs from 0.55M to 2
 A weighted sum only ever picks the front's convex corners, which is what "good for its price" means,
 and it gives each finalist a reason that can be printed. Farthest-first remains only to reach five.
 
+A 16,384-GPU front then showed two faults. It has a sharp corner at 67M, where 400G a GPU runs out,
+between the knee at 110M and the thriftiest pick at 49M, and no finalist was near it. A fourth
+weighting, with cost counting twice, finds it. And "as fast, for less" listed 195M beside 198M, so it
+must now save 5%, not 1%.
+
 **The knee** is the least sum of the three objectives, each scaled to its range. On linear scales one
 outlier decides it: a front with a single 2,236M wiring put the knee at 321M, among others of 40 to
 250M (invented step times, real costs). So cost and time are logarithmic, and only serious wirings

@@ -16,12 +16,13 @@ from fabricsearch.simulate.result import Result
 FEWEST = 5
 SERIOUS_SLOWDOWN = 1.5
 MATCHED_FOR_LESS = Tolerance(cost=-0.1)
-ALIKE_COST = 0.01
+ALIKE_COST = 0.05
 """A saving below this share does not make a tie a finalist of its own."""
 ALIKE_DISTANCE = 0.1
 """Wirings nearer than this are alike, where each objective's range is 1."""
 LEANINGS = {
-    "leans to cost": (8, 1, 1),
+    "leans to cost": (2, 1, 1),
+    "leans hard to cost": (8, 1, 1),
     "leans to speed": (1, 8, 1),
     "leans to resilience": (1, 1, 8),
 }
@@ -38,7 +39,7 @@ class Finalist(Struct, frozen=True):
 
 
 def shortlist(members: Iterable[Result]) -> list[Finalist]:
-    """Five to nine finalists, cheapest first; all the members if there are fewer."""
+    """Five to ten finalists, cheapest first; all the members if there are fewer."""
     front = points(members)
     if not front:
         return []
