@@ -19,21 +19,15 @@ from benchmarks.search.run import run_one
 from fabricsearch.search.match import matched_share
 
 LEVELS = {
-    "draw_share": (0.02, 0.1, 0.25),
-    "population_share": (0.05, 0.25, 0.5),
-    "crossover_share": (0.02, 0.15, 0.3),
-    "further_mutation": (0.1, 0.35, 0.55),
-    "wear": (0.07, 0.25, 0.8),
-    "alpha": (0, 0.1, 0.3),
-    "floor": (1, 0.3),
-    "rounding": (0.6, 1),
-    "parsimony": (0, 0.5, 1.5),
-    "niche_wear": (0, 0.05, 0.2),
-    "niche_kind": (0, 1, 2, 3),
-    "reward_gap": (0.3, 2),
-    "candidates": (1, 2, 4),
-    "thrift": (0.02, 0.06),
-    "inherit": (0, 1),
+    "draw_share": (0.04, 0.12),
+    "population_share": (0.25, 0.6),
+    "crossover_share": (0.15, 0.35),
+    "further_mutation": (0.1, 0.35),
+    "tournament": (2, 4),
+    "wear": (0.1, 0.4),
+    "parsimony": (0.7, 2),
+    "thrift": (0.06, 0.15),
+    "regional": (0, 1),
 }
 
 

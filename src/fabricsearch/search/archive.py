@@ -1,18 +1,27 @@
-"""The parents to breed from: NSGA-II's population, and a front for each attachment pattern."""
+"""The parents to breed from: NSGA-II's population, and a front for each niche."""
 
 import heapq
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import count
-from random import Random
 
 import moocore
 import numpy as np
 
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.search.dice import Dice
 from fabricsearch.search.front import Point, Points, as_points
 from fabricsearch.search.match import MATCH
 from fabricsearch.search.tuning import Tuning
+
+_LEAST_POPULATION = 64
+_NEWCOMERS_SHARE = 1 / 32
+"""The population is sorted again once it has this share of newcomers."""
+_STRETCH_TOLERANCES = 4
+"""The width in cost of a stretch of the front."""
+_BREADTH_WEIGHT = 0.2
+_STALE_PRIORITY = 0.1
 
 
 @dataclass(slots=True, eq=False)
@@ -21,128 +30,117 @@ class Parent:
 
     genome: Genome
     point: Point
-    niche: "Niche"
-    handicap: float
-    level: int
-    children: float = 0
+    parts: int
+    children: int = 0
     alive: bool = True
 
 
-@dataclass(slots=True, eq=False)
-class Niche:
-    members: list[Parent]
-    children: int = 0
-
-
 class Archive:
-    """Keeps each genome that no other of its niche is as good as."""
+    """Keeps each genome that no other of its niche is as good as.
 
-    def __init__(self, tuning: Tuning) -> None:
+    A niche is a structure and a way of attaching the GPUs. One that is behind the front today may
+    be a few mutations from leading it, and the population alone would forget it.
+    """
+
+    def __init__(self, tuning: Tuning, dice: Dice) -> None:
         self._tuning = tuning
-        self._niches: dict[tuple[int, ...], Niche] = {}
-        self._heap: list[tuple[float, int, Parent]] = []
-        self._order = count()
-        self.population: list[Parent] = []
-        self._fitness: list[tuple[int, float]] = []
+        self._dice = dice
+        self._niches: dict[tuple[int, ...], list[Parent]] = defaultdict(list)
+        self._queues: dict[int, list[tuple[float, int, Parent]]] = defaultdict(list)
+        """For each stretch of cost, a heap of its parents by priority."""
+        self._order = count(0, -1)
+        self._population: list[Parent] = []
+        """Fittest first: by rank, then by crowding distance."""
         self._newcomers: list[Parent] = []
         self._front = np.zeros((3, 0), dtype=np.float32)
 
-    def add(self, genome: Genome, scores: Point) -> float | None:
-        """Take in a scored genome. Returns its gap to the front if it was kept."""
-        cost, time, fragility = point = _in_tolerances(scores, self._tuning.thrift)
-        name = _niche(genome, self._tuning.niche_kind)
-        niche = self._niches.get(name) or self._niches.setdefault(name, Niche([]))
-        rivals, beaten, children = niche.members, False, 0.0
-        for rival in rivals:
-            rival_cost, rival_time, rival_fragility = rival.point
-            if rival_cost <= cost and rival_time <= time and rival_fragility <= fragility:
-                return None
-            if cost <= rival_cost and time <= rival_time and fragility <= rival_fragility:
-                rival.alive, beaten = False, True
-                if rival_cost + rival_time + rival_fragility < cost + time + fragility + 1:
-                    children = max(children, rival.children * self._tuning.inherit)
-        if beaten:
-            rivals[:] = [rival for rival in rivals if rival.alive]
+    def add(self, genome: Genome, scores: Point) -> None:
+        """Take in a scored genome."""
+        point = self._in_tolerances(scores)
+        members = self._niches[_niche(genome)]
+        if not _make_room(members, point):
+            return
+        side_links = len(genome.bundles) + sum([len(tier.dimensions) for tier in genome.tiers])
+        parent = Parent(genome, point, len(genome.tiers) + side_links)
+        members.append(parent)
         gap = self.gap(point)
-        parts = (
-            len(genome.tiers) + len(genome.bundles) + sum([len(t.dimensions) for t in genome.tiers])
-        )
-        parent = Parent(
-            genome,
-            point,
-            niche,
-            self._tuning.parsimony * parts,
-            int(2 * math.log1p(max(0, gap))),
-            children,
-        )
-        rivals.append(parent)
-        heapq.heappush(
-            self._heap, (self._priority(max(0, gap), parent), -next(self._order), parent)
-        )
-        if gap < 0 or len(self._front[0]) < self._tuning.population:
+        queue = self._queues[self._stretch(parent)]
+        heapq.heappush(queue, (self._priority(parent, gap), next(self._order), parent))
+        if gap <= 0 or self._front.shape[1] < _LEAST_POPULATION:
             self._newcomers.append(parent)
-            if len(self._newcomers) * 32 > len(self.population):
+            if len(self._newcomers) > _NEWCOMERS_SHARE * len(self._population):
                 self._survive()
-        return gap
+
+    def tournament(self) -> Parent:
+        """The fittest of a few members of the population."""
+        size, below = len(self._population), self._dice.below
+        return self._population[min([below(size) for _ in range(self._tuning.tournament)])]
+
+    def most_promising(self, children: int) -> Parent:
+        """In some stretch of cost, the parent nearest the front, allowing for its wear and parts.
+
+        Priorities only worsen, so a heap's are lower bounds, which are checked when on top.
+        """
+        member = self.tournament()
+        queue = self._queues[
+            self._stretch(member) + self._dice.pick((-1, 0, 0, 0, 1, 2, 4)) * self._tuning.regional
+        ]
+        while queue:
+            known, order, parent = queue[0]
+            if not parent.alive:
+                heapq.heappop(queue)
+                continue
+            gap = self.gap(parent.point)
+            chosen = self._priority(parent, gap) <= known + _STALE_PRIORITY
+            parent.children += children * chosen
+            heapq.heapreplace(queue, (self._priority(parent, gap), order, parent))
+            if chosen:
+                return parent
+        return member
 
     def gap(self, point: Point) -> float:
-        """How far the point must move in every objective to reach the front. Negative if ahead."""
+        """How far the point must move in every objective to reach the front; 0 if it is there.
+
+        A little is added for its whole distance, or a tie in one objective would excuse the rest.
+        """
         if not self._front.size:
-            return -1.0
+            return 0
         behind = np.array(point, dtype=np.float32)[:, None] - self._front
         least = behind.min(axis=0)
         nearest = least.argmax()
-        gap = float(least[nearest])
-        if gap < 0:
-            return gap
-        return gap + self._tuning.alpha * math.sqrt(sum(behind[:, nearest].tolist()))
+        if (gap := float(least[nearest])) < 0:
+            return 0
+        return gap + _BREADTH_WEIGHT * math.sqrt(sum(behind[:, nearest].tolist()))
 
-    def tournament(self, random: Random) -> Parent:
-        """The better of two members of the population, by rank and then crowding."""
-        size = len(self.population)
-        first, second = int(random.random() * size), int(random.random() * size)
-        return self.population[first if self._fitness[first] <= self._fitness[second] else second]
+    def _stretch(self, parent: Parent) -> int:
+        return int(parent.point[0] // _STRETCH_TOLERANCES) * self._tuning.regional
 
-    def most_promising(self, children: int) -> Parent:
-        """The parent that is nearest the front, allowing for how often it has been bred from.
-
-        Priorities only worsen, so the heap's are lower bounds, which are checked when on top.
-        """
-        while True:
-            known, order, parent = self._heap[0]
-            if not parent.alive:
-                heapq.heappop(self._heap)
-                continue
-            gap = max(0, self.gap(parent.point))
-            if self._priority(gap, parent) <= known + 0.1:
-                parent.children += children
-                parent.niche.children += children
-                heapq.heapreplace(self._heap, (self._priority(gap, parent), order, parent))
-                return parent
-            heapq.heapreplace(self._heap, (self._priority(gap, parent), order, parent))
-
-    def _priority(self, gap: float, parent: Parent) -> float:
+    def _priority(self, parent: Parent, gap: float) -> float:
         tuning = self._tuning
+        return gap + tuning.parsimony * parent.parts + tuning.wear * math.sqrt(parent.children)
+
+    def _in_tolerances(self, scores: Point) -> Point:
+        """Cost is also charged to the other two, so that paying more for nothing is dominated."""
+        cost, step_time_s, fragility = scores
+        cost = math.log(cost + 1e-9) / MATCH.cost
+        charge = self._tuning.thrift * cost
         return (
-            gap
-            + parent.handicap
-            + tuning.wear * math.sqrt(parent.children)
-            + tuning.niche_wear * math.sqrt(parent.niche.children)
+            cost,
+            math.log(step_time_s) / MATCH.step_time + charge,
+            fragility / MATCH.resilience + charge,
         )
 
     def _survive(self) -> None:
         """NSGA-II's survival: whole ranks in turn, and never less than the whole first rank."""
-        members = [p for p in self.population + self._newcomers if p.alive]
-        self._newcomers = []
+        members = [parent for parent in self._population + self._newcomers if parent.alive]
         points = as_points(member.point for member in members)
         ranks = moocore.pareto_rank(points)
-        self.population, self._fitness = [], []
-        for rank in np.unique(ranks).tolist():
-            if len(self.population) >= self._tuning.population:
-                break
-            layer = np.flatnonzero(ranks == rank)
-            self.population += [members[index] for index in layer.tolist()]
-            self._fitness += [(rank, -distance) for distance in crowding(points[layer]).tolist()]
+        self._population, self._newcomers = [], []
+        for rank in np.unique(ranks):
+            if len(self._population) < _LEAST_POPULATION:
+                layer = np.flatnonzero(ranks == rank)
+                order = np.argsort(-crowding(points[layer]), kind="stable")
+                self._population += [members[index] for index in layer[order].tolist()]
         self._front = np.ascontiguousarray(points[ranks == ranks.min()].T, dtype=np.float32)
 
 
@@ -157,33 +155,25 @@ def crowding(points: Points) -> Points:
     return distances
 
 
-def _in_tolerances(scores: Point, thrift: float) -> Point:
-    cost, step_time_s, fragility = scores
-    cost = math.log(cost + 1e-9) / MATCH.cost
-    return (
-        cost,
-        math.log(step_time_s) / MATCH.step_time + thrift * cost,
-        fragility / MATCH.resilience + thrift * cost,
-    )
+def _make_room(members: list[Parent], point: Point) -> bool:
+    """Drop the members that the point dominates. False if one of them is as good as it."""
+    cost, time, fragility = point
+    beaten = False
+    for member in members:
+        its_cost, its_time, its_fragility = member.point
+        if its_cost <= cost and its_time <= time and its_fragility <= fragility:
+            return False
+        if cost <= its_cost and time <= its_time and fragility <= its_fragility:
+            member.alive, beaten = False, True
+    if beaten:
+        members[:] = [member for member in members if member.alive]
+    return True
 
 
-def _niche(genome: Genome, kind: int) -> tuple[int, ...]:
-    niche = [len(genome.tiers), len(genome.bundles)] if kind != 2 else []
+def _niche(genome: Genome) -> tuple[int, ...]:
+    niche = [len(genome.tiers), len(genome.bundles)]
     for tier in genome.tiers:
-        if kind != 2:
-            niche.append(len(tier.dimensions))
-        if kind == 3:
-            niche += [
-                x for d in tier.dimensions for x in (len(d.kind), d.stride, d.size.bit_length())
-            ]
-            if not isinstance(tier, Attached):
-                niche += (tier.planes, tier.pod_size.bit_length())
+        niche.append(len(tier.dimensions))
         if isinstance(tier, Attached):
-            niche += (
-                tier.gbps,
-                tier.copies,
-                tier.stride,
-                tier.fold,
-                tier.group if kind in (1, 2) else (tier.group - 1).bit_length(),
-            )
+            niche += (tier.gbps, tier.copies, tier.stride, tier.fold, (tier.group - 1).bit_length())
     return tuple(niche)

@@ -135,7 +135,6 @@ class Explorer:
 
     def _end_screen(self, task: Task) -> bool:
         """False if the task was not in flight."""
-        self._proposer.forget(task.design)
         return self._screening.pop(task.design, None) is not None
 
     def _screen_limit(self) -> int:

@@ -5,7 +5,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Upper
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import attached_size, ceil_div
 from fabricsearch.fabric.space.space import DIMENSION_KINDS, MOST
 from fabricsearch.fabric.space.values import Values
 from fabricsearch.search.dice import Dice, Wheel
@@ -28,7 +28,7 @@ class GeneMutation:
         self._refill = Wheel({True: 2, False: 1})
         self._bundle = Wheel({**_LINK_MOVES, "far stride": 0.5})
         self._dimension = Wheel(
-            {"links": 3, "size": 2, "stride": 2, "kind": 1, "speed": 1, "fill": 0.5}
+            {"links": 3, "size": 2, "stride": 2, "kind": 1, "speed": 1, "fill": 0.5, "whole": 1}
         )
 
     def attached(self, tier: Attached, gpus: int) -> Attached:
@@ -53,7 +53,8 @@ class GeneMutation:
             case _:
                 gbps, copies = dice.pick(self._speeds), dice.pick((1, 2, tier.copies * 2))
                 run = dice.pick((run, max(1, run * tier.gbps // gbps)))
-                tier = replace(tier, gbps=gbps, copies=copies)
+                stride = dice.pick((tier.stride, max(1, tier.stride * gbps // tier.gbps)))
+                tier = replace(tier, gbps=gbps, copies=copies, stride=stride)
         return replace(tier, group=run * tier.fold)
 
     def upper(self, tier: Upper, parent_size: int) -> Upper:
@@ -110,6 +111,8 @@ class GeneMutation:
                 return replace(dimension, links=nudge(dimension.links))
             case "fill":
                 return replace(dimension, links=MOST)
+            case "whole":
+                return replace(dimension, size=MOST)
             case "size":
                 size = nudge(dimension.size)
                 links = dice.pick(
@@ -122,6 +125,17 @@ class GeneMutation:
                 return replace(dimension, kind=dice.pick(DIMENSION_KINDS))
         gbps = dice.pick(self._speeds)
         return replace(dimension, gbps=gbps, links=max(1, dimension.links * dimension.gbps // gbps))
+
+
+def refitted(dimension: Dimension, old: Attached, tier: Attached, gpus: int) -> Dimension:
+    """The dimension over the same GPUs as before, now that its tier's switches have changed."""
+    old_unit, unit = old.stride * old.copies, tier.stride * tier.copies
+    stride = dimension.stride
+    if stride % old_unit == 0:
+        stride = stride // old_unit * unit
+    old_members = ceil_div(attached_size(old, gpus), dimension.stride)
+    size = ceil_div(dimension.size * ceil_div(attached_size(tier, gpus), stride), old_members)
+    return replace(dimension, stride=stride, size=size)
 
 
 def refilled(tier: Upper, old: Upper, parent_size: int, old_parent_size: int) -> Upper:

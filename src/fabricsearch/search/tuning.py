@@ -4,27 +4,25 @@ from typing import NamedTuple
 
 
 class Tuning(NamedTuple):
-    """Shares are of all proposals."""
+    """Distances are in tolerances of a match."""
 
-    population: int = 64
-    first_draws: int = 300
-    draw_share: float = 0.05
-    population_share: float = 0.2
-    crossover_share: float = 0.15
-    further_mutation: float = 0.3
-    brood: int = 4
+    draw_share: float = 0.08
+    """Of proposals, those drawn at random."""
+    population_share: float = 0.4
+    """Of mothers, those from the population rather than from the niches' fronts."""
+    crossover_share: float = 0.25
+    """Of children, those with a father."""
+    further_mutation: float = 0.2
+    """The chance, each time, that a child is mutated once more."""
+    tournament: int = 2
+    """Members of the population in one tournament."""
     wear: float = 0.2
-    alpha: float = 0.1
-    floor: float = 0.2
-    rounding: float = 0.8
-    parsimony: float = 0.3
-    niche_wear: float = 0.03
-    niche_kind: int = 1
-    reward_gap: float = 0.5
-    candidates: int = 1
-    rate: float = 0.3
-    thrift: float = 0.03
-    inherit: float = 0
+    """A parent counts as this much further from the front, times the root of its children."""
+    parsimony: float = 1
+    """A parent counts as this much further from the front for each tier or set of side links."""
+    thrift: float = 0.06
+    """What one tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
+    regional: int = 1
 
 
 TUNED = Tuning()

@@ -4,9 +4,16 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import tier_sizes
-from fabricsearch.fabric.space.space import DIMENSION_KINDS, MOST, Space, blank_bundle, rearranged
+from fabricsearch.fabric.space.space import (
+    DIMENSION_KINDS,
+    MOST,
+    Space,
+    blank_bundle,
+    plane_count,
+    rearranged,
+)
 from fabricsearch.search.dice import Dice, Wheel
-from fabricsearch.search.genes import GeneMutation, refilled
+from fabricsearch.search.genes import GeneMutation, refilled, refitted
 
 Tier = Attached | Upper
 
@@ -35,13 +42,14 @@ class Variation:
         self._crossovers = Wheel(
             {self._swap_tier: 1, self._swap_top: 1, self._graft: 1, self._swap_dimensions: 0.5}
         )
+        self._refitting = Wheel({True: 3, False: 1})
         self._following = Wheel({"none": 1, "sizes": 1, "bandwidth": 2})
 
     def mutate(self, genome: Genome) -> Genome:
         """A wish that differs in one respect."""
-        dice = self._dice
-        while (wish := dice.spin(self._mutations)(genome)) is genome:
-            dice.trail.pop()
+        wish = genome
+        while wish is genome:
+            wish = self._dice.spin(self._mutations)(genome)
         return wish
 
     def cross(self, mother: Genome, father: Genome) -> Genome:
@@ -93,7 +101,10 @@ class Variation:
     def _change_tier(self, genome: Genome) -> Genome:
         tier = genome.tiers[index := self._any_tier(genome)]
         if isinstance(tier, Attached):
-            tier = self._genes.attached(tier, self._space.gpus)
+            old, tier = tier, self._genes.attached(tier, gpus := self._space.gpus)
+            if old.dimensions and self._dice.spin(self._refitting):
+                dimensions = [refitted(dimension, old, tier, gpus) for dimension in old.dimensions]
+                tier = replace(tier, dimensions=tuple(dimensions))
         else:
             tier = self._genes.upper(tier, self._sizes(genome)[tier.parent])
         return self._follow(genome, _swapped(genome, index, tier), index)
@@ -158,16 +169,16 @@ class Variation:
         bundles = (*genome.bundles, blank_bundle(0, last))[: len(genome.bundles) + dice.below(2)]
         return rearranged(Genome(tiers, bundles), [0, last, *range(1, last)])
 
-    def _new_dimension(self, kind_of_links: int) -> Dimension:
-        dice = self._dice
-        size, stride = dice.pick((MOST, 2 << dice.below(5))), 1 << dice.below(5)
-        return Dimension(
-            dice.pick(DIMENSION_KINDS), dice.pick(self._space.speeds), size, stride, kind_of_links
-        )
-
     def _add_dimension(self, genome: Genome) -> Genome:
+        dice = self._dice
         tier = genome.tiers[index := self._any_tier(genome)]
-        added = self._new_dimension(1 << self._dice.below(4))
+        added = Dimension(
+            kind=dice.pick(DIMENSION_KINDS),
+            gbps=dice.pick(self._space.speeds),
+            size=dice.pick((MOST, 2 << dice.below(5))),
+            stride=dice.pick((plane_count(tier), 1 << dice.below(5))),
+            links=1 << dice.below(4),
+        )
         return _swapped(genome, index, replace(tier, dimensions=(*tier.dimensions, added)))
 
     def _flatten(self, genome: Genome) -> Genome:

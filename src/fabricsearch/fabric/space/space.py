@@ -14,9 +14,10 @@ from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.layout import Layout, spanning_tier
 from fabricsearch.fabric.space.legal import Legal
-from fabricsearch.fabric.space.values import Choose, DeadEnd, Odometer, at_random, nearest
+from fabricsearch.fabric.space.values import Choose, DeadEnd, Odometer, at_random, divisors, nearest
 
 DIMENSION_KINDS: tuple[Literal["mesh", "ring", "global"], ...] = ("mesh", "ring", "global")
+_GPU_EIGHTHS = (2, 3, 4, 4, 4, 5, 6, 6, 7, 8)
 MOST = 1 << 20
 """A wish for the largest legal value."""
 
@@ -43,7 +44,6 @@ class Space:
         self._legal = Legal(campaign)
         self.speeds = self._legal.speeds
         self.gpus = campaign.cluster.gpus
-        self.server = campaign.cluster.gpus_per_server
         self.dead_ends: Counter[str] = Counter()
         """How often each limit has stopped a genome."""
         self._max_depth = campaign.limits.max_tiers
@@ -61,14 +61,15 @@ class Space:
         attached = 1
         while attached < self._max_attached and random.random() < 0.35:
             attached += 1
-        tiers = [self._blank_attached()] * attached
+        gbps = random.choice(self._legal.nic_speeds(()))
+        tiers = [self._likely_attached(gbps, random) for _ in range(attached)]
         while len(tiers) < self._scope.tiers and random.random() < 0.8 / (
             len(tiers) - attached + 1
         ):
             parent = len(tiers) - 1 if random.random() < 0.7 else random.randrange(len(tiers))
             tiers.append(blank_upper(parent))
         for _ in range(self._scope.dimensions):
-            if random.random() < (0.5 if len(tiers) == 1 else 0.08):
+            if random.random() < (0.7 if len(tiers) == 1 else 0.1):
                 index = random.randrange(len(tiers))
                 tiers[index] = with_dimension(tiers[index], random.choice(DIMENSION_KINDS))
         bundles = [
@@ -121,14 +122,18 @@ class Space:
             and len(wish.bundles) <= self._scope.bundles
         )
 
-    def _blank_attached(self) -> Attached | Upper:
-        return Attached(MOST, MOST, stride=self.server)
+    def _likely_attached(self, gbps: int, random: Random) -> Attached | Upper:
+        """A wish for some share of some switch's ports, on some of the server's rails."""
+        models = [model for model in self._campaign.hardware.switches if gbps in model.ports]
+        group = random.choice(models).ports[gbps] * random.choice(_GPU_EIGHTHS) // 8
+        stride = random.choice(divisors(self._campaign.cluster.gpus_per_server))
+        return Attached(gbps, group, random.choice((1, 2, MOST)), stride)
 
     def _structures(self) -> Iterator[Genome]:
         for size in range(1, self._scope.tiers + 1):
             for attached in range(1, size + 1):
                 for parents in product(*map(range, range(attached, size))):
-                    tiers = (*[self._blank_attached()] * attached, *map(blank_upper, parents))
+                    tiers = (*[Attached(1, 1)] * attached, *map(blank_upper, parents))
                     if self.allows(Genome(tiers)):
                         yield from _with_side_links(tiers, self._scope)
 
@@ -151,11 +156,18 @@ def blank_bundle(lower: int, upper: int) -> Bundle:
     return Bundle(lower, upper, MOST, MOST)
 
 
+def plane_count(tier: Attached | Upper) -> int:
+    """The distance between a switch of the tier and the next one on the same rail and plane."""
+    return tier.stride * tier.copies if isinstance(tier, Attached) else tier.planes
+
+
 def with_dimension(
     tier: Attached | Upper, kind: Literal["mesh", "ring", "global"]
 ) -> Attached | Upper:
     """The tier with a wish for one more dimension, as large as fits."""
-    return replace(tier, dimensions=(*tier.dimensions, Dimension(kind, MOST, MOST)))
+    return replace(
+        tier, dimensions=(*tier.dimensions, Dimension(kind, MOST, MOST, plane_count(tier)))
+    )
 
 
 def _with_side_links(tiers: tuple[Attached | Upper, ...], scope: Scope) -> Iterator[Genome]:

@@ -11,8 +11,6 @@ Values = tuple[int, ...]
 Choose = Callable[[Values, int], int]
 """Picks one of the legal values, given the one that was wished for."""
 
-_LADDER_STEPS = 8
-
 
 class DeadEnd(Exception):
     """The genes chosen so far leave no legal way to go on. `limit` names what stands in the way."""
@@ -26,11 +24,6 @@ def divisors(number: int) -> Values:
     """Every divisor, rising."""
     low = [d for d in range(1, math.isqrt(number) + 1) if number % d == 0]
     return tuple(sorted({*low, *(number // d for d in low)}))
-
-
-def ladder_step(number: int) -> int:
-    """The distance from a rung of the ladder to the next."""
-    return 1 << max(0, (number // _LADDER_STEPS).bit_length() - 1)
 
 
 @cache
@@ -62,7 +55,7 @@ def at_random(random: Random) -> Choose:
 
     def choose(values: Values, wish: int) -> int:
         luck = random.random()
-        if luck < 0.55 or not values:
+        if luck < 0.6 or not values:
             return nearest(values, wish)
         value = random.choice(values)
         return nearest(values, 1 << value.bit_length() >> 1) if luck < 0.95 else value
