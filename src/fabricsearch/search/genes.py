@@ -25,7 +25,6 @@ class GeneMutation:
             {"step": 2, "scale": 2, "stride": 2, "fold": 1.5, "ports": 1.5, "span": 1, "balance": 1}
         )
         self._upper = Wheel({**_LINK_MOVES, "switches": 2, "fewest": 0.5, "one each": 0.5})
-        self._refill = Wheel({True: 2, False: 1})
         self._bundle = Wheel({**_LINK_MOVES, "far stride": 0.5})
         self._dimension = Wheel(
             {"links": 3, "size": 2, "stride": 2, "kind": 1, "speed": 1, "fill": 0.5, "whole": 1}
@@ -69,9 +68,7 @@ class GeneMutation:
                 return replace(tier, switches=tier.uplinks)
         changed = self._links(tier, move, parent_size)
         return (
-            refilled(changed, tier, parent_size, parent_size)
-            if dice.spin(self._refill)
-            else changed
+            refilled(changed, tier, parent_size, parent_size) if dice.random() < 0.67 else changed
         )
 
     def bundle(self, bundle: Bundle, lower_size: int) -> Bundle:

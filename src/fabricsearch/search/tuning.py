@@ -21,7 +21,7 @@ class Tuning(NamedTuple):
     parsimony: float = 1
     """A parent counts as this much further from the front for each tier or set of side links."""
     thrift: float = 0.06
-    """What one tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
+    """What a tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
     regional: int = 1
 
 

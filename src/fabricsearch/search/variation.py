@@ -42,7 +42,6 @@ class Variation:
         self._crossovers = Wheel(
             {self._swap_tier: 1, self._swap_top: 1, self._graft: 1, self._swap_dimensions: 0.5}
         )
-        self._refitting = Wheel({True: 3, False: 1})
         self._following = Wheel({"none": 1, "sizes": 1, "bandwidth": 2})
 
     def mutate(self, genome: Genome) -> Genome:
@@ -102,7 +101,7 @@ class Variation:
         tier = genome.tiers[index := self._any_tier(genome)]
         if isinstance(tier, Attached):
             old, tier = tier, self._genes.attached(tier, gpus := self._space.gpus)
-            if old.dimensions and self._dice.spin(self._refitting):
+            if old.dimensions and self._dice.random() < 0.75:
                 dimensions = [refitted(dimension, old, tier, gpus) for dimension in old.dimensions]
                 tier = replace(tier, dimensions=tuple(dimensions))
         else:

@@ -130,6 +130,7 @@ class Space:
         return Attached(gbps, group, random.choice((1, 2, MOST)), stride)
 
     def _structures(self) -> Iterator[Genome]:
+        tiers: tuple[Attached | Upper, ...]
         for size in range(1, self._scope.tiers + 1):
             for attached in range(1, size + 1):
                 for parents in product(*map(range, range(attached, size))):
