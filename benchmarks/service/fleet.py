@@ -56,7 +56,7 @@ class WaitingPool:
         (self._steps.appendleft if urgent else self._steps.append)((task, self._tasks[task], None))
         self._dispatch()
 
-    def score(self, task, stage):
+    def score(self, task, stage, rivals):
         self._steps.appendleft((task, self._tasks[task], stage))
         self._dispatch()
 

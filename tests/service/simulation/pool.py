@@ -68,7 +68,7 @@ class Pool:
         (self._steps.appendleft if urgent else self._steps.append)((task, self._tasks[task], None))
         self._ready.release()
 
-    def score(self, task, stage):
+    def score(self, task, stage, rivals):
         self._steps.appendleft((task, self._tasks[task], stage))
         self._ready.release()
 

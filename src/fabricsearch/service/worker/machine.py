@@ -32,7 +32,7 @@ from fabricsearch.service.protocol import (
 from fabricsearch.service.timing import RENEW_S, TERM_S
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.job import Job, Phase
-from fabricsearch.simulate.result import SIMULATOR, Stage
+from fabricsearch.simulate.result import SIMULATOR, Rivals, Stage
 
 STRIKES = 3
 PARK_S = 0.25
@@ -50,7 +50,7 @@ class Pool(Protocol):
     capacity: int
 
     def key(self, task: int, campaign_json: bytes, design: Design, urgent: bool) -> None: ...
-    def score(self, task: int, stage: Stage) -> None: ...
+    def score(self, task: int, stage: Stage, rivals: Rivals | None) -> None: ...
     def drop(self, task: int) -> None: ...
 
 
@@ -239,7 +239,7 @@ class Worker:
 
     def _score(self, job: Job) -> None:
         job.phase = Phase.SCORING
-        self._pool.score(job.attempt, job.task.stage)
+        self._pool.score(job.attempt, job.task.stage, job.task.rivals)
 
     def _start_again(self, job: Job) -> None:
         job.phase = Phase.WAITING
