@@ -23,11 +23,9 @@ LEVELS = {
     "population_share": (0.25, 0.6),
     "crossover_share": (0.15, 0.35),
     "further_mutation": (0.1, 0.35),
-    "tournament": (2, 4),
     "wear": (0.1, 0.4),
     "parsimony": (0.7, 2),
     "thrift": (0.06, 0.15),
-    "regional": (0, 1),
 }
 
 

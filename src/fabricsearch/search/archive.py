@@ -18,8 +18,6 @@ from fabricsearch.search.tuning import Tuning
 _LEAST_POPULATION = 64
 _NEWCOMERS_SHARE = 1 / 32
 """The population is sorted again once it has this share of newcomers."""
-_STRETCH_TOLERANCES = 4
-"""The width in cost of a stretch of the front."""
 _BREADTH_WEIGHT = 0.2
 _STALE_PRIORITY = 0.1
 
@@ -46,8 +44,8 @@ class Archive:
         self._tuning = tuning
         self._dice = dice
         self._niches: dict[tuple[int, ...], list[Parent]] = defaultdict(list)
-        self._queues: dict[int, list[tuple[float, int, Parent]]] = defaultdict(list)
-        """For each stretch of cost, a heap of its parents by priority."""
+        self._queue: list[tuple[float, int, Parent]] = []
+        """A heap of the niches' members by priority, the newest first among equals."""
         self._order = count(0, -1)
         self._population: list[Parent] = []
         """Fittest first: by rank, then by crowding distance."""
@@ -64,39 +62,33 @@ class Archive:
         parent = Parent(genome, point, len(genome.tiers) + side_links)
         members.append(parent)
         gap = self.gap(point)
-        queue = self._queues[self._stretch(parent)]
-        heapq.heappush(queue, (self._priority(parent, gap), next(self._order), parent))
+        heapq.heappush(self._queue, (self._priority(parent, gap), next(self._order), parent))
         if gap <= 0 or self._front.shape[1] < _LEAST_POPULATION:
             self._newcomers.append(parent)
             if len(self._newcomers) > _NEWCOMERS_SHARE * len(self._population):
                 self._survive()
 
     def tournament(self) -> Parent:
-        """The fittest of a few members of the population."""
-        size, below = len(self._population), self._dice.below
-        return self._population[min([below(size) for _ in range(self._tuning.tournament)])]
+        """The fitter of two members of the population."""
+        size = len(self._population)
+        return self._population[min(self._dice.below(size), self._dice.below(size))]
 
     def most_promising(self, children: int) -> Parent:
-        """In some stretch of cost, the parent nearest the front, allowing for its wear and parts.
+        """The parent nearest the front, allowing for its wear and its parts.
 
-        Priorities only worsen, so a heap's are lower bounds, which are checked when on top.
+        Priorities only worsen, so the heap's are lower bounds, which are checked when on top.
         """
-        member = self.tournament()
-        queue = self._queues[
-            self._stretch(member) + self._dice.pick((-1, 0, 0, 0, 1, 2, 4)) * self._tuning.regional
-        ]
-        while queue:
-            known, order, parent = queue[0]
+        while True:
+            known, order, parent = self._queue[0]
             if not parent.alive:
-                heapq.heappop(queue)
+                heapq.heappop(self._queue)
                 continue
             gap = self.gap(parent.point)
-            chosen = self._priority(parent, gap) <= known + _STALE_PRIORITY
-            parent.children += children * chosen
-            heapq.heapreplace(queue, (self._priority(parent, gap), order, parent))
+            if chosen := self._priority(parent, gap) <= known + _STALE_PRIORITY:
+                parent.children += children
+            heapq.heapreplace(self._queue, (self._priority(parent, gap), order, parent))
             if chosen:
                 return parent
-        return member
 
     def gap(self, point: Point) -> float:
         """How far the point must move in every objective to reach the front; 0 if it is there.
@@ -111,9 +103,6 @@ class Archive:
         if (gap := float(least[nearest])) < 0:
             return 0
         return gap + _BREADTH_WEIGHT * math.sqrt(sum(behind[:, nearest].tolist()))
-
-    def _stretch(self, parent: Parent) -> int:
-        return int(parent.point[0] // _STRETCH_TOLERANCES) * self._tuning.regional
 
     def _priority(self, parent: Parent, gap: float) -> float:
         tuning = self._tuning
