@@ -31,12 +31,15 @@ from fabricsearch.service.protocol import (
     ToServer,
     WorkerFrame,
 )
+from fabricsearch.service.turnstile import Turnstile
 from fabricsearch.service.workers import Connection
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Span, Unavailable
 
 log = logging.getLogger(__name__)
 
+_DATA = (WSMsgType.BINARY, WSMsgType.TEXT)
+_ABOUT_LEASES = (Ask, Renew, Report)
 _FRAME = msgspec.json.Decoder(ServerFrame)
 
 
@@ -47,6 +50,7 @@ class Hub:
         self._context = context
         self._steward = steward
         self._errands = errands
+        self._turnstile = Turnstile()
         self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
 
     async def serve(self, request: web.Request) -> web.WebSocketResponse:
@@ -84,15 +88,19 @@ class Hub:
                 self._dispatch(worker, message)
 
     async def _converse(self, socket: web.WebSocketResponse) -> None:
-        frames = (m.data async for m in socket if m.type in (WSMsgType.BINARY, WSMsgType.TEXT))
-        hello = msgspec.json.decode(await anext(frames, b""), type=Hello)
+        if (first := await socket.receive()).type not in _DATA:
+            return
+        hello = msgspec.json.decode(first.data, type=Hello)
         if hello.version != VERSION:
             raise msgspec.ValidationError(f"this server speaks version {VERSION} of the protocol")
         with self.connected(hello) as connection:
             sending = asyncio.create_task(self._send(socket, connection))
             try:
-                async for data in frames:
-                    self.receive(connection, _FRAME.decode(data))
+                while (message := await socket.receive()).type in _DATA:
+                    frame = _FRAME.decode(message.data)
+                    if not self._turnstile.passes(len(frame.messages)):
+                        await self._turnstile.wait(len(frame.messages))
+                    self.receive(connection, frame)
             finally:
                 sending.cancel()
 
@@ -103,7 +111,7 @@ class Hub:
                 await socket.send_bytes(msgspec.json.encode(frame))
 
     def _dispatch(self, worker: str, message: ToServer) -> None:
-        if isinstance(message, Ask | Renew | Report):
+        if isinstance(message, _ABOUT_LEASES):
             self._about_leases(worker, message)
         elif isinstance(message, Need):
             if message not in self._fetches:

@@ -13,6 +13,7 @@ from fabricsearch.service.ownership.plan import (
     plan_campaigns,
     plan_partitions,
 )
+from fabricsearch.service.turnstile import MESSAGES_A_TURN, Turnstile
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -32,9 +33,10 @@ def test_partitions_are_spread_evenly_and_then_stay_put(owners, live):
 def test_campaigns_go_to_the_least_busy_able_server_and_the_rest_queue():
     owners = {"kept": "a", "orphan": "dead", "pinned": ""}
     able = {"kept": ["a", "b"], "orphan": ["a", "b"], "pinned": []}
-    assert plan_campaigns(owners, able) == {"orphan": "b"}
+    assert plan_campaigns(owners, able, []) == {"orphan": "b"}
+    assert plan_campaigns(owners, able, ["a", "b", "b"]) == {"orphan": "a"}
     many = [str(number) for number in range(CAMPAIGNS_A_SERVER + 3)]
-    assert list(plan_campaigns(dict.fromkeys(many, ""), {c: ["a"] for c in many})) == many[:-3]
+    assert list(plan_campaigns(dict.fromkeys(many, ""), {c: ["a"] for c in many}, [])) == many[:-3]
 
 
 def given_up_after(*silences_s):
@@ -99,3 +101,19 @@ def test_a_campaign_finishes_though_some_or_all_workers_cannot_reach_a_server(cu
             assert (await world.finished(campaign)).state == "done"
 
     scenario()
+
+
+async def test_a_backlog_passes_the_turnstile_in_order_and_in_short_turns():
+    turnstile, passed, most_a_turn = Turnstile(), [], 0
+
+    async def arrive(number):
+        if not turnstile.passes(4):
+            await turnstile.wait(4)
+        passed.append(number)
+
+    tasks = [asyncio.create_task(arrive(number)) for number in range(1000)]
+    while not all(task.done() for task in tasks):
+        before = len(passed)
+        await asyncio.sleep(0)
+        most_a_turn = max(most_a_turn, len(passed) - before)
+    assert passed == list(range(1000)) and 4 * most_a_turn == MESSAGES_A_TURN

@@ -84,18 +84,24 @@ def plan_partitions(owners: Sequence[str], live: Sequence[str]) -> list[str]:
     return [owner or next(takers) for owner in kept]
 
 
-def plan_campaigns(owners: Mapping[str, str], able: Mapping[str, Sequence[str]]) -> dict[str, str]:
+def plan_campaigns(
+    owners: Mapping[str, str], able: Mapping[str, Sequence[str]], partitions: Sequence[str]
+) -> dict[str, str]:
     """New owners for the campaigns, oldest first, whose owner is not among those able to run them.
 
-    A live owner is never relieved: its leases would be lost, and the budget overshot.
+    A partition counts as two campaigns' load. A live owner is never relieved: its leases would be
+    lost, and the budget overshot.
     """
     held = Counter(owners.values())
+    slices = Counter(partitions)
     plan = {}
     for campaign, owner in owners.items():
         if owner not in able[campaign]:
             free = [server for server in able[campaign] if held[server] < CAMPAIGNS_A_SERVER]
             if free:
-                plan[campaign] = min(free, key=lambda s: (held[s], spread(s + campaign)))
+                plan[campaign] = min(
+                    free, key=lambda s: (held[s] + 2 * slices[s], spread(s + campaign))
+                )
                 held[plan[campaign]] += 1
     return plan
 

@@ -113,7 +113,7 @@ class Steward:
             campaign: [s for s in live if directory.servers[s][0].simulators == each.simulators]
             for campaign, (each, _) in posts.items()
         }
-        plan = plan_campaigns({c: post.assignment.owner for c, post in posts.items()}, able)
+        plan = plan_campaigns({c: post.assignment.owner for c, post in posts.items()}, able, owners)
         for campaign, post in posts.items():
             if plan.get(campaign) == me or self.campaigns.has_ended(campaign):
                 takeovers.append(self._take(post, directory.revision))

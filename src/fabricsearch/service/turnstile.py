@@ -1,0 +1,39 @@
+"""Keep each turn of the event loop short, however much the workers send."""
+
+import asyncio
+from collections import deque
+
+MESSAGES_A_TURN = 128
+
+
+class Turnstile:
+    """Lets a bounded number of messages through in each turn, first come first served.
+
+    A commit or a heartbeat takes several turns. If turns grew with the backlog, an overloaded
+    server would save nothing and look dead. Those that wait stop reading, which slows the senders.
+    """
+
+    def __init__(self) -> None:
+        self._passed = 0
+        self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._loop = asyncio.get_running_loop()
+
+    def passes(self, messages: int) -> bool:
+        """If not, `wait` instead."""
+        if self._passed >= MESSAGES_A_TURN:
+            return False
+        if not self._passed:
+            self._loop.call_soon(self._next_turn)
+        self._passed += max(1, messages)
+        return True
+
+    async def wait(self, messages: int) -> None:
+        self._waiting.append((messages, admitted := self._loop.create_future()))
+        await admitted
+
+    def _next_turn(self) -> None:
+        self._passed = 0
+        while self._waiting and self.passes(self._waiting[0][0]):
+            _, admitted = self._waiting.popleft()
+            if not admitted.cancelled():
+                admitted.set_result(None)
