@@ -22,7 +22,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import prove
-from fabricsearch.simulate.result import Result
+from validation.fine.cases import rechecked
 
 
 def scaled_campaign(path, scale):
@@ -37,8 +37,7 @@ def scaled_campaign(path, scale):
 def designs(campaign, run):
     if not run:
         return list(dict.fromkeys(build.genome for build in textbook_builds(campaign)))
-    results = msgspec.json.Decoder(Result).decode_lines((run / "results.jsonl").read_bytes())
-    return [result.design for result in results if result.stage == "fine"]
+    return [result.design for result in rechecked(run)]
 
 
 def main():

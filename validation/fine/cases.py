@@ -3,6 +3,7 @@
 import json
 from functools import cached_property
 
+import msgspec
 import numpy as np
 
 from fabricsearch.campaign.load import parse_campaign
@@ -12,6 +13,7 @@ from fabricsearch.simulate.fine.events import simulate
 from fabricsearch.simulate.fine.loads import RoutedFabric, RoutedJob
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan
 from fabricsearch.simulate.fine.stage import PlannedJob
+from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.routing.network import NONE, switch_network
 from fabricsearch.simulate.routing.ports import gpu_ports
 from fabricsearch.simulate.workload.job import place_job
@@ -41,6 +43,12 @@ def small_campaign(gpus, workload, radix=16, routing="ecmp", nics=((1, 400), (2,
 
 def textbook(name, campaign):
     return named_baseline(name, campaign).candidate.wiring
+
+
+def rechecked(folder):
+    """The fine results that `fabricsearch run` left in a folder."""
+    results = msgspec.json.Decoder(Result).decode_lines((folder / "results.jsonl").read_bytes())
+    return [result for result in results if result.stage == "fine" and result.outcome == "scored"]
 
 
 def network_and_ports(graph, campaign):

@@ -22,6 +22,7 @@ from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.scores import over_workloads
 from fabricsearch.simulate.workload.compose import step_time_s
 from fabricsearch.simulate.workload.job import place_job
+from validation.fine.cases import rechecked
 
 LEAST_CORRELATION = 0.95
 
@@ -97,10 +98,7 @@ def main():
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--save", type=Path, help="write every result here, as JSON")
     options = parser.parse_args()
-    results = msgspec.json.Decoder(Result).decode_lines(
-        (options.folder / "results.jsonl").read_bytes()
-    )
-    designs = [result.design for result in results if result.stage == "fine"]
+    designs = [result.design for result in rechecked(options.folder)]
     designs = random.Random(0).sample(designs, min(options.most, len(designs)))
     with ProcessPoolExecutor(options.workers) as pool:
         scored = list(pool.map(partial(score, options.campaign), designs))

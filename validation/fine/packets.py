@@ -1,7 +1,8 @@
 """Hold the fine stage against ns-3, packet by packet, on the same tasks, flows and paths.
 
-NICs share a port between connections by their weights. Switches are first in, first out, with no congestion control,
-unless `--fair` gives them the fair shares that congestion control aims at.
+NICs share a port between connections by their weights. Switches are first in, first out, with no
+congestion control, unless `--fair` gives them the fair shares that congestion control aims at.
+
 Needs g++ and Debian's libns3-dev. Each case takes one to five minutes of one core.
 """
 

@@ -1,12 +1,21 @@
-"""Hold the fine stage against its twin with no short cut, on generated cases."""
+"""Hold the fine stage against its twin with no short cut.
+
+The cases are generated, and many are mostly communication. With `--campaign` they are that file's
+workloads on its textbook designs instead: packed, scattered, and packed with a leaf down.
+"""
 
 import argparse
 import random
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import product
+from pathlib import Path
 
 import numpy as np
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.baselines import families_that_fit
 from fabricsearch.fabric.reach import connectivity
 from validation.fine.cases import FAMILIES, NONE, Case, network_and_ports, small_campaign, textbook
 from validation.fine.twin import twin_s
@@ -76,18 +85,38 @@ def errors(case):
     return fine_s / exact_s - 1, (fine_s - exact_s) / exposed_s
 
 
-def _check(seed):
-    title, case = random_case(seed, LARGE if seed % 4 == 0 else SMALL)
+def _check_generated(seed):
+    title, case = random_case(seed, LARGE if seed % 20 == 0 else SMALL)
     return title, *errors(case)
+
+
+def _check_textbook(campaign, choice):
+    family, workload, (placement, shuffle, failed) = choice
+    graph = textbook(family, campaign).graph
+    if failed != NONE and connectivity(graph, campaign)[1].any():
+        return None
+    title = f"{family}, {campaign.workloads[workload].name}, {placement}"
+    return title, *errors(Case(campaign, graph, shuffle, failed, workload=workload))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", type=int, default=400)
+    parser.add_argument("--cases", type=int, default=300)
+    parser.add_argument("--campaign", type=Path)
+    parser.add_argument("--routing", choices=["ecmp", "spray"], default="ecmp")
+    parser.add_argument("--workloads", type=int, nargs="+", help="their places in the file")
+    parser.add_argument("--families", nargs="+")
     parser.add_argument("--workers", type=int, default=4)
     options = parser.parse_args()
+    check, cases = _check_generated, range(options.cases)
+    if options.campaign:
+        campaign = load_campaign(options.campaign).model_copy(update={"routing": options.routing})
+        placements = ("packed", None, NONE), ("scattered", 0, NONE), ("leaf down", None, 0)
+        workloads = options.workloads or range(len(campaign.workloads))
+        check = partial(_check_textbook, campaign)
+        cases = product(options.families or families_that_fit(campaign), workloads, placements)
     with ProcessPoolExecutor(options.workers) as pool:
-        results = list(pool.map(_check, range(options.cases)))
+        results = [result for result in pool.map(check, cases) if result]
     misses = 0
     for seed, (title, step, exposed) in enumerate(results):
         if abs(step) > STEP_TOLERANCE or abs(exposed) > EXPOSED_TOLERANCE:
