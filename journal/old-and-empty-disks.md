@@ -81,11 +81,22 @@ connected for 5 s, and never while one is down. It is switched off. The supervis
 stopped member or promotes a running one, and neither can cost a majority; `cluster remove` does its
 own check. With a small store, a wiped node now votes 0.8 s after its first step.
 
+Some rejoins take 6.6 s longer. etcd's log shows why: a member serves only after it has announced
+itself through Raft, the announcement can be lost while the member is taking a snapshot from the
+leader, and etcd waits for its full request timeout before it tries again. Promoting without waiting
+would shorten the time with one voter fewer, but etcd would promote a learner that is a tenth behind.
+We wait.
+
 One known gap: if power fails everywhere while a removal is on one disk only, and the node being
 removed has a newer log than the third, the third stays out until `cluster trust`. Nothing is lost.
 
 ## Random faults
 
 `python -m validation.disks` stops random nodes under a stream of writes, rolls back or wipes a disk,
-and cuts the power again during recovery. With seed 1, 60 rounds on three nodes and 60 on five lost
-none of 16,391 and 26,775 acknowledged writes, and none needed an operator.
+and cuts the power again during recovery. Seeds 1 and 2, with 100 rounds on three nodes and 100 on
+five, lost none of 74,863 acknowledged writes, and no round needed an operator.
+
+The independent fault harness found what this could not, since it leaves the servers out. Until a node
+has caught up, a stand-in answers 503 on its servers' ports. A connection accepted during the
+hand-over outlived the stand-in, and a client that kept it was refused for ever by a healthy node.
+The stand-in now closes each connection after one answer.

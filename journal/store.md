@@ -31,7 +31,8 @@ at 0.5 s, follows recent answers, and grows to 5 s while none come.
 
 The first version stalled for 1.1 s when the leader was killed and 2.1 s when it was paused: going
 round the members, it spent a whole deadline on the paused one again. While calls are failing, it now
-first asks a member for its status, with a quarter of the deadline.
+first asks a member for its status, with a quarter of the deadline. The worst of eight stalls was
+then 1.7 s for either fault (`python -m benchmarks.recovery`, on a busy machine).
 
 A commit is sent once. Resending inside the store would be safe only for transactions whose guards
 they themselves invalidate, and only the caller knows that.
