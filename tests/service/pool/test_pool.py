@@ -156,6 +156,15 @@ async def test_a_task_does_not_wait_behind_a_long_one_while_an_evaluator_is_free
     assert {(await driver.events.get()).task for _ in range(2)} == {10, 11}
 
 
+async def test_closing_leaves_not_even_a_zombie(start, tmp_path, monkeypatch):
+    monkeypatch.setattr("fabricsearch.service.pool.forker._EXIT_S", 60)
+    driver = await start(2)
+    template = (await driver.hold(tmp_path)).parent()
+    processes = [template, *template.children()]
+    await driver.pool.close()
+    assert not any(process.is_running() for process in processes)
+
+
 async def test_the_pool_outlives_its_template(start, tmp_path):
     driver = await start(2)
     (await driver.hold(tmp_path)).parent().kill()

@@ -1,6 +1,7 @@
 """The agent's side of the template process."""
 
 import asyncio
+import contextlib
 import os
 import socket
 import subprocess
@@ -12,6 +13,7 @@ import msgspec
 
 from fabricsearch.service.pool.job import FORK, LENGTH, Ending
 
+_EXIT_S = 1
 _TEMPLATE = "fabricsearch.service.pool.template"
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 
@@ -70,6 +72,8 @@ class Forker:
         """End the template, and with it every evaluator."""
         self._control.close()
         if self._template:
+            with contextlib.suppress(subprocess.TimeoutExpired):  # It may be compiling.
+                self._template.wait(_EXIT_S)
             self._template.kill()
             self._template.wait()
             self._template = None

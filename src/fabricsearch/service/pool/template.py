@@ -35,19 +35,32 @@ def main(engine_name: str, control: socket.socket, agent: int, memory_limit_byte
         return
     gc.freeze()
     control.sendall(frame(None))
+    children: set[int] = set()
+    try:
+        _answer_requests(control, engine, memory_limit_bytes, children)
+    finally:
+        for pid in children:  # Reaped here, they leave no zombies and their time is counted.
+            _reap(pid)
+
+
+def _answer_requests(
+    control: socket.socket, engine: Engine, memory_limit_bytes: int, children: set[int]
+) -> None:
+    template = os.getpid()
     while True:
         request, descriptors, _, _ = socket.recv_fds(control, LENGTH.size, 1)
         if not request:
             return
         [pid] = LENGTH.unpack(request)
         if pid != FORK:
+            children.remove(pid)
             control.sendall(frame(_reap(pid)))
             continue
-        template = os.getpid()
         with socket.socket(fileno=descriptors[0]) as connection:
             if (pid := os.fork()) == 0:
                 control.close()
                 _become_evaluator(connection, engine, template, memory_limit_bytes)
+        children.add(pid)
         control.sendall(frame(pid))
 
 
@@ -79,3 +92,4 @@ if __name__ == "__main__":
     with contextlib.suppress(ConnectionError):
         name, descriptor, parent, limit = sys.argv[1:]
         main(name, socket.socket(fileno=int(descriptor)), int(parent), int(limit))
+    os._exit(0)  # Taking numba apart would only keep the agent waiting.
