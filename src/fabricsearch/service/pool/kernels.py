@@ -4,7 +4,6 @@ import contextlib
 import multiprocessing
 import os
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
 from typing import TypeVar
 
 import filelock
@@ -52,7 +51,23 @@ def with_kernels(work: Callable[[], T], before_compiling: Callable[[], None] = l
 
 
 def _compile_all() -> None:
-    processes, fork = min(usable_cores(), _MAX_PROCESSES), multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(processes, fork, die_with, (os.getpid(),)) as executor:
-        for line in LIST.read_text().splitlines():
-            executor.submit(compile_listed, line)  # If this fails, the hint was out of date.
+    """An executor would hang on Ctrl-C as it starts, and a `Pool` if one of its processes died."""
+    fork, lines = multiprocessing.get_context("fork"), LIST.read_text().splitlines()
+    taken, parent = fork.Value("i", 0), os.getpid()
+
+    def compile_in_turn() -> None:
+        die_with(parent)
+        while True:
+            with taken.get_lock():
+                index, taken.value = taken.value, taken.value + 1
+            if index >= len(lines):
+                return
+            with contextlib.suppress(Exception):  # The hint is out of date.
+                compile_listed(lines[index])
+
+    count = min(usable_cores(), _MAX_PROCESSES)
+    processes = [fork.Process(target=compile_in_turn, daemon=True) for _ in range(count)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()

@@ -17,6 +17,11 @@ import numpy as np
 from numba import types
 from numba.extending import is_jitted
 
+from fabricsearch.fabric.build import build_graph
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.paths import path_lengths
+from fabricsearch.simulate.proof import proof_digest
+
 LIST = Path(__file__).with_name("signatures.jsonl")
 
 
@@ -60,12 +65,19 @@ def _loaded() -> Iterator[str]:
             yield json.dumps([_name(kernel), list(map(to_json, signature))]) + "\n"
 
 
-if __name__ == "__main__":
-    from fabricsearch.simulate.proof import proof_digest
-
-    # Compiling would also load the kernels that only other kernels call, so a child does that.
-    compile_all = "from fabricsearch.service.pool.engine import prove; prove()"
-    subprocess.run([sys.executable, "-c", compile_all], check=True)
+def call_every_kernel() -> None:
+    """Those of the proof, and those of path lengths, which no score needs."""
     proof_digest()
+    path_lengths(build_graph(Genome((Attached(gbps=400, group=4),)), 4), 2)
+
+
+if __name__ == "__main__":
+    # Compiling would also load the kernels that only other kernels call, so a child does that.
+    script = (
+        "from fabricsearch.service.pool import kernels, signatures;"
+        "kernels.with_kernels(signatures.call_every_kernel)"
+    )
+    subprocess.run([sys.executable, "-c", script], check=True)
+    call_every_kernel()
     # Kernels with the most arguments tend to take the longest, so they start first.
     LIST.write_text("".join(sorted(_loaded(), key=lambda line: (-len(line), line))))
