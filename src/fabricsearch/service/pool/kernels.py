@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import os
+import signal
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -67,7 +68,12 @@ def _compile_all() -> None:
 
     count = min(usable_cores(), _MAX_PROCESSES)
     processes = [fork.Process(target=compile_in_turn, daemon=True) for _ in range(count)]
-    for process in processes:
-        process.start()
+    # Python would swallow a Ctrl-C that came during a fork's own handlers.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        for process in processes:
+            process.start()
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     for process in processes:
         process.join()
