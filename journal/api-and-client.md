@@ -53,4 +53,5 @@ to fresh scores bit for bit.
 
 Results are priced from the summary that each carries. If the floor changes, or the cheapest cable
 changes within one of the summary's bands of length, the wiring is built again. That is exact too, but
-takes minutes for 100,000 wirings of 16,384 GPUs.
+takes 6 to 11 ms a wiring at 16,384 GPUs (49 ms under `survive_any_switch`), so minutes for 100,000.
+With cable prices moved at random by up to 30% in eleven catalogues, 9 of 2,640 pricings needed it.

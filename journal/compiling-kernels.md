@@ -22,6 +22,9 @@ Whether the cache is cold is found by listening for numba to start compiling, an
 if it does. A marker file would have to copy numba's own rules on when a cache is valid, which take in
 the processor, the source's path and the versions of Python and numba.
 
+The compilers are plain forked processes that share a counter. With `ProcessPoolExecutor`, a Ctrl-C
+that came while it was starting its processes left them all waiting for ever.
+
 ## A race in numba's cache
 
 Reading numba's `caching.py` showed that it picks the number of a kernel's data file, writes the
