@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.fabric.textbook import Build, textbook_builds
 from fabricsearch.search.evidence import Trust
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
@@ -168,14 +170,24 @@ class Explorer:
 
 
 def _textbook_tasks(campaign: Campaign) -> list[Task]:
-    """One task for each distinct build, with every family's first build before any second one."""
+    """One task for each distinct build.
+
+    A short budget may not reach them all, so each family's leanest build at each bandwidth and
+    oversubscription comes before any second one.
+    """
     if not campaign.search.start_from_known:
         return []
-    builds: Counter[str] = Counter()
-    turns: dict[Design, tuple[int, Task]] = {}
+    builds: dict[Genome, Build] = {}
     for build in textbook_builds(campaign):
-        if build.genome not in turns:
-            builds[build.family] += 1
-            task = Task("screen", build.genome, "textbook", build.family, rivals=())
-            turns[build.genome] = builds[build.family], task
-    return [task for _, task in sorted(turns.values(), key=lambda turn: turn[0])]
+        builds.setdefault(build.genome, build)
+    gpus = campaign.cluster.gpus
+    turns: Counter[tuple[str, int, int]] = Counter()
+    order: dict[Genome, tuple[int, int]] = {}
+    for build in sorted(builds.values(), key=lambda b: sum(tier_sizes(b.genome.tiers, gpus))):
+        kind = build.family, build.gpu_gbps, build.oversubscription
+        turns[kind] += 1
+        order[build.genome] = turns[kind], build.oversubscription
+    return [
+        Task("screen", genome, "textbook", builds[genome].family, rivals=())
+        for genome in sorted(order, key=order.__getitem__)
+    ]

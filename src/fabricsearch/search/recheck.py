@@ -108,7 +108,8 @@ class Rechecks:
         screens = len(self._tasks)
         if screens_to_come:
             new = screens - self._screens_reviewed
-            enough = new * _REVIEWS >= screens + screens_to_come
+            # Reviews come closer together near the end, so that a straggler holds up little.
+            enough = new * _REVIEWS >= screens + screens_to_come or new >= 3 * screens_to_come
             return enough and screens > PROVEN_AGE * screens_to_come
         return screens > self._screens_reviewed or 2 * self.pending <= self._pending_reviewed
 
