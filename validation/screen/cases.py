@@ -40,7 +40,7 @@ def random_case(seed):
     while True:
         try:
             campaign = _campaign(random, regular, ("ecmp", "spray")[seed % 2], forwarding)
-            graph = build_graph(_genome(random, campaign.cluster, regular), campaign.cluster.gpus)
+            graph = build_graph(_genome(random, campaign, regular), campaign.cluster.gpus)
         except InputError:
             continue
         if random.random() < 0.15:
@@ -48,7 +48,9 @@ def random_case(seed):
         size = campaign.cluster.gpus_per_server
         if graph.switches > 48 or np.bincount(graph.a[: gpu_rows(graph)]).max() > 4:
             continue
-        if node_tiers(graph)[graph.gpus :].min() < 0 or not is_routable(graph, size, forwarding):
+        if not {*node_tiers(graph)[graph.gpus :]} <= {1, 2, 3, 4} or not is_routable(
+            graph, size, forwarding
+        ):
             continue
         forwards, cut_off = connectivity(graph, campaign)
         if forwards == forwarding and not (must_survive and cut_off.any()):
@@ -82,10 +84,14 @@ def _campaign(random, regular, routing, forwarding):
     }
     cluster = {"gpus": gpus, "gpus_per_server": size, "host_gbps": random.choice([400, 1600])}
     cluster["scale_up_gbps"] = random.choice([300, 3600, 3600])
-    return campaign_of(cluster, workload, routing=routing, limits={"gpu_forwarding": forwarding})
+    limits = {"gpu_forwarding": forwarding, "max_nics_per_gpu": 2, "max_tiers": 4}
+    return campaign_of(cluster, workload, routing=routing, limits=limits)
 
 
-def _genome(random, cluster, regular):
+def _genome(random, campaign, regular):
+    """Where GPUs may forward, tiers are left apart more often, so that they have to."""
+    cluster, apart = campaign.cluster, campaign.limits.gpu_forwarding
+
     def count(least, most):
         counts = range(least, most + 1)
         return random.choice([n for n in counts if not regular or n & (n - 1) == 0])
@@ -100,16 +106,16 @@ def _genome(random, cluster, regular):
         )
 
     tiers = []
-    for _ in range(random.choice([1, 1, 2, 2, 3])):
-        group, copies = count(3, 16), random.choice([1, 1, 2])
+    for _ in range(random.choice([2, 2, 3] if apart else [1, 1, 2, 2, 3])):
+        group, copies = count(3, 8 if apart else 16), random.choice([1, 1, 2])
         stride = random.choice([1, cluster.gpus_per_server, group, count(1, 4)])
         tiers.append(Attached(speed(), group, copies, stride, count(1, 2), dimensions()))
     attached = len(tiers)
-    for _ in range(random.choice([0, 1, 1, 2, 2, 3])):
+    for _ in range(random.choice([0, 0, 1] if apart else [0, 1, 1, 2, 2, 3])):
         parent = random.choice([len(tiers) - 1, random.randrange(len(tiers))])
         blocks = random.choice([0, 0, count(2, 6)]), count(1, 2), count(1, 2)
         tiers.append(Upper(parent, speed(), count(1, 8), count(1, 6), *blocks, dimensions()))
     bundles = ()
-    if len(tiers) > 1 and random.random() < (0.6 if attached > 1 else 0.1):
+    if len(tiers) > 1 and random.random() < (0.6 if attached > 1 and not apart else 0.1):
         bundles = (Bundle(*sorted(random.sample(range(len(tiers)), 2)), speed(), count(1, 8)),)
     return Genome(tuple(tiers), bundles)

@@ -209,9 +209,7 @@ def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
         np.arange(len(tail), dtype=np.int32),
         np.reshape([*loaded.moments.values()], (-1, 4)),
     )
-    rows = Rows(
-        np.array([len(edges)], np.int32), edges + 1, edges, np.array(mask_of, np.int32), sums
-    )
+    rows = Rows(np.array([len(edges), 0]), edges + 1, edges, np.array(mask_of, np.int32), sums)
     unloaded = Links(np.zeros_like(sums), np.zeros_like(edges))
     tally, _ = retallied(
         no_tally(load.stages.lanes), network, leaf_gbps, unloaded, rows, load.flows

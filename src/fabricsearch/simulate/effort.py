@@ -15,7 +15,7 @@ PATIENCE_S = 0.1
 MOST_S = 30.0
 """Failures that promise to take longer are not simulated."""
 _USUAL_GPUS = 16_384
-"""Both limits are CPU times for up to this many GPUs, and grow in proportion beyond."""
+"""Both limits are counted work, so alike on every machine. Beyond this size they grow with it."""
 
 
 def check_effort(

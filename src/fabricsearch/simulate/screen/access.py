@@ -18,6 +18,7 @@ from fabricsearch.simulate.screen.servers import Pairs, Servers
 from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
+_PAIR_WORK, _MESSAGE_WORK, _PORTS_WORK = 100, 35, 4
 _NEGLIGIBLE = 1e-12
 """A change of load below this is rounding error. The largest message has size 1."""
 
@@ -54,7 +55,11 @@ def access_loads(wired: Wired, plans: Plans, chosen: Indices, keys: Keys, outage
     needs, count = np.zeros(3, np.int32), 0
     for group in range(len(example)):
         alike = members[first[group] : first[group + 1]]
-        slot = _planned(wired, plans, keys[example[group]], pairs.example[alike[0]], outage)
+        slot = keys[example[group]] % len(plans.key)
+        if plans.key[slot] != keys[example[group]]:
+            plans.key[slot] = keys[example[group]]
+            loads.used[1] += _plan(wired, plans, slot, pairs.example[alike[0]], outage)
+        loads.used[1] += len(alike) * (_PAIR_WORK + plans.sizes.shape[1] // 2)
         count = _add_demands(servers, pairs, alike, plans.sizes[slot], leaves, table, demand, count)
         _add_loads(pairs.proxies, alike, plans.loads[slot], loads)
         for need in range(3):
@@ -76,18 +81,20 @@ def first_demands(demand: Demand, rows: int) -> Demand:
     return Demand(source[:rows], target[:rows], stages[:rows], sizes[:rows])
 
 
-@kernel
-def _planned(wired: Wired, plans: Plans, key: int, exchange: int, outage: Outage) -> int:
-    slot = key % len(plans.key)
-    if plans.key[slot] != key:
-        plans.key[slot] = key
-        plans.loads[slot].fill(0.0)
-        plans.sizes[slot].fill(0.0)
-        plans.needs[slot].fill(0)
-        for side in range(1 + (outage.node != NONE)):
-            distance = outage.before if side else outage.after
-            add_exchange(wired, distance, exchange, 1.0 - 2 * side, plans, slot)
-    return slot
+@inline_kernel
+def _plan(wired: Wired, plans: Plans, slot: int, exchange: int, outage: Outage) -> int:
+    """Returns the work that it took."""
+    plans.loads[slot].fill(0.0)
+    plans.sizes[slot].fill(0.0)
+    plans.needs[slot].fill(0)
+    for side in range(1 + (outage.node != NONE)):
+        distance = outage.before if side else outage.after
+        add_exchange(wired, distance, exchange, 1.0 - 2 * side, plans, slot)
+    first, motif = wired.pattern.first, wired.pattern.motif[exchange]
+    messages, ports = first[motif + 1] - first[motif], wired.ports.leaf.shape[1]
+    return int(
+        _MESSAGE_WORK * messages * ports**2 + _PORTS_WORK * wired.servers.place.shape[1] ** 2
+    )
 
 
 @inner_kernel

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from itertools import islice
 from operator import mul
-from time import thread_time
 from typing import NamedTuple
 
 import numpy as np
@@ -31,7 +30,7 @@ _GROWTH_STEPS = 64
 
 _HUGE = 1e30
 _PROBES = 0.0, 0.3, 0.6, 0.9
-"""Where among the leaves to time a failure."""
+"""Where among the leaves to try a failure."""
 
 _Orbits = dict[Load, Indices]
 """For each load and node of the merged network, the lowest node that is just like it."""
@@ -45,7 +44,7 @@ class Failure(NamedTuple):
 
 
 Warn = Callable[[float, list[float]], None]
-"""Is told the CPU time that some failures will take, and each job's worst step so far."""
+"""Is told the work that some failures will take, and each job's worst step so far."""
 
 
 def worst_failures(
@@ -59,8 +58,8 @@ def worst_failures(
     orbits = {load: symmetries.orbits(load.rotations) for load in loads}
     unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
     if warn:
-        cpu_s, worst_s = _probe(screen, jobs, list(loads))
-        warn(sum(cpu_s[load] * len(unlike[load]) for load in loads), worst_s)
+        work_s, worst_s = _probe(screen, jobs, list(loads))
+        warn(sum(work_s[load] * len(unlike[load]) for load in loads), worst_s)
     paces = _leaf_paces(screen, orbits, unlike)
     found = [_leaf_failures(job, orbits, paces) for job in jobs]
     if screen.fabric.graph.switches > leaves:
@@ -68,7 +67,7 @@ def worst_failures(
         limits_s = [max(failures).step_s for failures in found]
         suspects = list(map(uppers.suspects, jobs, limits_s))
         if warn:
-            each_s = [sum(cpu_s[load] for load in job.loads) for job in jobs]
+            each_s = [sum(work_s[load] for load in job.loads) for job in jobs]
             warn(sum(map(mul, each_s, map(len, suspects))), limits_s)
         suspects = uppers.set_apart(suspects)
         for job, limit_s, places, failures in zip(jobs, limits_s, suspects, found, strict=True):
@@ -79,16 +78,11 @@ def worst_failures(
 def _probe(
     screen: Screen, jobs: Sequence[ScreenedJob], loads: list[Load]
 ) -> tuple[dict[Load, float], list[float]]:
-    """Fail a few leaves: each load's CPU time for one, and each job's worst step."""
+    """Fail a few leaves: each load's work for one, and each job's worst step."""
     nodes = (np.array(_PROBES) * screen.fabric.network.leaves).astype(np.int32)
-    every, cpu_s = np.arange(len(nodes), dtype=np.int32), {}
-    paces: dict[Load, Floats] = {}
-    for load in loads:
-        screen.paces_without(nodes[:0], {load: every[:0]})  # One-off work is not timed.
-        start_s = thread_time()
-        paces |= screen.paces_without(nodes, {load: every})
-        cpu_s[load] = (thread_time() - start_s) / len(nodes)
-    return cpu_s, [float(job.steps_s(paces.__getitem__, len(nodes)).max()) for job in jobs]
+    paces = screen.paces_without(nodes, dict.fromkeys(loads, np.arange(len(nodes), dtype=np.int32)))
+    worst_s = [float(job.steps_s(paces.__getitem__, len(nodes)).max()) for job in jobs]
+    return {load: screen.work_s[load] / len(nodes) for load in loads}, worst_s
 
 
 def _unlike(failures: list[Failure]) -> Iterator[Failure]:

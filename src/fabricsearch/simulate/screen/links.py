@@ -25,6 +25,7 @@ from fabricsearch.simulate.workload.costs import Floats
 
 CERTAIN, MEAN, SQUARE, SQUARED_MEAN, _CERTAIN_SQUARE = range(5)
 MOMENTS = 4
+_NODE_WORK, _HOP_WORK = 20, 8
 
 
 class _Front(NamedTuple):
@@ -85,6 +86,8 @@ def _spread(
                 node = waiting[length] - 1
                 waiting[length], behind[node] = behind[node] - 1, 0
                 count = _next_hops(network, away, node, leaf, hops)
+                scanned = network.first[node + 1] - network.first[node] if length > 1 else 0
+                loads.used[1] += _NODE_WORK + _HOP_WORK * count + scanned
                 _pass_on(network, merged[node], node, count, front, loads)
                 for index in range(count if length > 1 else 0):
                     below = network.head[hops[index]]

@@ -33,6 +33,8 @@ from fabricsearch.simulate.screen.rows import Rows, add_table, no_rows
 from fabricsearch.simulate.screen.servers import disturbed_pairs
 from fabricsearch.simulate.workload.costs import Floats
 
+_FAILURE_WORK, _EDGE_WORK, _KIND_WORK = 25_000, 50, 100
+
 Pace = Floats
 """For each stage's lane, the messages for each Gbps of its busiest resource; then the links on the
 longest route. It gives a pattern's time for messages of any size."""
@@ -102,11 +104,11 @@ class Phase:
         pace[:-1] = np.maximum(pace[:-1], expected_peaks(tally, -1, growth))
         return pace
 
-    def during(self, failures: Detours, chosen: Indices, spare: Outage) -> Floats:
-        """A row for each of the `chosen` failures: its pace, which is never better than healthy."""
+    def during(self, failures: Detours, chosen: Indices, spare: Outage) -> tuple[Floats, int]:
+        """The pace under each `chosen` failure, never better than healthy; and the work done."""
         state = self.wired, self._core, self.loaded, self._plans, self._flows
-        paces: Floats = np.maximum(_failed_paces(*state, failures, chosen, spare), self.healthy)
-        return paces
+        paces, work = _failed_paces(*state, failures, chosen, spare)
+        return np.maximum(paces, self.healthy), work
 
 
 @kernel
@@ -119,23 +121,27 @@ def _failed_paces(
     failures: Detours,
     chosen: Indices,
     spare: Outage,
-) -> Floats:
+) -> tuple[Floats, int]:
     paces = np.empty((len(chosen), wired.stages.lanes + 1))
+    work = len(chosen) * (
+        _FAILURE_WORK + 2 * (len(wired.pairs.source) + len(healthy.demand.source))
+    )
     for row, index in enumerate(chosen):
         outage = Outage(failures.nodes[index] + 0, spare.before, spare.after, spare.stretched)
         changes = failures.changes[failures.first[index] : failures.first[index + 1]]
         set_outage(outage, changes, True)
-        peaks, paces[row, -1] = _failed_pace(wired, core, healthy, plans, outage, flows)
+        peaks, paces[row, -1], more = _failed_pace(wired, core, healthy, plans, outage, flows)
+        work += more
         for lane, peak in enumerate(peaks):
             paces[row, lane] = peak
         set_outage(outage, changes, False)
-    return paces
+    return paces, work
 
 
 @inline_kernel
 def _failed_pace(
     wired: Wired, core: Core, healthy: Loaded, plans: Plans, outage: Outage, flows: int
-) -> tuple[Floats, int]:
+) -> tuple[Floats, int, int]:
     chosen, keys = disturbed_pairs(wired.servers, wired.pairs, outage)
     servers, change, needs = access_loads(wired, plans, chosen, keys, outage)
     links = _link_changes(core, healthy.demand, change, outage)
@@ -150,7 +156,10 @@ def _failed_pace(
     )
     for lane, floor in enumerate(tally.floor):
         stages |= (floor > healthy.tally.floor[lane]) << lane
-    return expected_peaks(tally, stages, 1.0), needs[LONGEST]
+    work = (
+        servers.used[1] + links.used[1] + _EDGE_WORK * links.used[0] + _KIND_WORK * len(tally.keys)
+    )
+    return expected_peaks(tally, stages, 1.0), needs[LONGEST], work
 
 
 @inline_kernel

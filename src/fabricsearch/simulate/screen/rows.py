@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Indices
@@ -12,7 +13,8 @@ from fabricsearch.simulate.workload.costs import Floats
 class Rows(NamedTuple):
     """`sums[i]` belongs to `items[i]`, for i below `used[0]`."""
 
-    used: Indices
+    used: NDArray[np.int64]
+    """The rows in use, and the work spent on them, in units of about a nanosecond."""
     row_of: Indices
     """For each item, 1 + its row, or 0."""
     items: Indices
@@ -30,7 +32,7 @@ class Rows(NamedTuple):
 @kernel
 def no_rows(items: int, width: int) -> Rows:
     """An empty table."""
-    used, row_of = np.zeros(1, np.int32), np.zeros(items, np.int32)
+    used, row_of = np.zeros(2, np.int64), np.zeros(items, np.int32)
     columns = np.empty(items, np.int32), np.empty(items, np.int32), np.empty((items, width))
     return Rows(used, row_of, *columns)
 

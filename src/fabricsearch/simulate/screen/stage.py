@@ -1,5 +1,6 @@
 """One wiring under the screen: the pace of any load on it, worked out once."""
 
+from collections import defaultdict
 from functools import cached_property
 
 import numpy as np
@@ -35,6 +36,8 @@ class Screen:
         server_gbps = float(cluster.host_gbps if can_bind else np.inf), float(cluster.scale_up_gbps)
         self._core = Core(network, self.merged.sizes, leaf_gbps, *server_gbps)
         self._phases: dict[Load, Phase] = {}
+        self.work_s: dict[Load, float] = defaultdict(float)
+        """The work spent on failures, counted and not timed, in seconds of a typical core."""
 
     def phase(self, load: Load) -> Phase:
         """A load's phase, which is kept so that switches can be failed under it."""
@@ -52,7 +55,11 @@ class Screen:
         Those nodes must be merged with no other.
         """
         failures = detours(self._paths, self._spare.after, self.merged.cell_of[nodes])
-        return {k: self.phase(k).during(failures, of, self._spare) for k, of in wanted.items()}
+        paces = {}
+        for load, chosen in wanted.items():
+            paces[load], work = self.phase(load).during(failures, chosen, self._spare)
+            self.work_s[load] += work * 1e-9
+        return paces
 
     def with_apart(self, nodes: Indices) -> "Screen":
         """The same, with some nodes on their own so that they can be failed."""

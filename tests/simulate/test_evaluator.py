@@ -1,0 +1,192 @@
+import math
+
+import msgspec
+import numpy as np
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.simulate import effort
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.routing.fabric import fabric_of
+from fabricsearch.simulate.scores import geometric_mean
+from fabricsearch.simulate.screen.jobs import Loads
+from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.compose import PHASES, step_time_s
+from fabricsearch.simulate.workload.job import place_job
+from tests.fabric.campaigns import cable_list, renamed
+from validation.screen.cases import campaign_of, random_case
+from validation.screen.naive import messages_of
+
+MOE = {
+    "name": "moe",
+    "model": {"layers": 8, "hidden": 4096, "seq_len": 2048, "experts": 16, "top_k": 2},
+    "parallel": {"pp": 2, "ep": 16},
+    "global_batch": 128,
+}
+TOP_OF_RACK = Genome((Attached(400, 16), Upper(0, 400, uplinks=4, switches=4)))
+RAILS = Genome((Attached(400, 4, stride=8), Upper(0, 400, uplinks=2, switches=2)))
+SEEDS = range(100, 120)
+
+
+def scored(campaign, design, *rivals):
+    evaluator = Evaluator(campaign)
+    return evaluator.score(evaluator.prepare(design), "screen", *rivals)
+
+
+def screened(campaign, graph):
+    """The screen of a graph, with GPUs forwarding if they may, and the campaign's packed job."""
+    cluster = campaign.cluster
+    fabric = fabric_of(graph, cluster.gpus_per_server, campaign.limits.gpu_forwarding)
+    return Screen(fabric, cluster), Loads(campaign).screened(
+        place_job(campaign.workloads[0], cluster)
+    )
+
+
+def test_a_gigabyte_over_400_gbps_takes_20_ms_plus_latency():
+    model = {"layers": 2, "hidden": 50_000, "seq_len": 10_000}
+    workload = {"name": "pair", "model": model, "parallel": {"pp": 2}, "global_batch": 1}
+    campaign = campaign_of({"gpus": 2, "gpus_per_server": 1}, workload)
+    graph = Evaluator(campaign).prepare(Genome((Attached(400, 2),))).wiring.graph
+    screen, job = screened(campaign, graph)
+    assert job.job.send_forward.message_bytes.tolist() == [1e9]
+    send_s = job.phase_times_s(screen.pace)[0, PHASES.index("send_forward_s"), 0]
+    assert send_s == pytest.approx(0.020 + 2e-6, rel=1e-12)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_phase_beats_the_cut_between_two_halves_or_a_servers_ports(seed):
+    campaign, graph = random_case(seed)
+    screen, job = screened(campaign, graph)
+    size, network = campaign.cluster.gpus_per_server, screen.fabric.network
+    random = np.random.default_rng(seed)
+    for load in job.loads:
+        sender, receiver, amount = np.array(messages_of(load.pattern, size)).T
+        servers = np.arange(graph.gpus) // size
+        for inside in (servers == 0, servers <= servers[-1] // 2):
+            switches = random.random(len(network.node_of) - graph.gpus) < inside.mean()
+            side = np.append(inside, switches)
+            cut_gbps = (graph.gbps * graph.links)[side[graph.a] != side[graph.b]].sum()
+            crossing = amount[inside[sender.astype(int)] & ~inside[receiver.astype(int)]].sum()
+            assert screen.pace(load)[:-1].max() >= crossing / cut_gbps * (1 - 1e-12)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_doubling_every_speed_halves_every_transfer(seed):
+    campaign, graph = random_case(seed)
+    speeds = {name: 2 * getattr(campaign.cluster, name) for name in ("host_gbps", "scale_up_gbps")}
+    faster = campaign.model_copy(update={"cluster": campaign.cluster.model_copy(update=speeds)})
+    slow, job = screened(campaign, graph)
+    fast, _ = screened(faster, graph._replace(gbps=2 * graph.gbps))
+    for load in job.loads:
+        assert 2 * fast.pace(load)[:-1] == pytest.approx(slow.pace(load)[:-1], rel=1e-9)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_names_and_row_order_change_no_bit_and_a_failure_never_helps(seed):
+    campaign, graph = random_case(seed)
+    other = renamed(graph, np.random.default_rng(seed))
+    result, again = (scored(campaign, CableList(cable_list(each))) for each in (graph, other))
+    assert result == msgspec.structs.replace(again, design=result.design)
+    if not result.gpus_cut_off:
+        assert result.workloads["job"].failure_s >= result.workloads["job"].packed_s
+        assert 0 < result.resilience <= 1 <= result.failure_slowdown
+
+
+def test_the_objectives_follow_from_the_workloads():
+    dense = MOE | {"name": "dense", "weight": 3, "parallel": {"tp": 8}}
+    dense["model"] = {"layers": 8, "hidden": 4096, "seq_len": 2048}
+    campaign = campaign_of({"gpus": 64, "scattered_share": 0.2}, MOE, workloads=[MOE, dense])
+    result = scored(campaign, RAILS)
+    moe, dense = result.workloads.values()
+    packed_s, scattered_s, failure_s = (
+        a**0.25 * b**0.75 for a, b in zip(*map(msgspec.structs.astuple, (moe, dense)), strict=True)
+    )
+    moe_s, dense_s = (step_time_s(place_job(w, campaign.cluster)) for w in campaign.workloads)
+    assert result.step_time_s == pytest.approx(packed_s**0.8 * scattered_s**0.2)
+    assert result.resilience == pytest.approx(moe_s**0.25 * dense_s**0.75 / failure_s)
+    assert result.failure_slowdown == pytest.approx(failure_s / packed_s)
+
+
+def test_a_switch_that_cuts_gpus_off_makes_resilience_negative():
+    result = scored(campaign_of({"gpus": 64}, MOE), TOP_OF_RACK)
+    assert (result.resilience, result.gpus_cut_off, result.failure_slowdown) == (-0.25, 16, None)
+    assert result.workloads["moe"].failure_s is None
+
+
+def test_with_no_scattered_share_only_the_packed_job_counts():
+    result = scored(campaign_of({"gpus": 64, "scattered_share": 0}, MOE), RAILS)
+    assert result.workloads["moe"].scattered_s is None
+    assert result.step_time_s == pytest.approx(result.workloads["moe"].packed_s, rel=1e-15)
+
+
+@pytest.mark.parametrize("gpus", [8, 64])
+def test_a_job_that_needs_no_fabric_is_never_slowed(gpus):
+    alone = MOE | {"gpus": 8, "parallel": {"tp": 8}}
+    alone["model"] = {"layers": 8, "hidden": 4096, "seq_len": 2048}
+    evaluator = Evaluator(campaign_of({"gpus": gpus}, alone))
+    candidate = evaluator.prepare(Genome((Attached(400, gpus, copies=2),)))
+    assert evaluator.score(candidate, "screen").resilience == pytest.approx(1)
+    assert evaluator.explain(candidate).workloads["moe"].bottlenecks == []
+
+
+def test_hashing_costs_time_and_more_flows_cost_less():
+    def step_s(routing, flows):
+        campaign = campaign_of({"gpus": 64}, MOE | {"flows_per_pair": flows}, routing=routing)
+        return scored(campaign, TOP_OF_RACK).step_time_s
+
+    assert step_s("spray", 1) == step_s("spray", 16) < step_s("ecmp", 16) < step_s("ecmp", 1)
+
+
+def test_a_slow_wiring_is_given_up_only_if_even_its_best_case_is_beaten(monkeypatch):
+    campaign = campaign_of({"gpus": 64}, MOE)
+    exact = scored(campaign, RAILS)
+    cost, step_s, resilience = exact.cost, exact.step_time_s, exact.resilience
+    monkeypatch.setattr(effort, "PATIENCE_S", -1.0)
+    near_misses = (cost + 1, 0, 1), (0, step_s * 1.0001, 1), (0, 0, resilience * 0.9999)
+    assert scored(campaign, RAILS, near_misses) == exact
+    with pytest.raises(Unbuildable) as refusal:
+        scored(campaign, RAILS, ((cost, step_s, 1),))
+    assert refusal.value.limit == "beaten"
+
+
+def test_only_a_search_gives_up_a_wiring_that_would_take_too_long(monkeypatch):
+    campaign = campaign_of({"gpus": 64}, MOE)
+    monkeypatch.setattr(effort, "MOST_S", -1.0)
+    assert scored(campaign, RAILS).resilience > 0
+    with pytest.raises(Unbuildable) as refusal:
+        scored(campaign, RAILS, ())
+    assert refusal.value.limit == "effort"
+
+
+def test_an_explanation_adds_up_and_names_real_links():
+    evaluator = Evaluator(campaign_of({"gpus": 64}, MOE))
+    candidate = evaluator.prepare(RAILS)
+    result, explanation = evaluator.score(candidate, "screen"), evaluator.explain(candidate)
+    moe, graph = explanation.workloads["moe"], candidate.wiring.graph
+    assert math.fsum(msgspec.structs.astuple(moe.parts)) == pytest.approx(moe.step_s)
+    assert moe.step_s == result.workloads["moe"].packed_s
+    assert moe.worst_failures[0].slowdown == pytest.approx(result.failure_slowdown)
+    assert [bottleneck.phase for bottleneck in moe.bottlenecks] == [p[:-2] for p in PHASES[:4]]
+    links = set(zip(graph.a.tolist(), graph.b.tolist(), strict=True))
+    assert all(tuple(sorted(bottleneck.ends)) in links for bottleneck in moe.bottlenecks)
+    assert explanation.routing.scale_up_hops and not explanation.routing.gpu_forwarding
+
+
+def test_stress_repeats_the_scored_case_and_varies_it():
+    evaluator = Evaluator(campaign_of({"gpus": 64}, MOE))
+    candidate = evaluator.prepare(RAILS)
+    moe, stress = evaluator.score(candidate, "screen").workloads["moe"], evaluator.stress(candidate)
+    assert (stress.packed_s, stress.scattered_s[0]) == pytest.approx(
+        (moe.packed_s, moe.scattered_s)
+    )
+    assert len(set(stress.scattered_s)) > 1
+    assert stress.other_routing == "spray" and stress.other_routing_step_time_s < stress.step_time_s
+    assert [down.share for down in stress.links_down] == [0.01, 0.05]
+    assert all(s is None or s > stress.packed_s for s in stress.links_down[1].step_times_s)
+    assert stress == evaluator.stress(candidate)
+
+
+def test_geometric_mean():
+    assert geometric_mean([(2.0, 1.0), (16.0, 2.0), (5.0, 0.0)]) == 8.0
