@@ -60,6 +60,7 @@ class Evaluator:
             scores, error = self._scores(screen, jobs, self._scattered_s(screen), failed_s), None
         else:
             nodes = [_worth_rechecking(found) for found in failures]
+            del screen, warn  # Their tables can be large.
             scores, error = self._fine.times(fabric.network, fabric.ports, key, nodes)
         step_s = mean_step_s(campaign, scores)
         resilience, slowdown = -gpus_cut_off / graph.gpus, None

@@ -98,18 +98,24 @@ def choose_gpus(pair: ServerPair, sender: int, receiver: int) -> tuple[int, int]
     for step in range(2 * size):
         if best <= pair.shortest + 1:
             return chosen
-        out = (receiver + step) % size if step < size else sender
-        into = receiver if step < size else (sender + step) % size
+        out = _wrapped(receiver + step, size) if step < size else sender
+        into = receiver if step < size else _wrapped(sender + step - size, size)
         if length[out, into] + 1 < best:
             best, chosen = length[out, into] + 1, (out, into)
-    for step in range(size * size):
-        if best <= pair.shortest + 2:
-            break
-        out = (sender + step // size) % size
-        into = (out + step) % size
-        if length[out, into] + 2 < best:
-            best, chosen = length[out, into] + 2, (out, into)
+    for turn in range(size):
+        out = _wrapped(sender + turn, size)
+        for step in range(size):
+            if best <= pair.shortest + 2:
+                return chosen
+            if length[out, _wrapped(out + step, size)] + 2 < best:
+                chosen = out, _wrapped(out + step, size)
+                best = length[chosen] + 2
     return chosen
+
+
+@inner_kernel
+def _wrapped(gpu: int, size: int) -> int:
+    return gpu - size if gpu >= size else gpu
 
 
 @kernel

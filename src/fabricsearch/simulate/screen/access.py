@@ -8,17 +8,17 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
-from fabricsearch.simulate.routing.network import NONE, Groups, Indices, group_by
+from fabricsearch.simulate.routing.network import Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.keys import Keys, empty_table, mix, number_keys
 from fabricsearch.simulate.screen.outage import Outage
-from fabricsearch.simulate.screen.plans import Plans, Wired, add_exchange
+from fabricsearch.simulate.screen.plans import Plans, Wired, make_plan
 from fabricsearch.simulate.screen.rows import Rows, no_rows, row_for
 from fabricsearch.simulate.screen.servers import Pairs, Servers
 from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
-_PAIR_WORK, _MESSAGE_WORK, _PORTS_WORK = 100, 35, 4
+_PAIR_WORK = 100
 _NEGLIGIBLE = 1e-12
 """A change of load below this is rounding error. The largest message has size 1."""
 
@@ -58,7 +58,7 @@ def access_loads(wired: Wired, plans: Plans, chosen: Indices, keys: Keys, outage
         slot = keys[example[group]] % len(plans.key)
         if plans.key[slot] != keys[example[group]]:
             plans.key[slot] = keys[example[group]]
-            loads.used[1] += _plan(wired, plans, slot, pairs.example[alike[0]], outage)
+            loads.used[1] += make_plan(wired, outage, pairs.example[alike[0]], plans, slot)
         loads.used[1] += len(alike) * (_PAIR_WORK + plans.sizes.shape[1] // 2)
         count = _add_demands(servers, pairs, alike, plans.sizes[slot], leaves, table, demand, count)
         _add_loads(pairs.proxies, alike, plans.loads[slot], loads)
@@ -79,22 +79,6 @@ def first_demands(demand: Demand, rows: int) -> Demand:
     """The rows that have been filled in."""
     source, target, stages, sizes = demand
     return Demand(source[:rows], target[:rows], stages[:rows], sizes[:rows])
-
-
-@inline_kernel
-def _plan(wired: Wired, plans: Plans, slot: int, exchange: int, outage: Outage) -> int:
-    """Returns the work that it took."""
-    plans.loads[slot].fill(0.0)
-    plans.sizes[slot].fill(0.0)
-    plans.needs[slot].fill(0)
-    for side in range(1 + (outage.node != NONE)):
-        distance = outage.before if side else outage.after
-        add_exchange(wired, distance, exchange, 1.0 - 2 * side, plans, slot)
-    first, motif = wired.pattern.first, wired.pattern.motif[exchange]
-    messages, ports = first[motif + 1] - first[motif], wired.ports.leaf.shape[1]
-    return int(
-        _MESSAGE_WORK * messages * ports**2 + _PORTS_WORK * wired.servers.place.shape[1] ** 2
-    )
 
 
 @inner_kernel
