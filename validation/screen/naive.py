@@ -39,8 +39,9 @@ class NaiveFabric:
         self.chances = cache(self._chances)
         self.route = cache(self._route)
         self.apart = cache(self._apart)
+        self.onward = cache(self._onward)
 
-    def onward(self, node):
+    def _onward(self, node):
         """The links by which a switch or a forwarding GPU may pass traffic on."""
         links = self.links_from[node]
         return [link for link in links if self.forwarding or link[1] >= self.graph.gpus]
@@ -58,18 +59,19 @@ class NaiveFabric:
     def _chances(self, start, end):
         """For each link: the chance of crossing it, the sum of its paths' squared chances, and
         whether there was no choice on the way there."""
-        distance, found = self.distance_to(end), defaultdict(lambda: [0.0, 0.0, False])
-
-        def walk(node, chance, certain):
-            nearer = [link for link in self.onward(node) if distance[link[1]] < distance[node]]
-            for link in nearer:
-                share = chance * link[2] / sum(other[2] for other in nearer)
-                found[link][0] += share
-                found[link][1] += share**2
-                found[link][2] = certain and len(nearer) == 1
-                walk(link[1], share, found[link][2])
-
-        walk(start, 1.0, True)
+        distance, found = self.distance_to(end), {}
+        reached, certain = {start: (1.0, 1.0)}, True
+        while reached:
+            onward = defaultdict(lambda: [0.0, 0.0])
+            for node, (chance, squared) in reached.items():
+                nearer = [link for link in self.onward(node) if distance[link[1]] < distance[node]]
+                certain, total_gbps = certain and len(nearer) == 1, sum(x[2] for x in nearer)
+                for link in nearer:
+                    share = link[2] / total_gbps
+                    found[link] = chance * share, squared * share**2, certain
+                    onward[link[1]][0] += found[link][0]
+                    onward[link[1]][1] += found[link][1]
+            reached = onward
         return found
 
     def _apart(self, sender, receiver):
@@ -116,7 +118,7 @@ class NaiveFabric:
 
     def loads(self, messages, masks):
         """Each link's four moments and stages, and each (load a Gbps, stages) within servers."""
-        moments, scale_up, longest = defaultdict(lambda: np.zeros(4)), defaultdict(float), 0
+        moments, scale_up, longest = defaultdict(lambda: [0.0] * 4), defaultdict(float), 0
         size, between = self.cluster.gpus_per_server, defaultdict(int)
         for sender, receiver, amount in messages:
             hops, shares = [(sender, receiver)], {}
@@ -133,8 +135,13 @@ class NaiveFabric:
                 moments[port][0] += flow
                 moments[leaf, gpu, *rest][0] += flow
                 for link, (chance, squared, certain) in self.chances(port[1], leaf).items():
-                    uncertain = 0, flow * chance, flow**2 * chance, flow**2 * squared
-                    moments[link] += (flow, 0, 0, 0) if certain else uncertain
+                    row = moments[link]
+                    if certain:
+                        row[0] += flow
+                    else:
+                        row[1] += flow * chance
+                        row[2] += flow**2 * chance
+                        row[3] += flow**2 * squared
         return Loaded(moments, between, list(self._inside(moments, scale_up, masks)), longest)
 
     def _inside(self, moments, scale_up, masks):
