@@ -5,11 +5,12 @@ python -m benchmarks.search.run 256 1k --methods production random --seeds 1 2 -
 
 import argparse
 import json
+import math
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from functools import partial
-from itertools import islice, product
+from itertools import islice, product, takewhile
 from pathlib import Path
 
 from benchmarks.search.methods import METHODS, Setting
@@ -30,8 +31,9 @@ def run_one(options: argparse.Namespace, job: tuple[str, str, int]) -> None:
     with closing(Scorer(campaign, options.cores)) as scorer:
         setting = Setting(campaign, space, scorer, options.budget, seed, Tuning(**options.tuning))
         most = None if method in ("enumeration", "textbook") else options.budget
-        run.follow(islice(METHODS[method](setting), most))
-    run.save(options.out)
+        results = islice(METHODS[method](setting), most)
+        run.follow(takewhile(lambda _: time.monotonic() - started < options.most_s, results))
+        run.save(options.out)
     print(
         f"{name} {run.method} seed {seed}: {run.evaluations:,} evaluations, "
         f"{run.cpu_s:.0f} core-seconds of scoring, {time.monotonic() - started:.0f} s",
@@ -46,6 +48,7 @@ def main() -> None:
     parser.add_argument("--methods", nargs="+", choices=METHODS, default=["production"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--budget", type=int, default=100_000)
+    parser.add_argument("--most-s", type=float, default=math.inf, help="cut a run short")
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")
     parser.add_argument("--cores", type=int, default=1, help="scoring processes for each run")

@@ -100,13 +100,13 @@ class Scorer:
     def close(self) -> None:
         """End the processes and save the newest scores."""
         if self._pool:
-            self._pool.shutdown()
+            self._pool.shutdown(cancel_futures=True)
         self._write()
         self._cache.close()
 
     def _remember(self, name: bytes, future: Future[Score]) -> None:
         """Being beaten depends on the run, so that is not kept."""
-        if (score := future.result()).limit != "beaten":
+        if not future.cancelled() and (score := future.result()).limit != "beaten":
             self._unwritten.append((name, msgspec.msgpack.encode(score)))
 
     def _write(self) -> None:
