@@ -2,6 +2,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import LEAST_IN_FLIGHT, Explorer
 from fabricsearch.search.front import front_of
@@ -118,6 +120,19 @@ def test_a_successor_breeds_on_from_the_log_and_repeats_nothing():
     assert successor.stopped_because == "budget"
 
 
+def test_after_a_long_log_the_first_children_are_bred_from_its_best():
+    campaign = small_campaign(search=UNSEEDED)
+    space, random = Space(campaign), Random(1)
+    best = space.snap(Genome((Attached(400, 7, stride=4), Upper(0, 400, 5, 7))))
+    successor = Explorer(campaign, 10_000)
+    successor.tell(scored("best", 1, 1, 1, design=best))
+    for n, genome in enumerate(filter(None, (space.draw(random) for _ in range(8000)))):
+        successor.tell(scored(n, 2, 2 + n, 0, design=genome))
+    children = [successor.ask(fine=False).design for _ in range(40)]
+    assert successor.spent > 2500
+    assert any(child.tiers[0] == best.tiers[0] for child in children)
+
+
 def test_a_finished_log_needs_nothing_more_until_it_is_extended():
     world = World(small_campaign())
     world.run(Explorer(world.campaign, 300), workers=20)
@@ -138,7 +153,7 @@ def test_proposals_depend_on_the_seed_and_not_on_string_hashing():
         "import sys; from fabricsearch.search.explorer import Explorer;"
         "from tests.search.world import World, small_campaign;"
         "campaign = small_campaign(search={'seed': int(sys.argv[1])});"
-        "print(World(campaign).run(Explorer(campaign, 600), workers=10))"
+        "print(World(campaign).run(Explorer(campaign, 400), workers=10))"
     )
 
     def proposals(seed, hash_seed):

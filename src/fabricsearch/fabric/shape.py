@@ -56,6 +56,14 @@ def tier_sizes(tiers: Sequence[Attached | Upper], gpus: int) -> list[int]:
     return sizes
 
 
+def tier_depths(genome: Genome) -> list[int]:
+    """Each tier's height above the GPUs, along its parents."""
+    depths: list[int] = []
+    for tier in genome.tiers:
+        depths.append(1 if isinstance(tier, Attached) else depths[tier.parent] + 1)
+    return depths
+
+
 def dimension_ports(dimension: Dimension, tier_size: int) -> int:
     """The most ports that a dimension takes on one switch."""
     members = ceil_div(tier_size, dimension.stride)

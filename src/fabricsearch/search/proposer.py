@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import islice
+from itertools import compress, islice
 from random import Random
 
 from fabricsearch.fabric.design import Design
@@ -10,7 +10,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.front import point_of
+from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.search.variation import Variation
 from fabricsearch.simulate.result import Result
@@ -21,6 +21,8 @@ _BROOD = 4
 _FREE_BULK = 1.25
 _BULK_STEP = 1.5
 """Sprawling wirings are slow to score and seldom good, so they must be reached in steps."""
+_WHOLE_LOG = 2000
+_CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
 _SWEEP_STEPS = 400
@@ -43,6 +45,8 @@ class Proposer:
         self._sweep = space.everything()
         self._brood: list[Genome] = []
         self._scored = 0
+        self._arrivals: list[tuple[Genome, Point]] = []
+        self._backlog: list[tuple[Genome, Point]] = []
 
     @property
     def dead_ends(self) -> Counter[str]:
@@ -58,16 +62,28 @@ class Proposer:
         self._seen.add(result.design)
         if (point := point_of(result)) and isinstance(result.design, Genome):
             self._scored += 1
-            self._archive.add(result.design, point)
+            self._arrivals.append((result.design, point))
 
     def propose(self) -> Genome | None:
         """A new genome, or None if none is left, or none has turned up in a long hunt."""
+        self._file_arrivals()
         for genome in self._candidates():
             if genome and genome not in self._seen:
                 self._seen.add(genome)
                 return genome
         self.exhausted = True
         return None
+
+    def _file_arrivals(self) -> None:
+        """Of a whole log, archive the front at once and the rest bit by bit, so as not to stall."""
+        arrivals, self._arrivals = self._arrivals, []
+        if len(arrivals) > _WHOLE_LOG:
+            leading = non_dominated(as_points(point for _, point in arrivals))
+            self._backlog += compress(arrivals, ~leading)
+            arrivals = list(compress(arrivals, leading))
+        for genome, point in arrivals + self._backlog[-_CATCH_UP:]:
+            self._archive.add(genome, point)
+        del self._backlog[-_CATCH_UP:]
 
     def _candidates(self) -> Iterator[Genome | None]:
         draw_share = max(self._tuning.draw_share, 1 - self._scored / _FIRST_DRAWS)

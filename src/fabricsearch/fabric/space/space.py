@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import tier_sizes
+from fabricsearch.fabric.shape import tier_depths, tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.layout import Layout, spanning_tier
 from fabricsearch.fabric.space.legal import Legal
@@ -137,14 +137,6 @@ class Space:
                     tiers = (*[Attached(1, 1)] * attached, *map(blank_upper, parents))
                     if self.allows(Genome(tiers)):
                         yield from _with_side_links(tiers, self._scope)
-
-
-def tier_depths(genome: Genome) -> list[int]:
-    """Each tier's height above the GPUs, along its parents."""
-    depths: list[int] = []
-    for tier in genome.tiers:
-        depths.append(1 if isinstance(tier, Attached) else depths[tier.parent] + 1)
-    return depths
 
 
 def blank_upper(parent: int) -> Upper:
