@@ -19,7 +19,7 @@ from validation.fine.cases import network_and_ports, rechecked
 def overstated_resilience(evaluator, stage, design):
     campaign, candidate = evaluator.campaign, evaluator.prepare(design)
     result, (key, graph) = evaluator.score(candidate, "fine"), candidate.wiring
-    every_switch = [range(graph.switches)] * len(campaign.workloads)
+    every_switch = [dict.fromkeys(range(graph.switches), np.inf)] * len(campaign.workloads)
     times = stage.times(*network_and_ports(graph, campaign), key, every_switch)
     chosen_s, worst_s = (
         over_workloads(campaign, (score.failure_s for score in scores))

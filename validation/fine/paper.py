@@ -45,7 +45,7 @@ def leaf_slowdown(family, collective, routing):
     campaign = small_campaign(4096, workload, 64, routing, scattered_share=0)
     network, ports = network_and_ports(textbook(family, campaign).graph, campaign)
     stage = FineStage(campaign)
-    scores = [stage.times(network, ports, "0", [[leaf]]).workloads[0] for leaf in ports.leaf[0]]
+    scores = [stage.times(network, ports, "0", [{leaf: 1}]).workloads[0] for leaf in ports.leaf[0]]
     return " / ".join(f"{score.failure_s / score.packed_s - 1:.1%}" for score in scores)
 
 

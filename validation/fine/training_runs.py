@@ -103,7 +103,7 @@ def predict(group, run, tflops):
     nics = ((1, group.nic_gbps),)
     campaign = small_campaign(run.gpus, run.workload, group.radix, group.routing, nics, **cluster)
     graph = pods(run.gpus) if run.family == "pods" else textbook(run.family, campaign).graph
-    times = FineStage(campaign).times(*network_and_ports(graph, campaign), "0", [[]])
+    times = FineStage(campaign).times(*network_and_ports(graph, campaign), "0", [{}])
     ideal_s = step_time_s(place_job(campaign.workloads[0], campaign.cluster))
     return times.workloads[0].packed_s, ideal_s
 

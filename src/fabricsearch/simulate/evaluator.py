@@ -20,15 +20,13 @@ from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, Workl
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.scores import mean_step_s, over_workloads
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
-from fabricsearch.simulate.screen.failures import Failure, worst_failures
+from fabricsearch.simulate.screen.failures import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.suspects import suspects
 from fabricsearch.simulate.workload.compose import step_time_s
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 
-_RECHECKED_FAILURES = 2
-_RECHECKED_BAND = 0.01
-"""The fine stage fails the screen's worst switch, and unlike ones within this share of its time."""
 _STRESS_SHARES = 0.01, 0.05
 _STRESS_DRAWS = 3
 
@@ -59,7 +57,7 @@ class Evaluator:
             failed_s = [found[0].step_s if found else None for found in failures]
             scores, error = self._scores(screen, jobs, self._scattered_s(screen), failed_s), None
         else:
-            nodes = [_worth_rechecking(found) for found in failures]
+            nodes = list(map(partial(suspects, screen), jobs, failures))
             del screen, warn  # Their tables can be large.
             scores, error = self._fine.times(fabric.network, fabric.ports, key, nodes)
         step_s = mean_step_s(campaign, scores)
@@ -211,11 +209,3 @@ class Evaluator:
 
 def _steps_s(screen: Screen, jobs: list[ScreenedJob]) -> list[float]:
     return [job.on(screen.pace).step_s(screen.pace) for job in jobs]
-
-
-def _worth_rechecking(failures: list[Failure]) -> list[int]:
-    return [
-        failure.node
-        for failure in failures[:_RECHECKED_FAILURES]
-        if failure.step_s >= failures[0].step_s * (1 - _RECHECKED_BAND)
-    ]

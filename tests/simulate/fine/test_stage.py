@@ -14,7 +14,10 @@ PIPELINED = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 128
 def fine_times(campaign, family, keys, failures=()):
     network, ports = network_and_ports(textbook(family, campaign).graph, campaign)
     stage = FineStage(campaign)
-    return [stage.times(network, ports, f"{key:012x}", [failures]) for key in keys]
+    return [
+        stage.times(network, ports, f"{key:012x}", [dict.fromkeys(failures, np.inf)])
+        for key in keys
+    ]
 
 
 def test_a_score_is_the_same_to_the_last_bit_on_every_machine():

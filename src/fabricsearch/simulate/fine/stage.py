@@ -1,7 +1,7 @@
 """Score a wiring in the fine stage: every workload, placement and failure, over enough seeds."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import zip_longest
 from typing import NamedTuple
 
@@ -17,6 +17,8 @@ from fabricsearch.simulate.routing.network import Network
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.workload.compose import step_time_s
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
+
+_AS_BAD = 1.003
 
 
 class FineTimes(NamedTuple):
@@ -52,22 +54,31 @@ class FineStage:
         self._weights = [part * w.weight / total for _, part in placements for w in workloads]
 
     def times(
-        self, network: Network, ports: Ports, key: str, failures: Sequence[Sequence[int]]
+        self, network: Network, ports: Ports, key: str, failures: Sequence[Mapping[int, float]]
     ) -> FineTimes:
         """`failures` has the network nodes to fail for each workload: none, if one cuts GPUs off.
 
+        Each comes with the slowdown expected of it, and is skipped if the worst so far is as bad.
         The seeds follow from `key`.
         """
         cluster, count = self._campaign.cluster, len(failures)
         times_s, error = self._healthy(RoutedFabric(network, ports, cluster), key)
         failure_s: dict[int, float] = {}
-        for node in sorted({node for nodes in failures for node in nodes}):
+        means_s = [*map(mean, times_s)]
+        ranked = sorted((-by, node) for nodes in failures for node, by in nodes.items())
+        for node in dict.fromkeys(node for _, node in ranked):
+            jobs = [
+                job
+                for job, nodes in enumerate(failures)
+                if nodes.get(node, 0) * means_s[job] > failure_s.get(job, 0) * _AS_BAD
+            ]
+            if not jobs:
+                continue
             fabric = RoutedFabric(network, ports, cluster, node)
-            for job in (job for job, nodes in enumerate(failures) if node in nodes):
+            for job in jobs:
                 time_s = failed_s(self._run(job, fabric, key), times_s[job])
                 failure_s[job] = max(failure_s.get(job, 0.0), time_s)
             del fabric
-        means_s = [*map(mean, times_s)]
         pairs_s = enumerate(zip_longest(means_s[:count], means_s[count:]))
         scores = (WorkloadScore(*pair_s, failure_s.get(job)) for job, pair_s in pairs_s)
         return FineTimes(tuple(scores), error)

@@ -1,0 +1,45 @@
+"""Choose the switches that the fine stage fails.
+
+The screen may rank two failures wrongly, and a front collects the wirings on which it does. So the
+screen's worst is never the only suspect.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+import numpy as np
+
+from fabricsearch.simulate.routing.network import NONE
+from fabricsearch.simulate.screen.failures import Failure
+from fabricsearch.simulate.screen.jobs import ScreenedJob
+from fabricsearch.simulate.screen.stage import Screen
+
+_CLOSE = 0.01
+"""The screen's second worst failure is always simulated if within this share of the worst."""
+_DIGITS = 9
+
+
+def suspects(screen: Screen, job: ScreenedJob, failures: Sequence[Failure]) -> dict[int, float]:
+    """Nodes, each with the slowdown that the screen expects, or infinity if it must be failed."""
+    if not failures:
+        return {}
+    healthy_s = job.step_s(screen.pace)
+    slowdowns = {failure.node: failure.step_s / healthy_s for failure in failures}
+    close = [f.node for f in failures[:2] if f.step_s >= failures[0].step_s * (1 - _CLOSE)]
+    return slowdowns | dict.fromkeys([*close, *_first_leaves(screen, job, close)], inf)
+
+
+def _first_leaves(screen: Screen, job: ScreenedJob, preferred: list[int]) -> list[int]:
+    """The unlike leaves of the first GPU. Its stage ends the step, so nothing hides their loss."""
+    leaves = np.unique(screen.fabric.ports.leaf[0])
+    leaves = leaves[leaves != NONE]
+    if not job.loads or not len(leaves):
+        return []
+    each = np.arange(len(leaves), dtype=np.int32)
+    paces = screen.paces_without(leaves, dict.fromkeys(job.loads, each))
+    steps_s = job.steps_s(paces.__getitem__, len(leaves)).round(_DIGITS)
+    unlike: dict[float, int] = {}
+    for step_s, leaf in zip(steps_s.tolist(), leaves.tolist(), strict=True):
+        if step_s not in unlike or leaf in preferred:
+            unlike[step_s] = leaf
+    return list(unlike.values())
