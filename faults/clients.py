@@ -163,6 +163,14 @@ class Clients:
                 await asyncio.sleep(self._dice.expovariate(self.load.reads_per_s))
         self.ended.set()
 
+    async def abandon(self) -> None:
+        """Cancels all campaigns, also any whose submission has had no answer yet."""
+        listing = await self._persist(self.api.call, "", "GET")
+        self.campaigns = [status["id"] for status in listing.json()]
+        self.ending.set()
+        for campaign in self.campaigns:
+            await self._await_end(campaign, cancel=True)
+
     async def read_everything(self) -> None:
         """The final log of each campaign, and what every server then says of it."""
         listing = await self._persist(self.api.call, "", "GET")
@@ -188,16 +196,16 @@ class Clients:
                 self._persist(self.api.submit, text), self._persist(self.api.submit, text)
             )
             self.campaigns.append(campaign)
-            await self._await_end(campaign)
+            await self._await_end(campaign, self.load.endless)
             if number % 3 == 0 and not self.ending.is_set():
                 await self._persist(self.api.extend, campaign, 2 * self.load.budget)
-                await self._await_end(campaign)
+                await self._await_end(campaign, self.load.endless)
             if self.ending.is_set():
                 return
 
-    async def _await_end(self, campaign: str) -> None:
+    async def _await_end(self, campaign: str, cancel: bool) -> None:
         while (await self._persist(self.api.status, campaign)).state in ("queued", "running"):
-            if self.load.endless and self.ending.is_set():
+            if cancel and self.ending.is_set():
                 await self._persist(self.api.call, campaign, "POST cancel")
             await asyncio.sleep(POLL_S)
 

@@ -36,4 +36,6 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario]) -> None
         except StalledError:
             running.cancel()
         async with rig.patience("the final log"):
+            if not clients.ended.is_set():
+                await clients.abandon()
             await clients.read_everything()
