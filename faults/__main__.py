@@ -18,7 +18,7 @@ from faults.clients import Api, Clients, Load
 from faults.figures import summary
 from faults.history import History
 from faults.network import ISOLATED
-from faults.record import Recorder, read_record
+from faults.record import Recorder, pack, read_record
 from faults.rig import HARNESS, Rig, Shape, StalledError
 from faults.scenarios import SCENARIOS
 from faults.trial import REQUEST_TIMEOUT_S, run_trial, small_campaign
@@ -97,6 +97,9 @@ def relay(folder: Path, relayed_folder: Path, record: Record) -> None:
 def worker(folder: Path, record: Record) -> None:
     """Be a recording worker with invented scores. Never point it at a cluster that is in use."""
     asyncio.run(Worker(Recorder(record)).run(Access.of_worker(folder)))
+
+
+app.command()(pack)
 
 
 @app.command()

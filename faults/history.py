@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import accumulate
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from faults.record import Acknowledged, Entry, Evaluation, FinalLog, Front, Lookup, Row, Stream
 
@@ -35,6 +35,7 @@ class History:
     def __init__(self, events: Iterable[Entry], skew_s: float = 0.0) -> None:
         self.skew_s = skew_s
         self.events = sorted(events, key=lambda event: event.answered)
+        self._by_kind: dict[type, list[Any]] = {}
         self.logs: dict[str, Log] = defaultdict(lambda: Log([]))
         self.logs.update({final.campaign: Log(final.rows) for final in self.all(FinalLog)})
         told: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
@@ -48,7 +49,10 @@ class History:
             self._times[name], self._highest[name] = times, list(accumulate(positions, max))
 
     def all(self, kind: type[Kind]) -> list[Kind]:
-        return [event for event in self.events if isinstance(event, kind)]
+        """The events of a kind, in the order of their answers."""
+        if kind not in self._by_kind:
+            self._by_kind[kind] = [event for event in self.events if isinstance(event, kind)]
+        return self._by_kind[kind]
 
     def shown(self) -> Iterator[tuple[Front | Stream | Lookup | Evaluation, Row]]:
         """Every result that a client was shown."""

@@ -1,7 +1,7 @@
 """What clients and workers sent and were told, as files of JSON lines. Times are Unix seconds."""
 
-import gzip
 import hashlib
+import io
 import json
 import zlib
 from collections.abc import Iterator
@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import zstandard
 
 Json = dict[str, Any]
 Scores = tuple[float, float, float] | None
@@ -168,6 +169,8 @@ Event = (
     | Lookup | Evaluation | Refusal | Listing | Fault | Stall
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
+_WINDOW_BITS = 30
+_UNPACKER = zstandard.ZstdDecompressor(max_window_size=2**_WINDOW_BITS)
 
 
 class Recorder:
@@ -182,7 +185,19 @@ class Recorder:
 
 
 def read_record(folder: Path) -> Iterator[Event]:
-    """The events of every `.jsonl` and `.jsonl.gz` file under a folder."""
+    """The events of every `.jsonl` and `.jsonl.zst` file under a folder."""
     for path in sorted(folder.rglob("*.jsonl*")):
-        with (gzip.open if path.suffix == ".gz" else open)(path, "rb") as lines:
+        with path.open("rb") as file:
+            unpacked = _UNPACKER.stream_reader(file) if path.suffix == ".zst" else file
+            lines = io.BufferedReader(unpacked)
             yield from (DECODER.decode(line) for line in lines if line.endswith(b"\n"))
+
+
+def pack(path: Path) -> None:
+    """Replaces a record by a compressed one. The long window finds results that were read twice."""
+    settings = zstandard.ZstdCompressionParameters.from_level(
+        6, window_log=_WINDOW_BITS, enable_ldm=True
+    )
+    with path.open("rb") as plain, path.with_suffix(".jsonl.zst").open("xb") as packed:
+        zstandard.ZstdCompressor(compression_params=settings).copy_stream(plain, packed)
+    path.unlink()

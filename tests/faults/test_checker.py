@@ -95,6 +95,18 @@ def test_a_design_with_two_results_is_caught():
     assert list(violations(History(events))) == ["stored_score"]
 
 
+def test_a_record_reads_back_packed_or_with_a_torn_end(tmp_path):
+    events = list(good_record().values())
+    for name in ("packed.jsonl", "torn.jsonl"):
+        record = r.Recorder(tmp_path / name)
+        for event in events:
+            record(event)
+    r.pack(tmp_path / "packed.jsonl")
+    with (tmp_path / "torn.jsonl").open("ab") as torn:
+        torn.write(b'{"type":"Ack')
+    assert list(r.read_record(tmp_path)) == events * 2
+
+
 def test_the_harness_imports_nothing_of_the_product():
     imported = set()
     for path in Path(faults.__file__).parent.glob("*.py"):

@@ -30,20 +30,17 @@ def run(arguments, folder, **environment):
     )
 
 
-@pytest.mark.parametrize(
-    "arguments",
-    [
-        "processes --real-agents --budget=40 --seed=1",
-        "nodes --seed=2",
-        "network --seed=3",
-        "disks --seed=4",
-        "kill_minority pause_minority split deafen kill_majority --nodes=5 --seed=5",
-        "empty_disk forgetful_majority reboot_all_with_old_disk --nodes=5 --seed=6",
-        pytest.param(
-            "clocks --seed=7", marks=pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
-        ),
-    ],
-)
+RUNS = {
+    "real agents": "processes --real-agents --budget=40 --seed=1",
+    "three nodes": "kill_minority pause_minority split deafen shatter kill_all --seed=2",
+    "three disks": "empty_disk forgetful_majority reboot_all_with_old_disk --seed=3",
+    "five nodes": "kill_minority pause_minority split deafen kill_majority --nodes=5 --seed=5",
+    "five disks": "empty_disk forgetful_majority --nodes=5 --seed=6",
+    **({"clocks": "clocks --seed=7"} if FAKETIME else {}),
+}
+
+
+@pytest.mark.parametrize("arguments", RUNS.values(), ids=RUNS.keys())
 def test_promises_are_kept(arguments, tmp_path):
     outcome = run(arguments, tmp_path)
     assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {tmp_path}"

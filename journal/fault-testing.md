@@ -1,0 +1,58 @@
+# Checking the promises from outside
+
+## The problem
+
+The deterministic simulation covers the state machines, but it shares their author's beliefs, and
+stands in for etcd, the supervisor, TLS and sockets. The prototype had already shown that the worst
+loss sits in exactly those parts: plain etcd lost 100 of 100 acknowledged writes to one old disk,
+with no alarm. So a second check had to see only what users and workers see.
+
+The checker and the recording worker were written from the docs, before any of the service's source
+was opened. The source was read afterwards, to plant bugs. The docs sufficed but for one wrong guess:
+a lease is named by a string, and not a number.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What is the truth? | Search for a linearization; read etcd directly; read the final log through the API | The final log. Positions already give the order, so nothing need be searched for, and reading etcd would share the layout with the service. A loss cannot hide there, since every acknowledgement must be found in it, and every row in it must trace to a recorded submission. |
+| How are links cut? | A TCP proxy on each link; network namespaces | Namespaces, with `ip rule ... blackhole` in a router. Nodes keep their real addresses and certificates, packets vanish as they really do, and TCP's back-off after a heal is real. A proxy acknowledges bytes that it then drops. A user namespace needs no privileges, and a PID namespace leaves no stray process. |
+| Which workers? | Real agents; invented scores | Both, in separate runs: an invented key means nothing to a real agent's re-check. Invented scores cost no processor time and allow hostile traffic. Real agents have the retry logic that users run, so a relay records them. |
+| How long does a fault last? | A fixed time; until something is seen | Until every partition has saved work begun after the fault, or a 503 has been seen. That proves that the takeover happened, on a machine of any speed. The runs passed at a load average of 120 on 32 cores. |
+| How long is a campaign? | One long one; many short ones | 150 evaluations, replaced as they end, so that submission, `done`, repacking and extension all meet faults. Timing uses endless ones, since a campaign's start would look like an outage. |
+| When has saving resumed? | The first acknowledgement; the last partition's and campaign's | The last. In most minority faults some partition never stops, so the first acknowledgement would report zero. Work claimed within 0.5 s of the fault does not count, since it may have been leased before. |
+
+If a score depended only on its key, a second save of that key would look like the first. So rival
+attempts submit a cost that is higher by one, and the checker sees whose result stood.
+
+A dropped packet in one direction soon stops a TCP connection in both. So there are two one-way
+faults: packets lost, and connections that can be opened from only one side. The second is the harder
+one for etcd, whose members each dial the streams on which they listen.
+
+## The planted bugs
+
+Each is a patch around the store in the running servers, loaded through `sitecustomize`, under one
+partition of the network. The product has no switch for them.
+
+| Bug | Promises reported broken |
+| --- | --- |
+| Acknowledge, then commit | `durable`, `saved_once`, `fresh_reads`, `refuses` |
+| No guard on the partition's head | `durable`, `stored_score`, `exact_fronts`, `fresh_reads`, `whole_streams` |
+| An unknown outcome is taken for success | `durable`, `saved_once`, `fresh_reads`, `refuses` |
+| Half of the lanes are read at a later revision | `exact_fronts` (169 reports from 237 fronts), `fresh_reads`, `whole_streams` |
+
+The last is mostly caught by a front's `saved` count and not by its members: a missed result is
+usually dominated anyway.
+
+## What it found
+
+- **Takeovers slowed down for a node that failed repeatedly.** A server's allowance doubled whenever
+  it came back, which was meant for overload but also followed a real partition. Four partitions in a
+  row stopped saving for 3.7, 6.0, 8.9 and 14.6 s. Now only a server that was barely late gets longer.
+- **A healthy node answered 503 for ever.** While a node starts, its supervisor answers on the
+  servers' ports. It gave the ports up but kept its open connections, so a client with a pool got
+  1,288 refusals in two minutes, with an empty reason. It showed once, on five nodes under heavy
+  load. The stand-in now closes each connection, and that run stays in CI unchanged.
+- **A false alarm of the harness's own.** After that stall it stopped the teams, one of them in the
+  middle of a submission, and reported that campaign's results as lost because it never read its log.
+  It now takes the campaigns from the service's list and cancels them first.
