@@ -95,6 +95,7 @@ def main():
     parser.add_argument("--evaluations", type=int, default=100_000, help="in each campaign")
     parser.add_argument("--screen-s", type=float, default=0.1, help="a screen's mean time")
     parser.add_argument("--fine-s", type=float, default=2, help="a re-check's mean time")
+    parser.add_argument("--cut-short", action="store_true", help="end `busy` after --seconds")
     options = parser.parse_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -85,7 +85,7 @@ class Api:
         return (await self.json("POST", "/v1/tokens", {"team": name}))["secret"]
 
     async def finished(self, campaign):
-        while (status := await self.json("GET", f"/v1/campaigns/{campaign}"))["state"] != "done":
+        while not (status := await self.json("GET", f"/v1/campaigns/{campaign}"))["finished_at"]:
             await asyncio.sleep(0.25)
         return status
 
