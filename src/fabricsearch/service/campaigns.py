@@ -83,13 +83,12 @@ class Campaigns(Readers):
         """The design's result as JSON. If it is new, a worker scores it and it is saved first."""
         header = await self._header(team, campaign)
         design = await stored_form(self._store, campaign, header.exists(campaign), design)
-        view = await self._fresh_view(team, campaign)
-        if found := await self._find(view, Wanted.design(stage, design)):
+        if found := await self._find(campaign, Wanted.design(stage, design)):
             return found
         key = await self._errands.run(campaign, header, Task(stage, design, "user"))
-        await view.refresh()
-        if key and (found := await self._find(view, Wanted.key(stage, key))):
+        if key and (found := await self._find(campaign, Wanted.key(stage, key))):
             return found
+        await self._fresh_view(team, campaign)
         raise Conflict(f"campaign {campaign} takes no more results")
 
     async def extend(self, team: str | None, campaign: str, budget: int) -> Status:

@@ -17,6 +17,7 @@ from fabricsearch.store.base import Entry, Guard, Span, Store
 
 PAGE_ROWS = 2048
 """About the most that a reader handles before it lets other work run."""
+_REPACKED_SINCE_S = 5.0
 
 
 class Archived(Conflict):
@@ -91,7 +92,9 @@ class LaneMark(Struct):
 class Cursor:
     """Hands out each of a campaign's results once, in position order."""
 
-    def __init__(self, store: Store, campaign: str, marks: list[LaneMark]) -> None:
+    def __init__(self, store: Store, campaign: str, marks: list[LaneMark], *also: Span) -> None:
+        self.also: list[list[Entry]] = []
+        """What those further spans held at the last read."""
         self.campaign = campaign
         self.marks = marks
         self.revision = 0
@@ -99,6 +102,8 @@ class Cursor:
         self.control: Control
         self.control_guard: Guard
         self._store = store
+        self._also = also
+        self._caught_up_at = 0.0
         self._lanes = [Lane(campaign, p, mark.next_sequence) for p, mark in enumerate(marks)]
         self._held = Page.of([])
 
@@ -108,6 +113,11 @@ class Cursor:
 
     async def catch_up(self) -> AsyncIterator[Page]:
         """All that was saved before this call and is new, in pages that end at whole positions."""
+        now = asyncio.get_running_loop().time()
+        if now > self._caught_up_at + _REPACKED_SINCE_S:
+            for lane in self._lanes:
+                lane.expect_chunks()
+        self._caught_up_at = now
         self.revision = await self._read(self._lanes)
         while True:
             complete_to = min(self.revision, *(mark.complete_to for mark in self.marks))
@@ -134,11 +144,12 @@ class Cursor:
 
     async def _read(self, lanes: Sequence[Lane]) -> int:
         control = Span(layout.named(layout.CONTROLS, self.campaign))
-        snapshot = await self._store.read(control, *(lane.span() for lane in lanes))
+        snapshot = await self._store.read(control, *(lane.span() for lane in lanes), *self._also)
+        self.also = snapshot.spans[1 + len(lanes) :]
         self._take_control(snapshot.spans[0])
         landed: list[Landed] = []
         seen_to: list[int] = []
-        for lane, entries in zip(lanes, snapshot.spans[1:], strict=True):
+        for lane, entries in zip(lanes, snapshot.spans[1:], strict=False):
             mark, new = self.marks[lane.partition], lane.take(entries)
             landed += new
             seen_to += [mark.complete_to] * len(new)

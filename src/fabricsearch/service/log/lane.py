@@ -32,6 +32,10 @@ class Lane:
         self.partition = partition
         self.next_sequence = next_sequence
         self.has_more = True
+        self.expect_chunks()
+
+    def expect_chunks(self) -> None:
+        """Read few batches next, as they may be large."""
         self._limit = 2
 
     def span(self) -> Span:

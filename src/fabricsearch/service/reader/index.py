@@ -86,10 +86,8 @@ class Index:
 
     async def find(self, wanted: Wanted) -> bytes | None:
         """The result as JSON, if it was saved before this call."""
-        if found := await self._find_known(wanted):
-            return found
         await self._refresh()
-        return await self._find_known(wanted)
+        return await self.find_known(wanted)
 
     async def write(self, guards: Sequence[Guard]) -> bool:
         """Store it. The campaign has ended, so it is the same whoever writes it."""
@@ -109,7 +107,8 @@ class Index:
                 return False
         return True
 
-    async def _find_known(self, wanted: Wanted) -> bytes | None:
+    async def find_known(self, wanted: Wanted) -> bytes | None:
+        """The same, among those that were saved before the last `find`."""
         hits = np.flatnonzero(np.asarray(self._hashes) == wanted.hash).tolist()
         places = [self._places[hit // 2] for hit in hits]
         return await _fetch(self._store, self._campaign, places, wanted)

@@ -23,7 +23,7 @@ from fabricsearch.simulate.result import STAGES, Stage
 from fabricsearch.store.base import Span, prefix
 
 _VIEWS = 128
-_INDEXES = 64
+_INDEXES = 256
 
 _parsed: Callable[[bytes], Campaign] = lru_cache(64)(Campaign.model_validate_json)
 
@@ -38,7 +38,9 @@ class Readers:
         self._context = context
         self._store = context.store
         self._headers: dict[str, Header] = {}
-        self._view = lru_cache(_VIEWS)(lambda c: View(self._store, c, self._headers[c]))
+        self._view = lru_cache(_VIEWS)(
+            lambda c: View(self._store, c, self._headers[c], Span(layout.named(layout.PROGRESS, c)))
+        )
         self._index = lru_cache(_INDEXES)(
             lambda c: Index(self._store, c, self._headers[c].partitions)
         )
@@ -64,7 +66,7 @@ class Readers:
         control, counts, searched_to = view.control, view.tally.counts(), view.tally.searched_to
         if control.state != "running" and control.final_position is None:
             control = msgspec.structs.replace(control, final_position=searched_to)
-        [notes] = (await self._store.read(Span(layout.named(layout.PROGRESS, campaign)))).spans
+        [notes] = view.also
         progress = decode(notes[0], Progress) if notes else Progress()
         progress = msgspec.structs.replace(progress, counts=counts)
         return self._status(campaign, view.header, control, progress)
@@ -121,8 +123,8 @@ class Readers:
 
     async def lookup(self, team: str | None, campaign: str, stage: Stage, key: str) -> bytes | None:
         """The saved result as JSON."""
-        view = await self._fresh_view(team, campaign)
-        return await self._find(view, Wanted.key(stage, key)) if is_key(key) else None
+        await self._header(team, campaign)
+        return await self._find(campaign, Wanted.key(stage, key)) if is_key(key) else None
 
     async def cable_list(self, team: str | None, campaign: str, sha256: str) -> str:
         await self._header(team, campaign)
@@ -141,7 +143,11 @@ class Readers:
         await view.refresh()
         return view
 
-    async def _find(self, view: View, wanted: Wanted) -> bytes | None:
+    async def _find(self, campaign: str, wanted: Wanted) -> bytes | None:
+        """A result never changes, so one that an index already leads to needs no refresh."""
+        if found := await self._index(campaign).find_known(wanted):
+            return found
+        view = await self._fresh_view(None, campaign)
         part = view.tally.stages[wanted.stage]
         part.settle()
         if found := wanted.among(part.front_lines) or wanted.among(part.marked):

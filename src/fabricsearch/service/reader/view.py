@@ -15,13 +15,16 @@ from fabricsearch.store.base import Entry, Guard, Span, Store
 class View:
     """After `refresh`, the tally covers everything that was saved before the call."""
 
-    def __init__(self, store: Store, campaign: str, header: Header) -> None:
+    def __init__(self, store: Store, campaign: str, header: Header, *also: Span) -> None:
         self.campaign = campaign
         self.header = header
         self.tally = Tally.empty(header.partitions)
-        self.cursor = Cursor(store, campaign, self.tally.marks)
+        self.cursor = Cursor(store, campaign, self.tally.marks, *also)
         self.refresh = Coalesced(self._refresh)
         self.control: Control
+        self.also: list[list[Entry]] = []
+        """What the further spans held at the last refresh."""
+        self._also = also
         self._store = store
         self._summary: str | None = None
 
@@ -30,7 +33,7 @@ class View:
         async for page in self.cursor.catch_up():
             self.tally.add(page)
             yield page
-        self.control = self.cursor.control
+        self.control, self.also = self.cursor.control, self.cursor.also
 
     async def write_summary(self) -> tuple[str, list[Guard]]:
         """Store the tally. Returns its hash, and guards that hold while nothing is newer."""
@@ -50,15 +53,15 @@ class View:
             async for _ in self.follow():
                 pass
         except Archived:
-            control = self.cursor.control
+            control, also = self.cursor.control, self.cursor.also
             await self._start_from(control.summary)
-            self.control = control
+            self.control, self.also = control, also
 
     async def _start_from(self, summary: str | None) -> None:
         if summary is not None and summary != self._summary:
             data = await read_blob(self._store, self.campaign, summary)
             self.tally = decode(Entry(summary.encode(), data, 0), Tally)
-            self.cursor = Cursor(self._store, self.campaign, self.tally.marks)
+            self.cursor = Cursor(self._store, self.campaign, self.tally.marks, *self._also)
             self._summary = summary
 
 
