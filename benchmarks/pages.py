@@ -21,9 +21,9 @@ from typing import get_args
 from fabricsearch.cli.client import Client
 from fabricsearch.cli.local_run import STORE
 from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.report_file import write_report_file
 from fabricsearch.cli.saved import Saved
 from fabricsearch.report.exports.options import ExportFormat
-from fabricsearch.report.offline import write_report
 from tests.report.browser import chromium, tab
 
 LOADS = 5
@@ -48,7 +48,7 @@ def time_loads(what, browser, url, token=""):
 def time_report(run, scratch, browser, workers):
     overview, path = run.overview(run.front()), scratch / "report.html"
     started_s = time.monotonic()
-    write_report(overview, path, workers)
+    write_report_file(overview, path, workers)
     taken_s, megabytes = time.monotonic() - started_s, path.stat().st_size / 1e6
     print(f"writing report.html on {workers} workers: {taken_s:.1f} s, {megabytes:.1f} MB")
     time_loads("loading report.html", browser, path.as_uri())

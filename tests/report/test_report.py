@@ -58,7 +58,7 @@ def test_from_a_real_front_to_its_bill(page, tmp_path):
     own = msgspec.structs.replace(dearest, source="user", known_as=None)
     marked = [own if result is dearest else result for result in results]
     front = samples.front(front_of(marked), stage="screen")
-    write_report(Overview(CAMPAIGN, STATUS, front, marked), tmp_path / "report.html", workers=1)
+    write_report(Overview(CAMPAIGN, STATUS, front, marked), tmp_path / "report.html")
     requests = []
     page.on("request", lambda request: requests.append(request.url))
     page.goto((tmp_path / "report.html").as_uri())
@@ -128,7 +128,7 @@ def test_empty_fronts_and_constant_objectives(page, show, size):
 def test_a_design_that_cannot_be_studied_says_so_in_its_place(page, tmp_path):
     unbuildable = samples.result(1, 100, 1.0, 0.5, design=Genome((Attached(800, 8),)))
     overview = Overview(CAMPAIGN, STATUS, samples.front([unbuildable]), [])
-    write_report(overview, tmp_path / "report.html", workers=1)
+    write_report(overview, tmp_path / "report.html")
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.locator(".design")).to_contain_text("could not be studied")
 

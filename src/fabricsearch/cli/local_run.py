@@ -90,14 +90,13 @@ def _follow(running: Remote, service: LocalService, folder: Path, progress: Live
 
 
 def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:
+    from fabricsearch.cli.report_file import write_report_file
     from fabricsearch.report.front_csv import front_csv
-    from fabricsearch.report.offline import write_report
 
     overview = campaign.overview(campaign.front())
     write_records(campaign, lambda name: atomic_file(folder / name))
     write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
-    with atomic_path(folder / REPORT) as report:
-        write_report(overview, report, workers)
+    write_report_file(overview, folder / REPORT, workers)
     # The status comes last, because `done` vouches for the rest.
     write_atomically(folder / STATUS, pretty_json(overview.status))
     return overview.status

@@ -13,7 +13,6 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import SourceArgument, StageName, StageOption, open_source
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, print_json, say, show
-from fabricsearch.service.files import atomic_path
 
 app = typer.Typer()
 
@@ -132,15 +131,14 @@ def report(
     stage: StageOption = "fine",
 ) -> None:
     """Write the report: one HTML file that works offline."""
-    from fabricsearch.report.offline import write_report
+    from fabricsearch.cli.report_file import write_report_file
     from fabricsearch.service.pool.engine import prove
     from fabricsearch.service.pool.machine import usable_cores
 
     campaign = open_source(source)
     overview = campaign.overview(campaign.front(stage))
     prove()  # Or on a new machine each of the report's processes would compile for itself.
-    with atomic_path(out) as partial:
-        write_report(overview, partial, usable_cores())
+    write_report_file(overview, out, usable_cores())
     say(f"Wrote {out}.")
 
 

@@ -2,11 +2,7 @@
 
 import base64
 import hashlib
-import multiprocessing
-import os
-import signal
-import threading
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,18 +29,13 @@ class _Job(NamedTuple):
     simulated: bool
 
 
-def write_report(overview: Overview, path: Path, workers: int) -> None:
-    """Write the report, studying its designs on up to `workers` processes."""
+Spread = Callable[[Callable[[_Job], str], Iterable[_Job]], Iterable[str]]
+
+
+def write_report(overview: Overview, path: Path, workers: int = 1, spread: Spread = map) -> None:
+    """Write the report. `spread` is a `map` over that many processes, which study its designs."""
     jobs = _jobs(overview, workers)
-    context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(max(1, min(workers, len(jobs))), context, _end_with_parent) as pool:
-        # The processes start now and inherit the mask, which leaves Ctrl-C to this one.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
-        try:
-            finished = pool.map(_design_html, jobs.values())
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        designs = dict(zip(jobs, finished, strict=True))
+    designs = dict(zip(jobs, spread(_design_html, jobs.values()), strict=True))
     path.write_text(report_html(overview, designs), encoding="utf-8")
 
 
@@ -92,14 +83,3 @@ def _design_html(job: _Job) -> str:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
         return pages.render("sections.html", sections=[trouble])
     return pages.render("design.html", dossier=dossier, offline=True)
-
-
-def _end_with_parent() -> None:
-    """A pool's processes would wait for ever if their parent were killed."""
-
-    def watch() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    threading.Thread(target=watch, daemon=True).start()

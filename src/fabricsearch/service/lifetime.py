@@ -1,9 +1,17 @@
-"""Tie a process's life to its parent's."""
+"""Child processes that end with their parent, and leave Ctrl-C to it."""
 
+import contextlib
 import ctypes
+import multiprocessing
 import os
 import signal
 import sys
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from typing import TypeVar
+
+Job = TypeVar("Job")
+Answer = TypeVar("Answer")
 
 _PR_SET_PDEATHSIG = 1
 
@@ -18,3 +26,35 @@ def die_with(parent: int) -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:
         os._exit(0)
+
+
+@contextlib.contextmanager
+def ctrl_c_held() -> Iterator[None]:
+    """For starting children. A fork's handlers would swallow a Ctrl-C, and a new child print it."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def tied_pool(processes: int) -> ProcessPoolExecutor:
+    """Up to this many fresh processes, each started when it is first needed."""
+    spawn = multiprocessing.get_context("spawn")
+    return ProcessPoolExecutor(processes, spawn, die_with, (os.getpid(),))
+
+
+def map_in_parallel(
+    processes: int, work: Callable[[Job], Answer], jobs: Iterable[Job]
+) -> list[Answer]:
+    """Each job's answer, in order. Ctrl-C does not wait for the jobs that have begun."""
+    others = set(multiprocessing.active_children())
+    with tied_pool(processes) as pool:
+        try:
+            with ctrl_c_held():
+                futures = [pool.submit(work, job) for job in jobs]
+            return [future.result() for future in futures]
+        except KeyboardInterrupt:
+            for child in set(multiprocessing.active_children()) - others:
+                child.kill()
+            raise

@@ -6,8 +6,6 @@ every system call.
 
 import asyncio
 import importlib
-import multiprocessing
-import os
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -15,7 +13,7 @@ from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.lifetime import die_with
+from fabricsearch.service.lifetime import tied_pool
 from fabricsearch.store.base import Unavailable
 
 T = TypeVar("T")
@@ -50,9 +48,7 @@ class Offload:
             self._executor = None
 
     def _started(self) -> ProcessPoolExecutor:
-        self._executor = self._executor or ProcessPoolExecutor(
-            self._processes, multiprocessing.get_context("spawn"), die_with, (os.getpid(),)
-        )
+        self._executor = self._executor or tied_pool(self._processes)
         return self._executor
 
 

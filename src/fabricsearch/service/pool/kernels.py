@@ -3,7 +3,6 @@
 import contextlib
 import multiprocessing
 import os
-import signal
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -11,7 +10,7 @@ import filelock
 from numba.core import event
 
 from fabricsearch.fabric.jit import cache_root
-from fabricsearch.service.lifetime import die_with
+from fabricsearch.service.lifetime import ctrl_c_held, die_with
 from fabricsearch.service.pool.machine import usable_cores
 from fabricsearch.service.pool.signatures import LIST, compile_listed
 
@@ -68,12 +67,8 @@ def _compile_all() -> None:
 
     count = min(usable_cores(), _MAX_PROCESSES)
     processes = [fork.Process(target=compile_in_turn, daemon=True) for _ in range(count)]
-    # Python would swallow a Ctrl-C that came during a fork's own handlers.
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
-    try:
+    with ctrl_c_held():
         for process in processes:
             process.start()
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     for process in processes:
         process.join()
