@@ -1,6 +1,7 @@
 """The client commands, against a real server and worker."""
 
 import json
+from pathlib import Path
 
 import pytest
 
@@ -113,6 +114,24 @@ def test_a_new_quote_reuses_scores_that_equal_fresh_ones(service, command, tmp_p
     assert "routing changed" in afresh.err
     campaign = service.client.campaign(afresh.out.strip())
     assert campaign.wait().saved["screen"] < 60
+
+
+def test_a_proposal_that_equals_a_saved_wiring_is_marked_as_the_user_s(service, command):
+    campaign = service.client.submit(small(evaluations=60))
+    campaign.wait()
+    saved = list(campaign.results())
+    screens = [result for result in saved if result.stage == "screen"]
+    found, textbook = (next(r for r in screens if r.source == s) for s in ("search", "textbook"))
+    for result in (found, textbook, found):
+        command("export", campaign.id, result.key, "--format", "cables", "--out", "vendor.csv")
+        assert campaign.score(Path("vendor.csv")) == result
+    assert list(campaign.results()) == saved
+    assert command("archive", campaign.id, "--out", "a.zip").status == 0
+    for source in (campaign.id, "a.zip"):
+        shown = command("shortlist", source, "--stage", "screen").out
+        assert shown.count(f"What beats {found.key[:8]} (yours)") == 1
+        assert f"What beats {textbook.key[:8]} ({textbook.known_as}, yours)" in shown
+    assert not [result for result in campaign.marked("fine") if result.source == "user"]
 
 
 def test_tokens_are_created_listed_and_revoked(service, command, monkeypatch):

@@ -32,7 +32,8 @@ class Point(Struct, frozen=True):
     @property
     def origin(self) -> str | None:
         """Whose wiring it is, if it is not the search's own."""
-        return self.result.known_as or ("yours" if self.result.source == "user" else None)
+        yours = "yours" if self.result.source == "user" else None
+        return ", ".join(filter(None, [self.result.known_as, yours])) or None
 
     @property
     def name(self) -> str:

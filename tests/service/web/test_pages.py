@@ -83,6 +83,25 @@ def propose_what_the_search_found(page):
     page.get_by_label("Cable list").set_input_files(download.value.path())
     page.get_by_role("button", name="Score it").click()
     expect(page.locator("#benchmarks")).to_contain_text(f"What beats {key[:8]}")
+    page.reload()
+    expect(page.locator("#benchmarks")).to_contain_text(f"What beats {key[:8]}")
+
+
+def extend_and_take_a_new_quote(page):
+    earlier = page.url.rsplit("/")[-1]
+    for budget, place, words in [
+        ("10", "#extend .notice", "already has a budget of 30"),
+        ("40", "#progress-line", "done: 40 of 40"),
+    ]:
+        page.get_by_label("New total").fill(budget)
+        page.get_by_role("button", name="Extend").click()
+        expect(page.locator(place)).to_contain_text(words)
+    page.get_by_role("link", name="Campaigns").click()
+    page.get_by_label("reuse the scores of").select_option(earlier)
+    with page.expect_response("**/v1/campaigns?*") as answer:
+        submit(page, samples.campaign_text(evaluations=5))
+    assert answer.value.json()["saved"]["screen"] >= 40
+    expect(page.locator("#progress-line")).to_contain_text("done: 5 of 5")
 
 
 def assert_hidden_from(token, page, url):
@@ -118,6 +137,7 @@ def test_a_team_from_its_token_to_its_order(tmp_path):
         score_and_order(page)
         propose_what_the_search_found(page)
         assert_hidden_from(theirs, page, service.url)
+        extend_and_take_a_new_quote(page)
 
         admin.get_by_role("button", name="Revoke").first.click()
         expect(page.get_by_role("button", name="Sign in")).to_be_visible()

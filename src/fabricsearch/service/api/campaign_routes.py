@@ -9,13 +9,14 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
-from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.resolve import design_from_json
 from fabricsearch.report.records import Front, Status
-from fabricsearch.service.api.call import SMALL_BODY_BYTES, Call, decode_body, reply
+from fabricsearch.service.api.call import Call, decode_body, is_small, reply
 from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.proposals import marked_results, note_proposal
 from fabricsearch.service.api.reuse import reused_results
 from fabricsearch.service.api.shapes import (
     Archival,
@@ -74,7 +75,7 @@ async def front(call: Call) -> web.Response:
 
 async def marked(call: Call) -> web.Response:
     """The results of the textbook designs and of users' own."""
-    return reply(await call.campaigns.marked(call.team, call.id, call.query(StageQuery).stage))
+    return reply(await marked_results(call, call.query(StageQuery).stage))
 
 
 async def results(call: Call) -> web.StreamResponse:
@@ -113,21 +114,21 @@ async def cable_list(call: Call) -> web.Response:
 
 async def evaluate(call: Call) -> web.Response:
     """A design's stored result. If it is new, it is scored and saved first."""
+    design, stage = await _wanted(call)
+    saved = await call.campaigns.evaluate(call.team, call.id, design, stage)
+    if isinstance(design, CableList):
+        await note_proposal(call, saved)
+    return reply(saved)
+
+
+async def _wanted(call: Call) -> tuple[Design, Stage]:
+    """A plain genome, the common request, is too quick to be worth another process."""
+    if is_small(call.request):
+        wanted = await call.body(Evaluation)
+        with contextlib.suppress(msgspec.ValidationError):
+            return msgspec.convert(wanted.design, Genome), wanted.stage
     campaign = await call.campaign()
-    body = await call.read(MAX_EVALUATION_BYTES)
-    design, stage = _plain_genome(body) or await call.backend.offload.run(_design, body, campaign)
-    return reply(await call.campaigns.evaluate(call.team, call.id, design, stage))
-
-
-def _plain_genome(body: bytes) -> tuple[Design, Stage] | None:
-    """The common request that is too quick to be worth another process."""
-    if len(body) > SMALL_BODY_BYTES:
-        return None
-    wanted = decode_body(body, Evaluation)
-    try:
-        return msgspec.convert(wanted.design, Genome), wanted.stage
-    except msgspec.ValidationError:
-        return None
+    return await call.backend.offload.run(_design, await call.read(MAX_EVALUATION_BYTES), campaign)
 
 
 def _design(body: bytes, campaign: Campaign) -> tuple[Design, Stage]:

@@ -16,6 +16,7 @@ from fabricsearch.report.overview import Overview
 from fabricsearch.report.progress import progress_line, share_done
 from fabricsearch.report.records import Front, Status
 from fabricsearch.service.api.call import Call, reply
+from fabricsearch.service.api.proposals import marked_results
 from fabricsearch.service.api.shapes import StageQuery
 from fabricsearch.service.web.designs import Designs, download
 from fabricsearch.simulate.result import Result, Stage
@@ -44,8 +45,6 @@ class _Listed(msgspec.Struct, frozen=True):
 
 class _PageQuery(msgspec.Struct, frozen=True):
     stage: Stage | None = None
-    proposal: str = ""
-    """A key to show as the user's own. If the search had found it first, its result says so."""
 
 
 def add_pages(app: web.Application) -> None:
@@ -95,13 +94,11 @@ async def _front_page(request: web.Request) -> web.Response:
     """Unless a stage is asked for, the fine one as soon as it has a result."""
     call = Call(request)
     status = await call.campaigns.status(call.team, call.id)
-    query = call.query(_PageQuery)
-    stage = query.stage or ("fine" if status.saved["fine"] else "screen")
+    stage = call.query(_PageQuery).stage or ("fine" if status.saved["fine"] else "screen")
     front = await call.campaigns.front(call.team, call.id, stage)
-    marked = await call.campaigns.marked(call.team, call.id, stage)
-    proposal = await call.campaigns.lookup(call.team, call.id, stage, query.proposal)
+    marked = await marked_results(call, stage)
     campaign = await call.campaign()
-    return reply(await _in_proportion(call, _page, campaign, status, front, marked, proposal))
+    return reply(await _in_proportion(call, _page, campaign, status, front, marked))
 
 
 async def _front_csv(request: web.Request) -> web.Response:
@@ -119,17 +116,10 @@ async def _in_proportion(
     return work(*arguments)
 
 
-def _page(
-    campaign: Campaign, status: Status, front: bytes, marked: bytes, proposal: bytes | None
-) -> bytes:
-    results = {result.key: result for result in msgspec.json.decode(marked, type=list[Result])}
-    if proposal:
-        own = msgspec.json.decode(proposal, type=Result)
-        results[own.key] = msgspec.structs.replace(own, source="user")
+def _page(campaign: Campaign, status: Status, front: bytes, marked: bytes) -> bytes:
     members = msgspec.json.decode(front, type=Front)
-    return msgspec.json.encode(
-        pages.front_page(Overview(campaign, status, members, list(results.values())))
-    )
+    results = msgspec.json.decode(marked, type=list[Result])
+    return msgspec.json.encode(pages.front_page(Overview(campaign, status, members, results)))
 
 
 def _csv(front: bytes) -> bytes:

@@ -46,7 +46,6 @@ function campaignView(root, signal, id) {
     const result = await callJson(`${api}/evaluations`, { json: { design, stage: stage.value } });
     if (result.outcome === "failed") throw new Error(`It could not be scored: ${result.reason}`);
     query.set("stage", result.stage);
-    query.set("proposal", result.key);
     await refresh();
     explorer.pick([result.key]);
     byId("benchmarks").scrollIntoView();
