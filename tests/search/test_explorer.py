@@ -83,6 +83,17 @@ def test_failed_results_count_but_users_and_reused_ones_do_not():
     assert [task.key for task in iter(explorer.ask, None)] == ["own"]
 
 
+def test_a_users_genome_of_any_shape_leaves_breeding_unharmed():
+    odd = Genome((Attached(400, 8), Upper(0, 400, 4, 4), Attached(400, 8, stride=8)))
+    world = World(small_campaign(search=UNSEEDED))
+    explorer = Explorer(world.campaign, 600)
+    explorer.tell(
+        scored(assemble(odd, world.campaign).wiring.key, 1, 1, 1, design=odd, source="user")
+    )
+    world.run(explorer, workers=10)
+    assert explorer.stopped_because == "budget"
+
+
 def test_a_tiny_space_is_saved_whole_and_ends_as_exhausted():
     world = World(small_campaign(gpus=8, server=2, ports=5, nic_ports=1, max_tiers=1))
     explorer = Explorer(world.campaign, 100_000)

@@ -60,9 +60,14 @@ class Proposer:
     def tell(self, result: Result) -> None:
         """Take in a saved screen result."""
         self._seen.add(result.design)
-        if (point := point_of(result)) and isinstance(result.design, Genome):
+        design, point = result.design, point_of(result)
+        if (
+            point
+            and isinstance(design, Genome)
+            and (result.source == "search" or self._space.allows(design))
+        ):
             self._scored += 1
-            self._arrivals.append((result.design, point))
+            self._arrivals.append((design, point))
 
     def propose(self) -> Genome | None:
         """A new genome, or None if none is left, or none has turned up in a long hunt."""

@@ -85,9 +85,9 @@ class Variation:
         ours, theirs = self._branch(mother), self._branch(father)
         shift = len(ours)
         moved = (replace(t, parent=t.parent + shift) if isinstance(t, Upper) else t for t in theirs)
-        both = Genome(
-            (*ours, *moved), mother.bundles[: shift == len(theirs) == 1 and len(mother.tiers) == 2]
-        )
+        # A bundle between a cube's two levels still has a meaning if one level is replaced.
+        is_cube = shift == len(theirs) == 1 and len(mother.tiers) == 2
+        both = Genome((*ours, *moved), mother.bundles[:1] if is_cube else ())
         return rearranged(both, [0, shift, *range(1, shift), *range(shift + 1, len(both.tiers))])
 
     def _branch(self, genome: Genome) -> tuple[Tier, ...]:

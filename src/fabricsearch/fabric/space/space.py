@@ -111,13 +111,14 @@ class Space:
             return None
 
     def allows(self, wish: Genome) -> bool:
-        """Whether the structure is within the space, and within `max_tiers`."""
+        """Whether the structure has its attached tiers first, and is within scope and limits."""
         depths = tier_depths(wish)
         dimensions = sum([len(tier.dimensions) for tier in wish.tiers])
         return (
             len(depths) <= self._scope.tiers
             and max(depths) <= self._max_depth
             and depths.count(1) <= self._max_attached
+            and 1 not in depths[depths.count(1) :]
             and dimensions <= self._scope.dimensions
             and len(wish.bundles) <= self._scope.bundles
         )
