@@ -14,7 +14,6 @@ from fabricsearch.simulate.screen.keys import Keys, empty_table, mix, number_key
 from fabricsearch.simulate.screen.outage import Outage
 from fabricsearch.simulate.screen.plans import Plans, Wired, make_plan
 from fabricsearch.simulate.screen.rows import Rows, no_rows, row_for
-from fabricsearch.simulate.screen.servers import Pairs, Servers
 from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -60,7 +59,7 @@ def access_loads(wired: Wired, plans: Plans, chosen: Indices, keys: Keys, outage
             plans.key[slot] = keys[example[group]]
             loads.used[1] += make_plan(wired, outage, pairs.example[alike[0]], plans, slot)
         loads.used[1] += len(alike) * (_PAIR_WORK + plans.sizes.shape[1] // 2)
-        count = _add_demands(servers, pairs, alike, plans.sizes[slot], leaves, table, demand, count)
+        count = _add_demands(wired, alike, plans.sizes[slot], table, demand, count)
         _add_loads(pairs.proxies, alike, plans.loads[slot], loads)
         for need in range(3):
             needs[need] = max(needs[need], plans.needs[slot, need])
@@ -83,16 +82,15 @@ def first_demands(demand: Demand, rows: int) -> Demand:
 
 @inner_kernel
 def _add_demands(
-    servers: Servers,
-    pairs: Pairs,
+    wired: Wired,
     alike: Indices,
     sizes: Floats,
-    leaves: int,
     table: Indices,
     demand: Demand,
     count: int,
 ) -> int:
     """`table` finds the row of two leaves among the first `count`. Returns the new count."""
+    servers, pairs, leaves = wired.servers, wired.pairs, len(wired.weight)
     roomy, mask = len(table) >= leaves * leaves, len(table) - 1
     for term in range(len(sizes)):
         size, square = sizes[term, 0], sizes[term, 1]
@@ -104,6 +102,9 @@ def _add_demands(
             end = servers.leaves[pairs.target[pair], j]
             if start == end:
                 break
+            copies = pairs.exchanges[pair] * wired.weight[end]
+            if copies == 0:
+                continue
             slot = start * leaves + end if roomy else mix(start, end) & mask
             row = table[slot] - 1
             while (
@@ -116,8 +117,8 @@ def _add_demands(
                 demand.source[row], demand.target[row], demand.stages[row] = start, end, 0
                 demand.sizes[row, 0] = demand.sizes[row, 1] = 0.0
             demand.stages[row] |= pairs.stages[pair]
-            demand.sizes[row, 0] += pairs.exchanges[pair] * size
-            demand.sizes[row, 1] += pairs.exchanges[pair] * square
+            demand.sizes[row, 0] += copies * size
+            demand.sizes[row, 1] += copies * square
     return count
 
 

@@ -19,7 +19,6 @@ from fabricsearch.simulate.screen.merging import Merged, merge_twins, refined
 from fabricsearch.simulate.screen.outage import load_growth, shortest_paths
 from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.screen.symmetry import Symmetries
 from fabricsearch.simulate.workload.costs import Floats
 
 _MOST_LISTED = 5
@@ -54,8 +53,7 @@ def worst_failures(
     leaves, loads = screen.fabric.network.leaves, dict.fromkeys(k for j in jobs for k in j.loads)
     if not loads:
         return [[Failure(job.step_s(screen.pace), 0)] for job in jobs]
-    symmetries = Symmetries(screen.fabric.ports, screen.servers.class_of, screen.merged)
-    orbits = {load: symmetries.orbits(load.rotations) for load in loads}
+    orbits = {load: screen.symmetries.orbits(load.rotations) for load in loads}
     unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
     if warn:
         work_s, worst_s = _probe(screen, jobs, list(loads))

@@ -3,7 +3,7 @@
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.links import CERTAIN, MEAN, first_edge
+from fabricsearch.simulate.screen.links import CERTAIN, MEAN, edge_between
 from fabricsearch.simulate.screen.rows import Rows, row_for
 from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
@@ -44,9 +44,8 @@ def _charge_edges(network: Network, ports: Ports, servers: Rows, own: Floats, li
             for way in range(2 if leaf != NONE else 0):
                 load = own[row, way * gpus * (count + 2) + slot]
                 if load != 0:
-                    edge = first_edge(network, leaf if way else node, node if way else leaf)
-                    while network.gbps[edge] != ports.gbps[gpu, port]:
-                        edge += 1
+                    tail, head = (leaf, node) if way else (node, leaf)
+                    edge = edge_between(network, tail, head, ports.gbps[gpu, port])
                     links.sums[row_for(links, edge), CERTAIN] += load / network.links[edge]
 
 

@@ -25,8 +25,12 @@ _GIGABITS_PER_BYTE = 8e-9
 class Load:
     """Traffic to be routed. Each message is `flows` hashed flows, or sprayed if that is 0."""
 
-    def __init__(self, pattern: Pattern, stages: Stages, flows: int, gpus_per_server: int) -> None:
+    def __init__(
+        self, pattern: Pattern, stages: Stages, flows: int, shuffled: bool, gpus_per_server: int
+    ) -> None:
         self.pattern, self.stages, self.flows = pattern, stages, flows
+        self.shuffled = shuffled
+        """Whether it is of a scattered job, under which no switch is failed."""
         self._gpus_per_server = gpus_per_server
 
     @cached_property
@@ -172,12 +176,12 @@ class Loads:
     def _load(self, job: Job, *parts: tuple[Traffic, float]) -> Load:
         cluster, stages = self._campaign.cluster, job.workload.parallel.pp
         flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
-        digest = hashlib.sha256(b"%d %d" % (flows, stages))
+        digest = hashlib.sha256(b"%d %d %d" % (flows, stages, job.shuffled))
         for traffic, size in parts:
             rows = np.column_stack([traffic.senders, traffic.receivers, traffic.stage])
             digest.update(repr((rows.shape, size)).encode() + rows[rows[:, 0].argsort()].tobytes())
         if (key := digest.digest()) not in self._known:
             pattern = make_pattern(parts, cluster.gpus_per_server)
             masks = stages_of((traffic for traffic, _ in parts), stages, cluster)
-            self._known[key] = Load(pattern, masks, flows, cluster.gpus_per_server)
+            self._known[key] = Load(pattern, masks, flows, job.shuffled, cluster.gpus_per_server)
         return self._known[key]

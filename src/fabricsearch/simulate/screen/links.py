@@ -98,7 +98,16 @@ def _spread(
 
 
 @inner_kernel
-def first_edge(network: Network, tail: int, head: int) -> int:
+def edge_between(network: Network, tail: int, head: int, gbps: int) -> int:
+    """An edge that is known to exist."""
+    edge = _first_edge(network, tail, head)
+    while network.gbps[edge] != gbps:
+        edge += 1
+    return edge
+
+
+@inner_kernel
+def _first_edge(network: Network, tail: int, head: int) -> int:
     """The slowest of the edges between two neighbours."""
     edge, width = network.first[tail], network.first[tail + 1] - network.first[tail]
     while width > 1:
@@ -112,7 +121,7 @@ def first_edge(network: Network, tail: int, head: int) -> int:
 def _next_hops(network: Network, away: Distances, node: int, leaf: int, hops: Indices) -> int:
     stop, count = network.first[node + 1], 0
     if away[node] == 1:
-        start = first_edge(network, node, leaf)
+        start = _first_edge(network, node, leaf)
         while start + count < stop and network.head[start + count] == leaf:
             hops[count] = start + count
             count += 1

@@ -25,6 +25,7 @@ from fabricsearch.simulate.screen.collisions import (
     no_tally,
     retallied,
 )
+from fabricsearch.simulate.screen.folding import Folding, unfolded
 from fabricsearch.simulate.screen.forwarding import join_forwarded
 from fabricsearch.simulate.screen.links import MOMENTS, spread
 from fabricsearch.simulate.screen.outage import Detours, Outage, set_outage
@@ -63,9 +64,14 @@ class Loaded(NamedTuple):
 
 
 class Phase:
-    """The loads of one pattern. Each message is `flows` hashed flows, or sprayed if that is 0."""
+    """The loads of one pattern. Each message is `flows` hashed flows, or sprayed if that is 0.
 
-    def __init__(self, wired: Wired, core: Core, distance: Distances, flows: int) -> None:
+    No switch can be failed under a phase that has a `folding`.
+    """
+
+    def __init__(
+        self, wired: Wired, core: Core, distance: Distances, flows: int, folding: Folding | None
+    ) -> None:
         self.wired, self._core, self._flows = wired, core, flows
         self._plans = no_plans(wired.ports, wired.servers)
         keys, whole = wired.pairs.signature, Outage(NONE, distance, distance, wired.pairs.proxy)
@@ -73,6 +79,8 @@ class Phase:
         servers, demand, self.needs = access_loads(wired, self._plans, every_pair, keys, whole)
         links = no_rows(len(core.network.head), MOMENTS)
         spread(core.network, core.merged, distance, demand, links)
+        if folding:
+            links = unfolded(folding, links)
         if wired.ports.forwarding:
             join_forwarded(core.network, wired.ports, wired.stages, servers, links)
         loaded = Links(np.zeros(links.sums.shape), np.zeros(len(links.sums), np.int32))

@@ -29,6 +29,8 @@ class Wired(NamedTuple):
     pattern: Pattern
     stages: Stages
     pairs: Pairs
+    weight: Indices
+    """For each leaf, how many times to count the demand to it. See `Folding`."""
 
 
 class Plans(NamedTuple):

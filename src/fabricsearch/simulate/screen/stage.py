@@ -8,12 +8,14 @@ import numpy as np
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import NONE, Indices, distances
+from fabricsearch.simulate.screen.folding import Folding, folding_of
 from fabricsearch.simulate.screen.jobs import Load
 from fabricsearch.simulate.screen.merging import merge_alike
 from fabricsearch.simulate.screen.outage import Outage, Paths, detours, shortest_paths
 from fabricsearch.simulate.screen.phase import Core, Pace, Phase
 from fabricsearch.simulate.screen.plans import Wired
 from fabricsearch.simulate.screen.servers import class_pairs, server_classes
+from fabricsearch.simulate.screen.symmetry import Rotation, Symmetries
 from fabricsearch.simulate.workload.costs import Floats
 
 _NO_NODES: Indices = np.zeros(0, np.int32)
@@ -36,6 +38,7 @@ class Screen:
         server_gbps = float(cluster.host_gbps if can_bind else np.inf), float(cluster.scale_up_gbps)
         self._core = Core(network, self.merged.sizes, leaf_gbps, *server_gbps)
         self._phases: dict[Load, Phase] = {}
+        self._foldings: dict[Rotation, Folding] = {}
         self.work_s: dict[Load, float] = defaultdict(float)
         """The work spent on failures, counted and not timed, in seconds of a typical core."""
 
@@ -72,8 +75,23 @@ class Screen:
         pairs = class_pairs(
             load.pattern, load.stages, self.servers, self.distance, alone=ports.forwarding
         )
-        wired = Wired(ports, self.servers, load.pattern, load.stages, pairs)
-        return Phase(wired, self._core, self.distance, load.flows)
+        folding = self._folding(load) if load.shuffled else None
+        weight = folding.weight if folding else np.ones(len(self.distance), np.int32)
+        wired = Wired(ports, self.servers, load.pattern, load.stages, pairs, weight)
+        return Phase(wired, self._core, self.distance, load.flows, folding)
+
+    def _folding(self, load: Load) -> Folding | None:
+        for rotation in load.rotations:
+            if rotation not in self._foldings and len(image := self.symmetries.image(rotation)):
+                self._foldings[rotation] = folding_of(self.merged.network, image)
+            if rotation in self._foldings:
+                return self._foldings[rotation]
+        return None
+
+    @cached_property
+    def symmetries(self) -> Symmetries:
+        """Of the merged network."""
+        return Symmetries(self.fabric.ports, self.servers.class_of, self.merged)
 
     @cached_property
     def _paths(self) -> Paths:

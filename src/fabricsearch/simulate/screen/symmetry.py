@@ -11,7 +11,7 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, row_keys
+from fabricsearch.simulate.screen.keys import Keys, join_orbits, mix, number_keys, row_keys
 from fabricsearch.simulate.screen.merging import Merged, link_keys, refined
 from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.stages import Stages
@@ -68,20 +68,27 @@ class Symmetries:
         """For each node, the lowest that these rotations and swaps of switches map it to."""
         orbit = np.arange(len(self._blank), dtype=np.int32)
         for swap in self._swaps:
-            _join(orbit, swap)
+            join_orbits(orbit, swap)
         for rotation in rotations:
-            if rotation not in self._turned:
-                self._turned[rotation] = self._turn(rotation)
-            if turned := self._turned[rotation]:
-                colours, guess = turned
-                if rotation not in self._verified and _join(orbit.copy(), guess):
-                    self._verified[rotation] = _automorphism(self._network, colours, self._colours)
-                if rotation in self._verified:
-                    _join(orbit, self._verified[rotation])
+            if (turned := self._turn(rotation)) and join_orbits(orbit.copy(), turned[1]):
+                join_orbits(orbit, self.image(rotation))
         self._swap_copies(orbit)
         return orbit
 
+    def image(self, rotation: Rotation) -> Indices:
+        """Where a rotation takes each node. Empty if it is not found to be an automorphism."""
+        if rotation not in self._verified:
+            turned = self._turn(rotation)
+            found = _automorphism(self._network, turned[0], self._colours) if turned else None
+            self._verified[rotation] = np.zeros(0, np.int32) if found is None else found
+        return self._verified[rotation]
+
     def _turn(self, rotation: Rotation) -> tuple[Keys, Indices] | None:
+        if rotation not in self._turned:
+            self._turned[rotation] = self._try_turn(rotation)
+        return self._turned[rotation]
+
+    def _try_turn(self, rotation: Rotation) -> tuple[Keys, Indices] | None:
         """The colours after a rotation, and where they suggest that it takes each leaf."""
         if not rotation.turn and not _exchanges_classes(self._class_of, *rotation[:2]):
             return None
@@ -99,7 +106,7 @@ class Symmetries:
             before, after = self._colours.copy(), self._colours.copy()
             before[leaf] = after[self._same_gpus[leaf]] = 0
             swap = _automorphism(self._network, before, after)
-            if _join(orbit, swap):
+            if join_orbits(orbit, swap):
                 self._swaps.append(swap)
             else:
                 self._failed_swaps += 1
@@ -204,18 +211,3 @@ def _automorphism(network: Network, before: Keys, after: Keys) -> Indices:
             break
         before[doubtful] = after[image[doubtful]] = mix(before[doubtful], guess)
     return np.empty(0, np.int32)
-
-
-@kernel
-def _join(orbit: Indices, image: Indices) -> bool:
-    """Put each node that has an image in that image's orbit. Says whether any were apart."""
-    joined = False
-    for node in range(len(image)):
-        one, other = node, image[node]
-        while orbit[one] != one or orbit[other] != other:
-            one, other = orbit[one], orbit[other]
-        if one != other:
-            orbit[max(one, other)], joined = min(one, other), True
-    for node in range(len(orbit)):
-        orbit[node] = orbit[orbit[node]]
-    return joined
