@@ -15,7 +15,7 @@ import numpy as np
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.jobs import Load, ScreenedJob
 from fabricsearch.simulate.screen.keys import number_keys, row_keys
-from fabricsearch.simulate.screen.merging import Merged, merge_twins, refined
+from fabricsearch.simulate.screen.merging import Merged, link_keys, merge_twins, refined
 from fabricsearch.simulate.screen.outage import load_growth, shortest_paths
 from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.stage import Screen
@@ -164,7 +164,7 @@ class _UpperSwitches:
             load: np.stack([self._bound_or_worst(factor, load) for factor in factors])[level]
             for load in job.loads
         }
-        for load in sorted(job.loads, key=partial(self._step_without_s, job)):
+        for load in sorted(job.loads, key=partial(self._step_if_halved_s, job)):
             paces[load] = self._paces_of(load, places)
             steps_s = job.steps_s(paces.__getitem__, len(places))
             doubtful = steps_s > limit_s
@@ -176,8 +176,8 @@ class _UpperSwitches:
     def _bound_or_worst(self, growth: float, load: Load) -> Pace:
         return self._bound(growth, load) if growth < np.inf else self._screen.pace(load) + _HUGE
 
-    def _step_without_s(self, job: ScreenedJob, load: Load) -> float:
-        return job.step_s(lambda other: self._screen.pace(other) * (other is not load))
+    def _step_if_halved_s(self, job: ScreenedJob, load: Load) -> float:
+        return job.step_s(lambda other: self._screen.pace(other) / (1 + (other is load)))
 
     def _paces_of(self, load: Load, places: Indices) -> Floats:
         known, like = self._paces[load], self._like[load][places].tolist()
@@ -204,5 +204,7 @@ def _remainder_keys(merged: Merged, twins: Merged, nodes: Indices) -> list[int]:
     for cell in twins.cell_of[nodes]:
         marked = colours.copy()
         marked[cell] ^= 1 << 62
-        keys.append(int(refined(twins.network, marked).sum()))
+        stable = refined(twins.network, marked)
+        quotient = np.column_stack([stable, link_keys(twins.network, stable)])
+        keys.append(int(row_keys(quotient.view(np.int32)).sum()))
     return keys

@@ -12,7 +12,7 @@ from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.pattern import Pattern, make_pattern
 from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.stages import Stages, lane_of_stage, stages_of
-from fabricsearch.simulate.screen.stagger import staggered_s
+from fabricsearch.simulate.screen.stagger import UNSTAGGERED, Stagger, stagger_of
 from fabricsearch.simulate.screen.symmetry import Rotation, rotations_of
 from fabricsearch.simulate.workload.compose import PHASES, step_times_s
 from fabricsearch.simulate.workload.costs import Floats
@@ -69,40 +69,42 @@ class ScreenedJob(NamedTuple):
 
     job: Job
     transfers: list[Transfer]
-    staggering_s: Floats | float = 0.0
-    """What the pipeline's staggering adds to each phase and stage. It is mostly below 0."""
+    stagger: Stagger = UNSTAGGERED
 
     @property
     def loads(self) -> list[Load]:
-        """Each one once."""
-        return list(dict.fromkeys(transfer.load for transfer in self.transfers))
+        """Those that a failure can change the step through, each once."""
+        alone = (one.load for transfer in self.transfers for one in transfer.alone)
+        return list(dict.fromkeys([*(transfer.load for transfer in self.transfers), *alone]))
 
     def on(self, pace_of: Callable[[Load], Pace]) -> "ScreenedJob":
         """The job on the wiring that has these healthy paces."""
         if self.job.workload.parallel.pp == 1:
             return self
-        together_s = self.phase_times_s(pace_of)[0]
-        alone_s, unlucky_s = together_s.copy(), 0.0
-        for phase, load, lane, gigabits, _, alone, pooled in self.transfers:
-            pace = pace_of(load)[lane]
-            if pooled:
-                unlucky_s += max(0.0, pace_of(pooled)[0] - pace.max()) * gigabits.max()
-            for one, stage, like in alone:
-                gain = max(0.0, 1 - pace_of(one)[lane[stage]] / pace[stage])
-                alone_s[PHASES.index(phase), like] -= gain * (pace * gigabits)[like]
-        return self._replace(
-            staggering_s=staggered_s(self.job, together_s, alone_s, unlucky_s) - together_s
+        unlucky_s = sum(
+            max(0.0, pace_of(t.pooled)[0] - pace_of(t.load)[t.lane].max()) * t.gigabits.max()
+            for t in self.transfers
+            if t.pooled
         )
+        together_s, alone_s = self._unstaggered_s(pace_of, 1)[:, 0]
+        return self._replace(stagger=stagger_of(self.job, together_s, alone_s, unlucky_s))
 
     def phase_times_s(self, pace_of: Callable[[Load], Pace], cases: int = 1) -> Floats:
         """Indexed by case, `PHASES` and stage. A load has one pace, or a row for each case."""
-        times_s = np.zeros((cases, len(PHASES), self.job.workload.parallel.pp))
-        for phase, load, lane, gigabits, latency_s, *_ in self.transfers:
-            pace = pace_of(load)
-            times_s[:, PHASES.index(phase)] += (
-                pace[..., lane] * gigabits + pace[..., -1:] * latency_s
-            )
-        return times_s + self.staggering_s
+        return self.stagger.times_s(*self._unstaggered_s(pace_of, cases))
+
+    def _unstaggered_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
+        """The phase times with all stages sending together, and with each alone."""
+        times_s = np.zeros((2, cases, len(PHASES), self.job.workload.parallel.pp))
+        for phase, load, lane, gigabits, latency_s, alone, _ in self.transfers:
+            pace = np.broadcast_to(pace_of(load), (cases, load.stages.lanes + 1))
+            loads = np.stack([pace[:, lane]] * 2)
+            for one, stage, like in alone:
+                crowded = loads[0, :, stage, None]
+                least = np.minimum(pace_of(one)[..., lane[stage], None], crowded)
+                loads[1, :, like] = least * (loads[0, :, like] / crowded)
+            times_s[:, :, PHASES.index(phase)] += loads * gigabits + pace[:, -1:] * latency_s
+        return times_s
 
     def steps_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
         """The step's time in each case. It never falls when any part of a pace rises."""

@@ -11,10 +11,18 @@ Keys = NDArray[np.int64]
 
 @inner_kernel
 def mix(key: int, value: int) -> int:
-    """A key for `value` appended to `key`."""
-    key = (key + 0x2545F4914F6CDD1D) * 0x5851F42D4C957F2D + value
-    key = (key ^ (key >> 32 & 0xFFFFFFFF)) * 0x369DEA0F31A53F85
-    return key ^ (key >> 29 & 0x7FFFFFFFF)
+    """A key for `value` appended to `key`, by SplitMix64's output function."""
+    bits = np.uint64(key) * np.uint64(0x5851F42D4C957F2D) + np.uint64(value)
+    bits += np.uint64(0x9E3779B97F4A7C15)
+    bits = (bits ^ bits >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    bits = (bits ^ bits >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    return int(np.int64(bits ^ bits >> np.uint64(31)))
+
+
+@inner_kernel
+def plus(key: int, other: int, times: int = 1) -> int:
+    """A sum of keys that wraps around. Signed overflow is undefined in a kernel, as in C."""
+    return int(np.int64(np.uint64(key) + np.uint64(other) * np.uint64(times)))
 
 
 @kernel

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.routing.network import Indices, Network, network_of_edges
-from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, packed
+from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, packed, plus
 
 
 class Merged(NamedTuple):
@@ -75,7 +75,7 @@ def link_keys(network: Network, colours: Keys) -> Keys:
             if network.gbps[edge] != gbps:
                 gbps = network.gbps[edge]
                 speed_token = mix(2, gbps) | 1
-            key += token[network.head[edge]] * speed_token * network.links[edge]
+            key = plus(key, plus(0, token[network.head[edge]], speed_token), network.links[edge])
         keys[node] = key
     return keys
 

@@ -12,6 +12,7 @@ import numpy as np
 from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Indices, Network
 from fabricsearch.simulate.screen.access import (
+    Access,
     Demand,
     access_loads,
     add_server_peaks,
@@ -34,7 +35,7 @@ from fabricsearch.simulate.screen.rows import Rows, add_table, no_rows
 from fabricsearch.simulate.screen.servers import disturbed_pairs
 from fabricsearch.simulate.workload.costs import Floats
 
-_FAILURE_WORK, _EDGE_WORK, _KIND_WORK = 25_000, 50, 100
+_SCAN_WORK, _FAILURE_WORK, _EDGE_WORK, _KIND_WORK = 5_000, 20_000, 50, 100
 
 Pace = Floats
 """For each stage's lane, the messages for each Gbps of its busiest resource; then the links on the
@@ -130,28 +131,28 @@ def _failed_paces(
     chosen: Indices,
     spare: Outage,
 ) -> tuple[Floats, int]:
-    paces = np.empty((len(chosen), wired.stages.lanes + 1))
-    work = len(chosen) * (
-        _FAILURE_WORK + 2 * (len(wired.pairs.source) + len(healthy.demand.source))
-    )
+    paces = np.zeros((len(chosen), wired.stages.lanes + 1))
+    work = len(chosen) * (_SCAN_WORK + 2 * (len(wired.pairs.source) + len(healthy.demand.source)))
     for row, index in enumerate(chosen):
         outage = Outage(failures.nodes[index] + 0, spare.before, spare.after, spare.stretched)
         changes = failures.changes[failures.first[index] : failures.first[index + 1]]
         set_outage(outage, changes, True)
-        peaks, paces[row, -1], more = _failed_pace(wired, core, healthy, plans, outage, flows)
-        work += more
-        for lane, peak in enumerate(peaks):
-            paces[row, lane] = peak
+        pairs, keys = disturbed_pairs(wired.servers, wired.pairs, outage)
+        if len(pairs) or _any_crosses(healthy.demand, outage):
+            access = access_loads(wired, plans, pairs, keys, outage)
+            peaks, more = _failed_peaks(wired, core, healthy, access, outage, flows)
+            work, paces[row, -1] = work + more, access.needs[LONGEST]
+            for lane, peak in enumerate(peaks):
+                paces[row, lane] = peak
         set_outage(outage, changes, False)
     return paces, work
 
 
 @inline_kernel
-def _failed_pace(
-    wired: Wired, core: Core, healthy: Loaded, plans: Plans, outage: Outage, flows: int
-) -> tuple[Floats, int, int]:
-    chosen, keys = disturbed_pairs(wired.servers, wired.pairs, outage)
-    servers, change, needs = access_loads(wired, plans, chosen, keys, outage)
+def _failed_peaks(
+    wired: Wired, core: Core, healthy: Loaded, access: Access, outage: Outage, flows: int
+) -> tuple[Floats, int]:
+    servers, change, _ = access
     links = _link_changes(core, healthy.demand, change, outage)
     if wired.ports.forwarding:
         join_forwarded(core.network, wired.ports, wired.stages, servers, links)
@@ -167,21 +168,19 @@ def _failed_pace(
     work = (
         servers.used[1] + links.used[1] + _EDGE_WORK * links.used[0] + _KIND_WORK * len(tally.keys)
     )
-    return expected_peaks(tally, stages, 1.0), needs[LONGEST], work
+    return expected_peaks(tally, stages, 1.0), _FAILURE_WORK + work
 
 
 @inline_kernel
 def _link_changes(core: Core, healthy: Demand, change: Demand, outage: Outage) -> Rows:
     """Move the demand that has the failed node on a path. Other paths are as they were."""
-    before, node = outage.before, outage.node
     moved, count = room_for_demand(len(healthy.source) + len(change.source)), 0
     for row in range(len(healthy.source)):
-        start, end = healthy.source[row], healthy.target[row]
-        if before[start, node] + before[end, node] == before[start, end]:
+        if _crosses(healthy, row, outage):
             _copy_demand(healthy, row, -1.0, moved, count)
             count += 1
     links = no_rows(len(core.network.head), MOMENTS)
-    spread(core.network, core.merged, before, first_demands(moved, count), links)
+    spread(core.network, core.merged, outage.before, first_demands(moved, count), links)
     for row in range(count):
         _copy_demand(moved, row, -1.0, moved, row)
     for row in range(len(change.source)):
@@ -189,6 +188,20 @@ def _link_changes(core: Core, healthy: Demand, change: Demand, outage: Outage) -
     moved = first_demands(moved, count + len(change.source))
     spread(core.network, core.merged, outage.after, moved, links)
     return links
+
+
+@inner_kernel
+def _crosses(demand: Demand, row: int, outage: Outage) -> bool:
+    start, end, before = demand.source[row], demand.target[row], outage.before
+    return bool(before[start, outage.node] + before[end, outage.node] == before[start, end])
+
+
+@inner_kernel
+def _any_crosses(demand: Demand, outage: Outage) -> bool:
+    row = 0
+    while row < len(demand.source) and not _crosses(demand, row, outage):
+        row += 1
+    return row < len(demand.source)
 
 
 @inner_kernel

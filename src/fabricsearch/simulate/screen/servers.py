@@ -7,7 +7,7 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Distances, Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, row_keys
+from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, plus, row_keys
 from fabricsearch.simulate.screen.outage import Outage
 from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.stages import Stages
@@ -105,8 +105,9 @@ def _pair_keys(pattern: Pattern, masks: Indices, class_of: Indices) -> Keys:
 def _parts_taken(pattern: Pattern, pair_of: Indices, keys: Keys) -> Keys:
     for exchange in range(len(pair_of)):
         key = mix(pair_of[exchange], pair_of[exchange])
-        keys[pattern.source[exchange]] += key
-        keys[pattern.target[exchange]] += mix(key, key)
+        source, target = pattern.source[exchange], pattern.target[exchange]
+        keys[source] = plus(keys[source], key)
+        keys[target] = plus(keys[target], mix(key, key))
     return keys
 
 
@@ -141,7 +142,7 @@ def _distances_key(servers: Servers, distance: Distances, source: int, target: i
     for i in range(servers.places[source]):
         start, row = servers.leaves[source, i], 0
         for j in range(servers.places[target]):
-            row = row * 0x5851F42D4C957F2D + distance[start, servers.leaves[target, j]]
+            row = plus(distance[start, servers.leaves[target, j]], row, 0x2545F4914F6CDD1D)
         key = mix(key, row)
     return key
 
@@ -179,5 +180,5 @@ def _stretch_key(servers: Servers, outage: Outage, source: int, target: int) -> 
         for j in range(servers.places[target] * outage.stretched[start]):
             end = servers.leaves[target, j]
             if outage.after[start, end] != outage.before[start, end] and end != outage.node:
-                key += mix(i * servers.places[target] + j, outage.after[start, end])
+                key = plus(key, mix(i * servers.places[target] + j, outage.after[start, end]))
     return key

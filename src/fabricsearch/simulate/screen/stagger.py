@@ -5,6 +5,7 @@ step lies between the two.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,31 +20,49 @@ _ALL_REDUCE, _FORWARD, _BACKWARD, _ALL_TO_ALL = (
 _REFINEMENTS = 3
 
 
-def staggered_s(job: Job, together_s: Floats, alone_s: Floats, unlucky_s: float) -> Floats:
-    """The phase times as the pipeline staggers them. The arrays are indexed by phase and stage.
+class Stagger(NamedTuple):
+    """How the pipeline staggers its stages. A failure is taken not to change this."""
 
-    An all-to-all takes A + (J - A + S) u, where u is the share of the step that a stage spends in
-    them, and S is its part of the stage's sends. The last stage starts its all-reduce a lead L
-    before the first, so one takes max(A, J - L). Under ECMP the unluckiest stage's takes
-    `unlucky_s` more than any one expects to, and has a lead of L / 2 on average.
-    """
-    times_s, schedule = together_s.copy(), job.schedule
+    share: float
+    """Of the step, that a stage spends in all-to-alls."""
+    sends_s: Floats | float
+    """For each stage, the time of its sends that falls on one all-to-all."""
+    lead_s: float
+    unlucky_s: float
+
+    def times_s(self, together_s: Floats, alone_s: Floats) -> Floats:
+        """The staggered phase times. The arrays end with axes for the phase and the stage.
+
+        An all-to-all takes A + (J - A + S) u, for the share u and the sends S. The last stage
+        starts its all-reduce a lead L before the first, so one takes max(A, J - L). Under ECMP the
+        unluckiest stage's takes more than any one expects to, and has a lead of L / 2 on average.
+        """
+        times_s = together_s.copy()
+        crowded_s, least_s = together_s[..., _ALL_TO_ALL, :], alone_s[..., _ALL_TO_ALL, :]
+        times_s[..., _ALL_TO_ALL, :] = least_s + (crowded_s - least_s + self.sends_s) * self.share
+        crowded_s, least_s = together_s[..., _ALL_REDUCE, :], alone_s[..., _ALL_REDUCE, :]
+        times_s[..., _ALL_REDUCE, :] = np.maximum(least_s, crowded_s - self.lead_s)
+        times_s[..., _ALL_REDUCE, :] += max(0.0, self.unlucky_s - self.lead_s / 2)
+        return times_s
+
+
+UNSTAGGERED = Stagger(1.0, 0.0, 0.0, 0.0)
+
+
+def stagger_of(job: Job, together_s: Floats, alone_s: Floats, unlucky_s: float) -> Stagger:
+    """The stagger that healthy phase times, indexed by phase and stage, lead to."""
+    stagger, times_s, schedule = UNSTAGGERED, together_s, job.schedule
     last_passes_s = job.compute_s[schedule.first_gradients]
     if len(job.all_to_all.stage):
         count = np.bincount(schedule.stage, job.all_to_alls)
         sends = job.workload.micro_batches * job.workload.parallel.virtual_stages
         sends_s = sends * (together_s[_FORWARD] + together_s[_BACKWARD]) / np.maximum(count, 1)
-        crowding_s = (
-            together_s[_ALL_TO_ALL] - alone_s[_ALL_TO_ALL] + sends_s * job.workload.pp_overlap
-        )
         for _ in range(_REFINEMENTS):
             busy_s = math.fsum(count * times_s[_ALL_TO_ALL]) / len(count)
-            share = busy_s / step_times_s(job, times_s[None])[0]
-            times_s[_ALL_TO_ALL] = alone_s[_ALL_TO_ALL] + crowding_s * share
+            share = min(1.0, busy_s / step_times_s(job, times_s[None])[0])
+            stagger = Stagger(share, sends_s * job.workload.pp_overlap, 0.0, 0.0)
+            times_s = stagger.times_s(together_s, alone_s)
         waits_s = job.all_to_alls[schedule.first_gradients] * times_s[_ALL_TO_ALL]
         hidden_s = job.workload.ep_overlap * waits_s
         last_passes_s = np.maximum(last_passes_s, hidden_s) + (waits_s - hidden_s)
-    lead_s = math.fsum(last_passes_s[:-1])
-    times_s[_ALL_REDUCE] = np.maximum(alone_s[_ALL_REDUCE], together_s[_ALL_REDUCE] - lead_s)
-    times_s[_ALL_REDUCE] += max(0.0, unlucky_s - lead_s / 2)
-    return times_s
+    return stagger._replace(lead_s=math.fsum(last_passes_s[:-1]), unlucky_s=unlucky_s)

@@ -11,7 +11,7 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import Keys, join_orbits, mix, number_keys, row_keys
+from fabricsearch.simulate.screen.keys import Keys, join_orbits, mix, number_keys, plus, row_keys
 from fabricsearch.simulate.screen.merging import Merged, link_keys, refined
 from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.stages import Stages
@@ -137,7 +137,7 @@ def _pattern_key(pattern: Pattern, gpus_per_server: int, rotation: Rotation) -> 
             sender = (pattern.sender[message] + rotation.turn) % gpus_per_server
             receiver = (pattern.receiver[message] + rotation.turn) % gpus_per_server
             size = int(np.float64(pattern.size[message]).view(np.int64))
-            motif_key[motif] += mix(mix(sender, receiver), size)
+            motif_key[motif] = plus(motif_key[motif], mix(mix(sender, receiver), size))
     key = 0
     for exchange in range(len(pattern.source)):
         source, target = pattern.source[exchange], pattern.target[exchange]
@@ -145,7 +145,7 @@ def _pattern_key(pattern: Pattern, gpus_per_server: int, rotation: Rotation) -> 
             _rotated(source, rotation.block, rotation.step),
             _rotated(target, rotation.block, rotation.step),
         )
-        key += mix(ends, motif_key[pattern.motif[exchange]])
+        key = plus(key, mix(ends, motif_key[pattern.motif[exchange]]))
     return key
 
 
@@ -160,7 +160,8 @@ def _leaf_colours(ports: Ports, rotation: Rotation, blank: Keys) -> Keys:
             for port in range(ports.leaf.shape[1]):
                 leaf = ports.leaf[server * gpus + gpu, port]
                 if leaf != NONE:
-                    colours[leaf] += mix(turned, ports.gbps[server * gpus + gpu, port])
+                    link = mix(turned, ports.gbps[server * gpus + gpu, port])
+                    colours[leaf] = plus(colours[leaf], link)
     return colours
 
 
