@@ -15,7 +15,8 @@ from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from validation.screen.cases import random_case
 from validation.screen.naive import naive_paces
 
-TOLERANCE = 1e-7
+TOLERANCE = 1e-6
+"""Rounding can move a load across the edge of one of the cells of the expected maximum."""
 
 
 def differences(case):

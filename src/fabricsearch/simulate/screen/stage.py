@@ -18,6 +18,7 @@ from fabricsearch.simulate.screen.servers import class_pairs, server_classes
 from fabricsearch.simulate.screen.symmetry import Rotation, Symmetries
 from fabricsearch.simulate.workload.costs import Floats
 
+_DETOUR_WORK = 500
 _NO_NODES: Indices = np.zeros(0, np.int32)
 
 
@@ -61,7 +62,7 @@ class Screen:
         paces = {}
         for load, chosen in wanted.items():
             paces[load], work = self.phase(load).during(failures, chosen, self._spare)
-            self.work_s[load] += work * 1e-9
+            self.work_s[load] += (work + _DETOUR_WORK * len(failures.changes) / len(wanted)) * 1e-9
         return paces
 
     def with_apart(self, nodes: Indices) -> "Screen":
