@@ -111,6 +111,12 @@ def routing_section(needs: RoutingNeeds, routing: str) -> Section:
             "Some traffic between servers takes a scale-up hop to another GPU's NIC, so the "
             "collective library must relay it, as NCCL's PXN does."
         )
+    if needs.can_deadlock:
+        sentences.append(
+            "Its routes wait on one another in a cycle, so they can deadlock if they share one "
+            "lossless class (PFC or InfiniBand credits). It needs a lossy transport, or traffic "
+            "that changes class along its route."
+        )
     if needs.gpu_forwarding:
         sentences.append("GPUs must forward other GPUs' traffic between their own NIC ports.")
     sentences.append(

@@ -16,6 +16,7 @@ from fabricsearch.simulate.explanation import (
     SwitchFailure,
     WorkloadExplanation,
 )
+from fabricsearch.simulate.routing.deadlock import can_deadlock
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.failures import Failure
 from fabricsearch.simulate.screen.jobs import ScreenedJob
@@ -50,7 +51,9 @@ def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
     """What some jobs need of the routing."""
     needs = [screen.phase(load).needs for job in jobs for load in job.loads]
     longest, relayed, indirect = np.reshape(needs, (-1, 3)).max(axis=0, initial=0).tolist()
-    return RoutingNeeds(bool(relayed), bool(indirect), screen.fabric.ports.forwarding, longest)
+    forwarding = screen.fabric.ports.forwarding
+    cyclic = can_deadlock(screen.merged.network, screen.distance)
+    return RoutingNeeds(bool(relayed), bool(indirect), forwarding, longest, cyclic)
 
 
 def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
