@@ -1,0 +1,31 @@
+"""Members of real fronts whose worst failure the screen once ranked wrongly."""
+
+import pytest
+
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.stage import FineStage
+from validation.attack.campaigns import TEAMS, write_unseeded
+from validation.fine.failures import overstated_resilience
+
+RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=2, stride=8)
+
+
+def islands_and_rails(group, stride, fold, uplinks):
+    rails = Attached(200, group, stride=stride, fold=fold)
+    return Genome((Attached(200, 256), rails, Upper(1, 800, uplinks, switches=2, planes=2)))
+
+
+@pytest.mark.parametrize(
+    ("team", "design"),
+    [
+        ("07-forwarding", islands_and_rails(192, stride=2, fold=8, uplinks=6)),
+        ("07-forwarding", islands_and_rails(96, stride=4, fold=16, uplinks=4)),
+        ("02-llama-spray", Genome((Attached(400, 32, stride=16, dimensions=RINGS),))),
+    ],
+)
+def test_fine_resilience_is_that_of_failing_every_switch(team, design, tmp_path):
+    write_unseeded(TEAMS / f"{team}.yaml", 1024, 1, tmp_path / "campaign.json")
+    campaign = load_campaign(tmp_path / "campaign.json")
+    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.003

@@ -1,0 +1,1 @@
+"""Look for holes in the model where the search would find them."""

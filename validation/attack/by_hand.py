@@ -1,0 +1,67 @@
+"""Checks from first principles, which share no code with the floor plan or the simulators."""
+
+from collections import Counter
+
+import numpy as np
+
+
+def check_installation(installation, campaign):
+    """Switches fit their racks, ports their switches, and each cable spans its two racks."""
+    cluster, hardware = campaign.cluster, campaign.hardware
+    devices, cables = installation.devices, {cable.name: cable for cable in hardware.cables}
+    for rack, switches in Counter(device.rack for device in devices[cluster.gpus :]).items():
+        space_u = cluster.switch_space_u if "rack" in rack else cluster.network_rack_u
+        assert switches * cluster.switch_height_u <= space_u, rack
+
+    last_column = max(int(gpu.rack.split("rack")[1]) for gpu in devices[: cluster.gpus])
+    metres = [_position_m(device.rack, last_column, cluster) for device in devices]
+    speeds, ports = [Counter() for _ in devices], set()
+    for link in installation.cables:
+        (y_a, x_a), (y_b, x_b), cable = metres[link.a], metres[link.b], cables[link.cable]
+        run_m = abs(y_a - y_b) + abs(x_a - x_b) + cluster.cable_slack_m
+        assert run_m - 1e-9 <= link.length_m <= cable.max_m and link.gbps == cable.gbps, link
+        ports |= {(link.a, link.a_port), (link.b, link.b_port)}
+        speeds[link.a][link.gbps] += 1
+        speeds[link.b][link.gbps] += 1
+    assert len(ports) == 2 * len(installation.cables)
+
+    models = {part.name: part for part in (*hardware.switches, *hardware.nics)}
+    for device, used in zip(devices, speeds, strict=True):
+        parts = [models[name] for name in device.parts]
+        if device.tier:
+            assert sum(count / parts[0].ports[gbps] for gbps, count in used.items()) < 1 + 1e-9
+        else:
+            assert len(parts) <= campaign.limits.max_nics_per_gpu
+            assert used <= Counter(nic.gbps for nic in parts for _ in range(nic.ports))
+
+
+def _position_m(rack, last_column, cluster):
+    row, place = rack.split("-")
+    number = int(place[4:])
+    column = {"rack": number, "west": 1 - number, "east": last_column + number}[place[:4]]
+    return int(row[3:]) * cluster.row_pitch_m, column * cluster.rack_pitch_m
+
+
+def least_step_s(workload, cluster, graph):
+    """A floor under a packed step: the mean GPU's computation, and then a stage's gradients.
+
+    Unless they overlap, the first stage's gradients leave after all its computation. A server that
+    holds one stage's replicas, in a ring of n, sends 2 (n - 1) / n of them through its ports.
+    """
+    model, parallel, size = workload.model, workload.parallel, cluster.gpus_per_server
+    block = (3 if model.gated else 2) * model.hidden
+    attention = (2 + 2 * model.kv_ratio) * model.hidden**2
+    dense = model.layers * attention + (model.layers - model.moe_layers) * block * model.ffn_hidden
+    visited = dense + model.moe_layers * model.top_k * block * model.expert_hidden
+    token_flops = 6 * visited + 12 * model.layers * model.seq_len * model.hidden
+    tokens = workload.copies * workload.global_batch * model.seq_len
+    compute_s = tokens * token_flops / (workload.gpus * cluster.gpu_tflops * 1e12)
+
+    servers = parallel.tp * parallel.dp // size
+    if servers < 2 or model.experts or workload.dp_overlap:
+        return compute_s
+    stage_layers = model.layers // (parallel.pp * parallel.virtual_stages) * parallel.virtual_stages
+    gradient_bits = 8 * workload.gradient_bytes * dense * stage_layers / model.layers
+    gpu_gbps = np.bincount(graph.a, graph.gbps * graph.links)[: cluster.gpus].max()
+    server_gbps = size * min(gpu_gbps, cluster.host_gbps)
+    return compute_s + 2 * (servers - 1) / servers * gradient_bits / (server_gbps * 1e9)
