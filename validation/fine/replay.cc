@@ -38,28 +38,25 @@ constexpr uint32_t kFirstInterfaceAddress = 0x64000000;
 const char* const kEndless = "10000000p";
 const char* const kHandshakesEnd = "10ms";
 
-// Forwards by destination address alone, so that each connection keeps its given path.
+// Forwards by destination address, so that each connection keeps its given path, and by the port of
+// arrival, since a path may pass twice through a GPU that forwards.
 class PathRouting : public Ipv4RoutingProtocol {
  public:
-  std::unordered_map<uint32_t, Ptr<NetDevice>> next;
+  void Add(uint32_t destination, Ptr<NetDevice> from, Ptr<NetDevice> onward) {
+    next_[Key(destination, from)] = onward;
+  }
 
   Ptr<Ipv4Route> RouteOutput(Ptr<Packet>, const Ipv4Header& header, Ptr<NetDevice>,
                              Socket::SocketErrno& error) override {
     error = Socket::ERROR_NOTERROR;
-    Ptr<Ipv4Route> route = Create<Ipv4Route>();
-    route->SetDestination(header.GetDestination());
-    route->SetSource(Ipv4Address(header.GetDestination().Get() ^ 1));
-    route->SetGateway(Ipv4Address::GetAny());
-    route->SetOutputDevice(next.at(header.GetDestination().Get()));
-    return route;
+    return Route(header.GetDestination(), nullptr);
   }
 
   bool RouteInput(Ptr<const Packet> packet, const Ipv4Header& header, Ptr<const NetDevice> from,
                   UnicastForwardCallback forward, MulticastForwardCallback,
                   LocalDeliverCallback deliver, ErrorCallback) override {
-    Socket::SocketErrno error;
-    if (next.count(header.GetDestination().Get())) {
-      forward(RouteOutput(nullptr, header, nullptr, error), packet, header);
+    if (Ptr<Ipv4Route> route = Route(header.GetDestination(), from)) {
+      forward(route, packet, header);
     } else {
       deliver(packet, header, ipv4_->GetInterfaceForDevice(from));
     }
@@ -74,6 +71,22 @@ class PathRouting : public Ipv4RoutingProtocol {
   void PrintRoutingTable(Ptr<OutputStreamWrapper>, Time::Unit) const override {}
 
  private:
+  static uint64_t Key(uint64_t destination, Ptr<const NetDevice> from) {
+    return destination << 32 | (from ? from->GetIfIndex() + 1 : 0);
+  }
+
+  Ptr<Ipv4Route> Route(Ipv4Address destination, Ptr<const NetDevice> from) {
+    auto onward = next_.find(Key(destination.Get(), from));
+    if (onward == next_.end()) return nullptr;
+    Ptr<Ipv4Route> route = Create<Ipv4Route>();
+    route->SetDestination(destination);
+    route->SetSource(Ipv4Address(destination.Get() ^ 1));
+    route->SetGateway(Ipv4Address::GetAny());
+    route->SetOutputDevice(onward->second);
+    return route;
+  }
+
+  std::unordered_map<uint64_t, Ptr<NetDevice>> next_;
   Ipv4* ipv4_ = nullptr;
 };
 
@@ -262,14 +275,17 @@ void ReadConnection(uint32_t index) {
   uint32_t source = kFirstAddress + 2 * index, node = Read();
   connection->sender = Socket::CreateSocket(nodes.Get(node), TcpSocketFactory::GetTypeId());
   connection->sender->SetSendCallback(MakeBoundCallback(&Push, connection));
+  Ptr<NetDevice> arrival;
   for (int hops = Read(); hops > 0; hops--) {
     NetDeviceContainer& link = links[Read()];
     int near = link.Get(0)->GetNode()->GetId() == node ? 0 : 1;
     NS_ABORT_MSG_UNLESS(link.Get(near)->GetNode()->GetId() == node, "a path has a gap");
-    routing[node]->next[source + 1] = link.Get(near);
-    node = link.Get(1 - near)->GetNode()->GetId();
-    routing[node]->next[source] = link.Get(1 - near);
+    routing[node]->Add(source + 1, arrival, link.Get(near));
+    if (arrival) routing[node]->Add(source, link.Get(near), arrival);
+    arrival = link.Get(1 - near);
+    node = arrival->GetNode()->GetId();
   }
+  routing[node]->Add(source, nullptr, arrival);
   Simulator::ScheduleNow(&Connect, connection, source + 1);
 }
 

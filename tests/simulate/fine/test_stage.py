@@ -6,6 +6,7 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.seeds import TARGET_ERROR
 from fabricsearch.simulate.fine.stage import FineStage
 from validation.fine.cases import network_and_ports, small_campaign, textbook
+from validation.fine.failures import overstated_resilience
 
 DENSE = {"layers": 16, "hidden": 4096, "seq_len": 4096}
 PIPELINED = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 128}
@@ -84,3 +85,22 @@ def test_odd_shapes_score_near_the_screen(gpus, gpus_per_server, radix, workload
     fine, screen = (evaluator.score(candidate, stage) for stage in ("fine", "screen"))
     assert fine.step_time_s == pytest.approx(screen.step_time_s, rel=0.1)
     assert fine.resilience == pytest.approx(screen.resilience, abs=0.1)
+
+
+@pytest.mark.parametrize("family", ["rail-only", "fat-tree:switch:1x400G:4:1"])
+def test_the_stages_agree_on_experts_that_share_links_with_other_stages(family):
+    """Sends must not starve beside all-to-alls, and the screen must not run all stages at once."""
+    model = {**experts(32), "layers": 16}
+    workload = {"model": model, "parallel": {"pp": 4, "ep": 32}, "global_batch": 256}
+    campaign = small_campaign(128, {**workload, "ep_overlap": 0.7}, routing="spray")
+    evaluator, candidate = Evaluator(campaign), named_baseline(family, campaign).candidate
+    fine, screen = (evaluator.score(candidate, s).workloads["job"] for s in ("fine", "screen"))
+    assert fine.packed_s == pytest.approx(screen.packed_s, rel=0.02)
+    assert fine.scattered_s == pytest.approx(screen.scattered_s, rel=0.1)
+
+
+def test_the_failure_chosen_is_under_the_stage_that_it_harms_most():
+    workload = {"model": experts(16), "parallel": {"pp": 4, "ep": 16}, "global_batch": 256}
+    campaign = small_campaign(64, workload, radix=4, routing="spray", gpus_per_server=4)
+    design = named_baseline("rail-only", campaign).candidate.design
+    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.002

@@ -162,16 +162,16 @@ def _onward_sets(links: Links, length: Distances, onward: Indices) -> Indices:
     From one node most leaves lie the same way, and a hash of the way finds those that do.
     """
     first, head, gbps = links
-    pool, way = [np.int32(0)], np.empty(length.shape[1], np.int64)
+    pool, way = [np.int32(0)], np.empty(length.shape[1], np.uint64)
     for node in range(len(length)):
         nearer = length[node] - np.int16(1)
         way.fill(0)
         for link in range(first[node], first[node + 1]):
             if link == first[node] or head[link] != head[link - 1]:
-                mark, beyond = np.int64(mix(np.uint64(0), link)), length[head[link]]
+                mark, beyond = mix(np.uint64(0), link), length[head[link]]
                 for leaf in range(len(way)):
-                    way[leaf] += mark * (beyond[leaf] == nearer[leaf])
-        number, example = number_keys(way)
+                    way[leaf] += mark * np.uint64(beyond[leaf] == nearer[leaf])
+        number, example = number_keys(way.view(np.int64))
         start = np.empty(len(example), np.int32)
         for index, leaf in enumerate(example):
             start[index], total_gbps, top_gbps = len(pool), 0, 0
