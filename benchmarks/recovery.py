@@ -20,7 +20,6 @@ from pathlib import Path
 from fabricsearch.service.node import layout, local
 from fabricsearch.service.node.admin import Admin
 from fabricsearch.service.node.disk import MARKS_VARIABLE
-from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Transaction, Unavailable
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently
@@ -60,8 +59,7 @@ class Bench:
                 os.killpg(node.pid, number)
 
     def store(self) -> EtcdStore:
-        others = [self.plan.nodes[name] for name in ("n2", "n3")]
-        return EtcdStore(Site.load(self.folder / "n1").server_configs(others)[0].etcd)
+        return EtcdStore(self.plan.etcd_config(self.folder))
 
     async def fill(self, store: EtcdStore, mib: int) -> None:
         for number in range(mib * 2**20 // CHUNK_BYTES):

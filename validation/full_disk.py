@@ -18,7 +18,6 @@ from fabricsearch.cli.client import Client
 from fabricsearch.cli.errors import Failure
 from fabricsearch.service.node import layout, local
 from fabricsearch.service.node.admin import Admin
-from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.cli.support import small, until
@@ -31,7 +30,7 @@ def fill_disk(filler: Path) -> None:
 
 
 async def change_store(folder: Path, *, fill: bool) -> None:
-    store = EtcdStore(Site.load(folder / "n1").server_configs([])[0].etcd)
+    store = EtcdStore(Admin(folder).plan.etcd_config(folder))
     while True:
         puts = [(b"~filler/" + os.urandom(8), os.urandom(200_000))]
         try:

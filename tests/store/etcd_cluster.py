@@ -5,12 +5,10 @@ import contextlib
 import subprocess
 
 from fabricsearch.service.node import etcd_command, layout
-from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.bundle import founders
 from fabricsearch.service.node.local import free_addresses
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd import EtcdStore
-from fabricsearch.store.etcd_gateway import EtcdConfig
 
 
 class EtcdCluster:
@@ -19,13 +17,7 @@ class EtcdCluster:
         self.plan = plan = layout.create(
             folder, free_addresses(members, 1), layout.Settings(servers=1, **settings)
         )
-        self.config = EtcdConfig(
-            endpoints=tuple(address.url(ETCD, plan.tls) for address in plan.nodes.values()),
-            cluster_id=plan.etcd_cluster_id,
-            quota_bytes=plan.quota_bytes,
-            folder=str(folder),
-            tls=plan.tls_files(folder),
-        )
+        self.config = plan.etcd_config(folder)
         self.members = founders(plan.cluster, plan.nodes, plan.tls)
         self.processes = [self.start(member) for member in self.members]
 

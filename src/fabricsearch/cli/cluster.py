@@ -1,7 +1,6 @@
 """Commands that create, run and look after a cluster."""
 
 import contextlib
-import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -222,8 +221,9 @@ def worker(
     """Score wirings for a cluster, on this machine's cores."""
     from fabricsearch.service.agent import run_agent
     from fabricsearch.service.node.bundle import WorkerBundle
+    from fabricsearch.service.pool.machine import usable_cores
 
-    run_agent(WorkerBundle.load(folder).config(folder, workers or len(os.sched_getaffinity(0))))
+    run_agent(WorkerBundle.load(folder).config(folder, workers or usable_cores()))
 
 
 @contextlib.contextmanager

@@ -15,7 +15,6 @@ from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.disk import MARKS_VARIABLE
 from fabricsearch.service.node.local import free_addresses
 from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Transaction, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently
@@ -115,9 +114,9 @@ class Nodes:
 
     @contextlib.asynccontextmanager
     async def store(self, *names):
-        names = names or [*self.processes]
-        others = [self.plan.nodes[name] for name in names[1:]]
-        store = EtcdStore(Site.load(self.folder / names[0]).server_configs(others)[0].etcd)
+        plan = self.plan
+        addresses = [plan.nodes[name] for name in names or self.processes]
+        store = EtcdStore(plan.etcd_config(self.folder, addresses))
         try:
             yield store
         finally:

@@ -1,14 +1,16 @@
 """The folders that `cluster init` writes: the operator's, one for each node, and the workers'."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import ClassVar, Literal, Self
 
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.address import Address, Member, server_offsets
+from fabricsearch.service.node.address import ETCD, Address, Member, server_offsets
 from fabricsearch.service.node.config import WorkerConfig
 from fabricsearch.service.node.files import write_json
+from fabricsearch.store.etcd_gateway import EtcdConfig
 from fabricsearch.store.tls import Tls
 
 DATA = "data"
@@ -64,6 +66,16 @@ class Plan(_File, frozen=True, kw_only=True):
         """Each node's first server, then each node's second, and so on."""
         offsets = server_offsets(self.servers)
         return [node.url(offset, self.tls) for offset in offsets for node in self.nodes.values()]
+
+    def etcd_config(self, folder: Path, nodes: Iterable[Address] = ()) -> EtcdConfig:
+        """How to reach `nodes`, or else all of them, with the certificates in `folder`."""
+        return EtcdConfig(
+            endpoints=tuple(node.url(ETCD, self.tls) for node in nodes or self.nodes.values()),
+            cluster_id=self.etcd_cluster_id,
+            quota_bytes=self.quota_bytes,
+            folder=str(folder),
+            tls=self.tls_files(folder),
+        )
 
     def tls_files(self, folder: Path) -> Tls | None:
         """The certificates in the operator's folder or a node's."""

@@ -20,6 +20,7 @@ from fabricsearch.service.node.address import Address, port_count, server_offset
 from fabricsearch.service.node.admin import Admin
 from fabricsearch.service.node.bundle import DATA, Plan
 from fabricsearch.service.node.files import write_json
+from fabricsearch.service.pool.machine import usable_cores
 from fabricsearch.store.base import Unavailable
 
 RUNNING_FILE = "cluster.json"
@@ -132,7 +133,7 @@ def _node(folder: Path, plan: Plan, name: str, before: Running) -> RunningNode:
 def _agents(folder: Path, workers: int | None, before: Running) -> list[RunningAgent]:
     had = [agent.evaluators for agent in before.workers]
     if workers is None:
-        workers = sum(had) if before.nodes else len(os.sched_getaffinity(0))
+        workers = sum(had) if before.nodes else usable_cores()
     shares = [share for share in (workers - workers // 2, workers // 2) if share]
     pids = [agent.pid for agent in before.workers]
     if shares != had:

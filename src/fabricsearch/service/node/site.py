@@ -4,11 +4,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.address import ETCD, Address, server_offsets
+from fabricsearch.service.node.address import Address, server_offsets
 from fabricsearch.service.node.bundle import DATA, SEED, NodeBundle, Plan
 from fabricsearch.service.node.config import ServerConfig
-from fabricsearch.store.etcd_gateway import EtcdConfig
 from fabricsearch.store.tls import Tls
 
 
@@ -59,13 +60,8 @@ class Site:
 
     def server_configs(self, others: Iterable[Address]) -> list[ServerConfig]:
         plan = self.plan
-        etcd = EtcdConfig(
-            endpoints=tuple(each.url(ETCD, plan.tls) for each in (self.nearest, *others)),
-            cluster_id=plan.etcd_cluster_id,
-            quota_bytes=plan.quota_bytes,
-            folder=str(self.data),
-            tls=self.tls,
-        )
+        etcd = plan.etcd_config(self.folder, [self.nearest, *others])
+        etcd = msgspec.structs.replace(etcd, folder=str(self.data))
         return [
             ServerConfig(
                 cluster=plan.cluster,
