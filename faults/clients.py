@@ -188,9 +188,13 @@ class Clients:
         self.api.record(events.Listing(*listing.when[:2], names))
 
     async def _team(self, team: int) -> None:
-        """Submits each campaign twice at once, and extends every third."""
+        """Submits each campaign twice at once, and extends every third.
+
+        Few start from the textbook designs, whose keys are always the same and miss partitions.
+        """
         for number in itertools.count(team):
             search = {"evaluations": self.load.budget, "seed": self.load.seed + 100 * team + number}
+            search["start_from_known"] = number % 4 == 0
             text = self.load.campaign | {"name": secrets.token_hex(8), "search": search}
             campaign, _ = await asyncio.gather(
                 self._persist(self.api.submit, text), self._persist(self.api.submit, text)

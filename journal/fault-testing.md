@@ -56,3 +56,14 @@ usually dominated anyway.
 - **A false alarm of the harness's own.** After that stall it stopped the teams, one of them in the
   middle of a submission, and reported that campaign's results as lost because it never read its log.
   It now takes the campaigns from the service's list and cancels them first.
+- **A stall that was the load's fault.** One run with real agents waited 120 s in vain for all
+  partitions to save. With a budget of 40, each campaign scored little but the textbook designs, whose
+  keys are the same every time: a like run had 375 distinct keys in 3,931 results, and two partitions
+  got 0.7% each. Now three campaigns in four start without them. The waits and limits are unchanged.
+- **A planted bug may stall the service.** The test of planted bugs at first demanded that the run
+  keep `resumes`, to be sure that its evidence was not a half-read log. It now demands complete final
+  logs directly. The early acknowledgement was also unbounded, and now runs one commit behind.
+- **Campaigns resume later than partitions**, by 2 to 7 s at 15,000 results each, while the new breeder
+  starts and replays the log. Timing only the partitions would have shown every target as met.
+
+Fourteen storms of twenty overlapping faults, on idle machines, broke no promise.

@@ -10,7 +10,7 @@ from faults.checker import violations
 from faults.history import History
 from faults.machines import FAKETIME
 from faults.network import can_isolate
-from faults.record import read_record
+from faults.record import FinalLog, Listing, Stall, read_record
 from faults.rig import HARNESS
 
 HERE = Path(__file__).parent
@@ -59,6 +59,9 @@ def test_a_planted_bug_is_caught(bug, promise, tmp_path):
     path = os.pathsep.join(filter(None, [str(HERE / "planted"), os.environ.get("PYTHONPATH")]))
     outcome = run("split --budget=0", tmp_path, PLANTED_BUG=bug, PYTHONPATH=path)
     assert outcome.returncode == 1
-    broken = violations(History(read_record(tmp_path / "record")))
+    history = History(read_record(tmp_path / "record"))
+    broken = violations(history)
     assert promise in broken, outcome.stdout + outcome.stderr
-    assert "resumes" not in broken, "a run that did not finish proves nothing"
+    # The bug may also stall the service, but the evidence must rest on complete, final logs.
+    assert broken.get("resumes", []) == list(map(str, history.all(Stall)))
+    assert {final.campaign for final in history.all(FinalLog)} == set(history.all(Listing)[0].names)

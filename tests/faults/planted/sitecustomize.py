@@ -3,7 +3,6 @@
 import asyncio
 import os
 import sys
-from collections import defaultdict
 
 
 def saves_results(transaction):
@@ -12,16 +11,18 @@ def saves_results(transaction):
 
 def early_acknowledgement(store, commit, read):
     """Answers with the position that it expects, and commits in the background."""
-    turns, background = defaultdict(asyncio.Lock), set()
+    behind = {}
 
     async def write_behind(self, transaction):
-        async with turns[transaction.puts[0][0]]:
-            await until_answered(lambda: commit(self, transaction))
+        await until_answered(lambda: commit(self, transaction))
 
     async def hasty(self, transaction):
         if not saves_results(transaction):
             return await remembering(self, commit, transaction)
-        background.add(asyncio.create_task(write_behind(self, transaction)))
+        head = transaction.puts[0][0]
+        if head in behind:
+            await asyncio.shield(behind[head])
+        behind[head] = asyncio.create_task(write_behind(self, transaction))
         return self.latest + 1
 
     store.commit = hasty
