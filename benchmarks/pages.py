@@ -19,9 +19,9 @@ from pathlib import Path
 from typing import get_args
 
 from fabricsearch.cli.client import Client
-from fabricsearch.cli.local_run import STORE
 from fabricsearch.cli.local_service import local_service
 from fabricsearch.cli.report_file import write_report_file
+from fabricsearch.cli.run_folder import STORE
 from fabricsearch.cli.saved import Saved
 from fabricsearch.report.exports.options import ExportFormat
 from tests.report.browser import chromium, tab

@@ -40,11 +40,8 @@ def padded(results: list[Result], count: int) -> list[Result]:
     draw = random.Random(1)
     copies = itertools.islice(itertools.cycle(results), max(0, count - len(results)))
     keys = (f"{draw.getrandbits(128):032x}" for _ in itertools.count())
-    worse = {
-        "known_as": None,
-        "source": "search",
-        "resilience": -1.0,
-    }  # Or they would join the front.
+    # As the least resilient, the copies stay off the front.
+    worse = {"known_as": None, "source": "search", "resilience": -1.0}
     return results + [replace(copy, key=next(keys), **worse) for copy in copies]
 
 

@@ -1,39 +1,28 @@
 """A whole campaign on this machine, kept in one folder."""
 
-import contextlib
-import sqlite3
-from collections.abc import Iterator
 from pathlib import Path
 
-import filelock
 from msgspec.structs import replace
 from pydantic import ValidationError
 
-from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client import Client, Remote
 from fabricsearch.cli.local_service import LocalService, local_service
-from fabricsearch.cli.manage import note_lost_scores
+from fabricsearch.cli.outcome import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
 from fabricsearch.cli.progress import LiveProgress
-from fabricsearch.cli.saved import FRONTS, INPUT, MARKED, RESULTS, STATUS, Saved, write_records
+from fabricsearch.cli.run_folder import FRONT_CSV, LOG, REPORT, STORE, check_same, claim, locked
+from fabricsearch.cli.saved import STATUS, Saved, write_records
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.records import Status
-from fabricsearch.service.files import atomic_file, atomic_path, write_atomically
+from fabricsearch.service.files import atomic_file, write_atomically
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
-REPORT = "report.html"
-FRONT_CSV = "front.csv"
-STORE = "store.sqlite"
-LOG = "service.log"
-_WRITTEN = (INPUT, STATUS, RESULTS, MARKED, REPORT, FRONT_CSV, *FRONTS.values())
-_LOCK = ".lock"
 _PATIENCE_S = 2
-_BUDGET = "search.evaluations"
 
 
 def load_with_overrides(file: Path, **search: int | None) -> Campaign:
@@ -48,8 +37,8 @@ def load_with_overrides(file: Path, **search: int | None) -> Campaign:
 
 def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None) -> Status:
     """Start, resume or extend the folder's campaign, and write its files once it ends."""
-    with _locked(folder):
-        _claim(folder, campaign, earlier)
+    with locked(folder):
+        claim(folder, campaign, earlier)
         with (
             LiveProgress() as progress,
             local_service(folder / STORE, folder / LOG, workers) as service,
@@ -64,7 +53,7 @@ def score_in(folder: Path, design: Design, cores: int) -> dict[Stage, Result]:
     """Add a wiring to a finished run, at both stages, and write the run's files again."""
     saved = Saved(folder)
     assemble(design, saved.input())  # Refuse it before starting anything.
-    with _locked(folder):
+    with locked(folder):
         status = saved.status()
         if status.state != "done" or not (folder / STORE).exists():
             raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
@@ -102,56 +91,6 @@ def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:
     return overview.status
 
 
-@contextlib.contextmanager
-def _locked(folder: Path) -> Iterator[None]:
-    if folder.exists() and not folder.is_dir():
-        raise InputError(f"{folder} is a file. --out needs a folder.")
-    folder.mkdir(parents=True, exist_ok=True)
-    try:
-        lock = filelock.FileLock(folder / _LOCK).acquire(timeout=1)
-    except filelock.Timeout:
-        raise InputError(f"Another run is using {folder}.") from None
-    with lock:
-        yield
-
-
-def _claim(folder: Path, campaign: Campaign, earlier: Path | None) -> None:
-    """Make the folder this campaign's, unless it is plainly another's or holds other files."""
-    if not (folder / STORE).exists():
-        if taken := [name for name in _WRITTEN if (folder / name).exists()]:
-            raise InputError(
-                f"{folder} has a {taken[0]} but no run to resume. Choose another --out."
-            )
-        _create_store(folder, earlier)
-    if (folder / INPUT).exists():
-        _check_same(Saved(folder).input(), campaign, folder)
-    else:
-        write_atomically(folder / INPUT, campaign.model_dump_json(indent=2).encode() + b"\n")
-
-
-def _create_store(folder: Path, earlier: Path | None) -> None:
-    """The service reuses scores only from its own store, so a new quote starts on a copy."""
-    if earlier is None:
-        (folder / STORE).touch()
-        return
-    if not all((earlier / name).is_file() for name in (STORE, STATUS)):
-        raise InputError(f"{earlier} is not the folder of a run.")
-    with (
-        _locked(earlier),
-        atomic_path(folder / STORE) as partial,
-        contextlib.closing(sqlite3.connect(earlier / STORE)) as database,
-    ):
-        database.execute("VACUUM INTO ?", [str(partial)])
-
-
-def _check_same(stored: Campaign, campaign: Campaign, folder: Path) -> None:
-    if changed := [field for field in differences(stored, campaign) if field != _BUDGET]:
-        raise InputError(
-            f"{folder} holds a different campaign: {', '.join(changed[:5])} changed. Choose"
-            f" another --out, and add --from {folder} to reuse the scores that still hold."
-        )
-
-
 def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | None) -> Remote:
     """The store's own campaign. The copy of an earlier run's is reused, and then deleted."""
     stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
@@ -162,7 +101,7 @@ def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | Non
         copy.cancel()
     if stored:
         ours = list(stored.values())[-1]
-        _check_same(ours.input(), campaign, folder)
+        check_same(ours.input(), campaign, folder)
         _check_simulators(ours)
     else:
         ours = client.submit(campaign.model_dump(mode="json"), reuse=copy.id if copy else None)

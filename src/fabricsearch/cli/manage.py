@@ -16,11 +16,11 @@ from fabricsearch.cli.arguments import (
     remote,
 )
 from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.outcome import note_lost_scores, show_outcome
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
     from fabricsearch.cli.client import Remote
-    from fabricsearch.cli.source import Source
     from fabricsearch.report.records import Status
 
 app = typer.Typer()
@@ -47,7 +47,7 @@ def submit(
         note_lost_scores(client.campaign(earlier), campaign)
     if wait:
         note(f"Submitted as {campaign.id}. It goes on if you stop waiting.")
-        show_outcome(campaign, _follow(campaign), json)
+        _follow(campaign, json)
     elif json:
         print_json(campaign.status())
     else:
@@ -71,8 +71,7 @@ def list_campaigns(json: JsonOption = False) -> None:
 @app.command("wait")
 def wait_for(campaign_id: IdArgument, json: JsonOption = False) -> None:
     """Show a campaign's progress until it ends, and then its front."""
-    campaign = remote(campaign_id)
-    show_outcome(campaign, _follow(campaign), json)
+    _follow(remote(campaign_id), json)
 
 
 @app.command()
@@ -121,7 +120,7 @@ def extend(
     budget = campaign.status().budget
     status = campaign.extend(to or budget + (by or budget))
     if wait:
-        show_outcome(campaign, _follow(campaign), json)
+        _follow(campaign, json)
     else:
         _confirm(status, f"now has a budget of {status.budget:,}", json)
 
@@ -157,33 +156,12 @@ def delete(campaign_id: IdArgument, json: JsonOption = False) -> None:
         say(f"{campaign_id} is deleted.")
 
 
-def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
-    """Print a finished campaign's front, or as JSON its status. Raises unless it is done."""
-    if json:
-        print_json(status)
-    else:
-        from fabricsearch.report.terminal import front_view, status_view
-
-        show(front_view(campaign.front()))
-        say("")
-        show(status_view(status))
-    if status.state != "done":
-        raise Failure(f"The campaign ended as {status.state}. {status.message or ''}".strip())
-
-
-def note_lost_scores(earlier: "Source", campaign: "Source") -> None:
-    """Say so if a change has left no score of the earlier campaign valid."""
-    from fabricsearch.service.requote import changes_to_scores
-
-    if changed := changes_to_scores(earlier.input(), campaign.input()):
-        note(f"No score can be reused, because {', '.join(changed[:5])} changed.")
-
-
-def _follow(campaign: "Remote") -> "Status":
+def _follow(campaign: "Remote", json: bool) -> None:
     from fabricsearch.cli.progress import LiveProgress
 
     with LiveProgress() as progress:
-        return campaign.wait(progress.update)
+        status = campaign.wait(progress.update)
+    show_outcome(campaign, status, json)
 
 
 def _confirm(status: "Status", news: str, json: bool) -> None:

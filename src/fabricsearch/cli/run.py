@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fabricsearch.cli.arguments import CampaignFile
-from fabricsearch.cli.manage import show_outcome
+from fabricsearch.cli.outcome import show_outcome
 from fabricsearch.cli.output import JsonOption, note, say
 
 app = typer.Typer()
@@ -31,7 +31,8 @@ def run(
 
     Run it again to resume, or with more --evaluations to search on.
     """
-    from fabricsearch.cli.local_run import REPORT, load_with_overrides, run_in
+    from fabricsearch.cli.local_run import load_with_overrides, run_in
+    from fabricsearch.cli.run_folder import REPORT
     from fabricsearch.cli.saved import Saved
     from fabricsearch.service.pool.machine import usable_cores
 

@@ -39,11 +39,11 @@ def list_tokens(json: JsonOption = False) -> None:
 
     tokens = Client().tokens()
     if json:
-        return print_json(tokens)
+        print_json(tokens)
+        return
     for token in tokens:
         created = f"{datetime.fromtimestamp(token.created_at):%Y-%m-%d}"
         say(f"{token.id}  {created}  {token.role:7}  {token.team}  {token.note}".rstrip())
-    return None
 
 
 @app.command()

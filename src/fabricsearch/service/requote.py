@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.model import Campaign
@@ -13,7 +14,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.needs import Needs
 from fabricsearch.fabric.reprice import Repricer
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import SIMULATOR, Result, Stage
 
 _NEEDS = msgspec.msgpack.Decoder(Needs)
 
@@ -45,6 +46,8 @@ class Requote(NamedTuple):
     """The family of each textbook wiring's key, under the new catalogue."""
     cable_lists: Mapping[str, str]
     """The text of the earlier campaign's cable lists, by their hashes."""
+    own: frozenset[tuple[Stage, str]] = frozenset()
+    """The stages and keys of users' own wirings, some of which the search had saved first."""
 
 
 def changes_to_scores(old: Campaign, new: Campaign) -> list[str]:
@@ -60,7 +63,10 @@ def textbook_keys(campaign: Campaign) -> dict[str, str]:
 def reprice(requote: Requote, json_lines: bytes) -> bytes:
     """Saved results as the new campaign would score them, less those that it would refuse."""
     repricer = Repricer(requote.old, requote.new)
-    saved = msgspec.json.Decoder(Result).decode_lines(json_lines)
+    saved = (
+        replace(result, source="user") if (result.stage, result.key) in requote.own else result
+        for result in msgspec.json.Decoder(Result).decode_lines(json_lines)
+    )
     repriced = (_reprice(result, requote, repricer) for result in saved if _holds(result, requote))
     return msgspec.json.Encoder().encode_lines(filter(None, repriced))
 
@@ -95,4 +101,4 @@ def _reprice(result: Result, requote: Requote, repricer: Repricer) -> Result | N
     except Unbuildable:
         return None
     known_as = requote.textbook.get(result.key)
-    return msgspec.structs.replace(result, design=design, known_as=known_as, **bill._asdict())
+    return replace(result, design=design, known_as=known_as, **bill._asdict())

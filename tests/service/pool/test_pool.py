@@ -13,6 +13,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored
 from fabricsearch.service.pool.forker import ProofFailed
 from fabricsearch.service.pool.pool import EvaluatorPool
+from tests.waiting import ended, eventually
 
 ENGINE = "tests.service.pool.faulty_engine"
 MEMORY_LIMIT_BYTES = 400 * 2**20
@@ -41,21 +42,8 @@ class Driver:
 
     async def hold(self, folder, task=1):
         await self.begin(f"hold {folder}", task)
-        await until((folder / "pid").exists)
+        await eventually((folder / "pid").exists)
         return psutil.Process(int((folder / "pid").read_text()))
-
-
-async def until(condition):
-    async with asyncio.timeout(120):
-        while not condition():
-            await asyncio.sleep(0.01)
-
-
-def ended(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 @pytest.fixture
@@ -217,7 +205,7 @@ async def test_no_process_outlives_an_agent_that_is_killed(agent):
     assert len(children) == 3
     assert {os.getpgid(child.pid) for child in children} == {agent.pid}
     agent.kill()
-    await until(lambda: all(map(ended, children)))
+    await eventually(lambda: all(map(ended, children)))
 
 
 async def test_pausing_a_whole_agent_costs_its_task_nothing(agent, tmp_path):

@@ -75,7 +75,7 @@ async def front(call: Call) -> web.Response:
 
 async def marked(call: Call) -> web.Response:
     """The results of the textbook designs and of users' own."""
-    return reply(await marked_results(call, call.query(StageQuery).stage))
+    return reply(await marked_results(call, call.id, call.query(StageQuery).stage))
 
 
 async def results(call: Call) -> web.StreamResponse:

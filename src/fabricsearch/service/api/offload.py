@@ -35,7 +35,7 @@ class Offload:
         except BrokenProcessPool:
             if self._executor is executor:
                 self.close()
-            raise Unavailable("A helper process of this server died.") from None
+            raise Unavailable("A child process of this server died.") from None
 
     def warm(self, module: str) -> None:
         """Start a child now and have it import a module, so that the first caller need not wait."""

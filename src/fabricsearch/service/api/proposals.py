@@ -24,10 +24,10 @@ async def note_proposal(call: Call, saved_json: bytes) -> None:
         await landed(store, Transaction([exists], [note]))
 
 
-async def marked_results(call: Call, stage: Stage) -> bytes:
+async def marked_results(call: Call, campaign: str, stage: Stage) -> bytes:
     """The textbook designs and users' own wirings, as a JSON list of results."""
-    marked = await call.campaigns.marked(call.team, call.id, stage)
-    [notes] = (await call.backend.store.read(prefix(_notes(call.id, stage)))).spans
+    marked = await call.campaigns.marked(call.team, campaign, stage)
+    [notes] = (await call.backend.store.read(prefix(_notes(campaign, stage)))).spans
     if not notes:
         return marked
     results = msgspec.json.decode(marked, type=list[Result])

@@ -10,6 +10,7 @@ import msgspec
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.api.call import Call
+from fabricsearch.service.api.proposals import marked_results
 from fabricsearch.service.requote import Requote, changes_to_scores, reprice, textbook_keys
 from fabricsearch.simulate.result import STAGES, Result
 
@@ -27,21 +28,21 @@ async def reused_results(
     pages = call.campaigns.results(call.team, earlier, None)
     first = await anext(pages, b"")  # An archived campaign is refused before a new one exists.
     textbook = await call.backend.offload.run(textbook_keys, new)
-    requote = Requote(old, new, textbook, await _cable_lists(call, earlier))
+    own = await _own_results(call, earlier)
+    hashes = {r.design.sha256 for r in own if isinstance(r.design, CableList) and not r.design.csv}
+    lists = {h: await call.campaigns.cable_list(call.team, earlier, h) for h in hashes}
+    requote = Requote(old, new, textbook, lists, frozenset((r.stage, r.key) for r in own))
     return _repriced(call, requote, _pieces(first, pages))
 
 
-async def _cable_lists(call: Call, earlier: str) -> dict[str, str]:
-    hashes = set()
-    for stage in STAGES:
-        marked = await call.campaigns.marked(call.team, earlier, stage)
-        designs = (result.design for result in msgspec.json.decode(marked, type=list[Result]))
-        hashes |= {d.sha256 for d in designs if isinstance(d, CableList) and not d.csv}
-    return {h: await call.campaigns.cable_list(call.team, earlier, h) for h in hashes}
+async def _own_results(call: Call, earlier: str) -> list[Result]:
+    lists = [await marked_results(call, earlier, stage) for stage in STAGES]
+    marked = (r for each in lists for r in msgspec.json.decode(each, type=list[Result]))
+    return [result for result in marked if result.source == "user"]
 
 
 async def _pieces(first: bytes, pages: AsyncGenerator[bytes, None]) -> AsyncGenerator[bytes, None]:
-    """Whole lines, few enough that other callers of the helper processes soon get a turn."""
+    """Whole lines, few enough that other callers of the child processes soon get a turn."""
     async with contextlib.aclosing(pages):
         page: bytes | None = first
         while page is not None:

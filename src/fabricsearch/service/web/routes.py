@@ -96,7 +96,7 @@ async def _front_page(request: web.Request) -> web.Response:
     status = await call.campaigns.status(call.team, call.id)
     stage = call.query(_PageQuery).stage or ("fine" if status.saved["fine"] else "screen")
     front = await call.campaigns.front(call.team, call.id, stage)
-    marked = await marked_results(call, stage)
+    marked = await marked_results(call, call.id, stage)
     campaign = await call.campaign()
     return reply(await _in_proportion(call, _page, campaign, status, front, marked))
 

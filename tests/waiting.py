@@ -1,0 +1,32 @@
+"""Wait for a condition, never for a fixed time."""
+
+import asyncio
+import time
+
+import psutil
+
+
+def until(condition, timeout_s=400):
+    """The condition's value, once it is true."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.02)
+    return value
+
+
+async def eventually(condition, timeout_s=120):
+    """The same on an event loop. The condition may be a coroutine function."""
+    async with asyncio.timeout(timeout_s):
+        while True:
+            found = condition()
+            if found := await found if asyncio.iscoroutine(found) else found:
+                return found
+            await asyncio.sleep(0.02)
+
+
+def ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
