@@ -41,6 +41,21 @@ would share one interpreter, and `run` would need its own code for waiting and f
 it is, a run's folder, an archive and a live campaign are read through one interface, so `front`,
 `audit` and `report` work on all three.
 
+## A proposal that the campaign already has
+
+Vendors mostly propose textbook designs, which every campaign scores first. A key is saved once and
+its result never changes, so the commonest proposal was the one that reports did not show as the user's.
+
+| Option | Cost |
+| --- | --- |
+| The page remembers the key in its query | Tried first. A reload, the terminal and `report.html` all lost it. |
+| Save a second result with the source `user` | Breaks one result for each key, which the audit checks. |
+| Note the key beside the log | Showing it needs a lookup for each key, and fails once the campaign is archived. |
+| Note a copy of the result beside the log (chosen) | About 1 kB a proposal, and one more small read for each page. |
+
+Only cable lists are noted. A genome or a name is how people look a saved wiring up, and that request
+stays free of writes.
+
 ## A new quote
 
 Which fields leave scores valid is a list of those known to be harmless, so a field that is added

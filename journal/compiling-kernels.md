@@ -25,6 +25,9 @@ the processor, the source's path and the versions of Python and numba.
 The compilers are plain forked processes that share a counter. With `ProcessPoolExecutor`, a Ctrl-C
 that came while it was starting its processes left them all waiting for ever.
 
+The report's studies do use an executor. Ctrl-C is held back while it starts, and then kills its
+processes, since shutting it down would wait for every study that had begun.
+
 ## A race in numba's cache
 
 Reading numba's `caching.py` showed that it picks the number of a kernel's data file, writes the
