@@ -165,7 +165,7 @@ class Remote(Source):
             answer = self._transport.send(Request("GET", self._path), patience_s)
             status = _decode(answer, type=Status)
             progress(status)
-            if status.state not in ("queued", "running"):
+            if not status.active:
                 return status
             time.sleep(_POLL_S)
 

@@ -72,7 +72,7 @@ def _follow(running: Remote, service: LocalService, folder: Path, progress: Live
         if (status.message or "").startswith("waiting for a worker"):
             status = replace(status, message="preparing the kernels")
         progress.update(status)
-        if status.state in ("queued", "running"):
+        if status.active:
             write_atomically(folder / STATUS, pretty_json(status))
 
     service.persist(lambda: running.wait(watch, _PATIENCE_S))

@@ -50,7 +50,6 @@ class LiveProgress:
         """Show the latest status."""
         line = progress_line(status) + (f" ({printable(status.message)})" if status.message else "")
         self._bar.update(self._task, total=1, completed=share_done(status), description=line)
-        finished = status.state not in ("queued", "running")
-        if self._plain and (finished or time.monotonic() >= self._next_line_at_s):
+        if self._plain and (not status.active or time.monotonic() >= self._next_line_at_s):
             self._next_line_at_s = time.monotonic() + _PLAIN_LINE_S
             note(line)

@@ -121,7 +121,7 @@ def write_archive(source: Source, path: Path) -> int:
     from fabricsearch.cli.audit import audit
 
     status = source.status()
-    if status.state in ("queued", "running"):
+    if status.active:
         raise InputError(f"Campaign {status.id} is {status.state}. Wait for it, or cancel it.")
     if path.exists():
         raise InputError(f"{path} exists already. Name another file.")

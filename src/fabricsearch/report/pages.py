@@ -96,8 +96,7 @@ def front_page(overview: Overview) -> FrontPage:
         ),
     }
     stage = overview.front.stage
-    running = overview.status.state in ("queued", "running")
-    return FrontPage(stage, RESOLUTION[stage], running, COLUMNS, marks, parts)
+    return FrontPage(stage, RESOLUTION[stage], overview.status.active, COLUMNS, marks, parts)
 
 
 def _mark(point: Point, on_front: bool, labelled: bool, roles: list[str]) -> Mark:

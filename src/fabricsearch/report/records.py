@@ -58,3 +58,8 @@ class Status(Struct, frozen=True, kw_only=True):
     finished_at: float | None = None
     search: Trust | None = None
     """How the front has moved of late, and which families were tried."""
+
+    @property
+    def active(self) -> bool:
+        """Whether it has yet to end."""
+        return self.state in ("queued", "running")
