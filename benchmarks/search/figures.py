@@ -7,7 +7,7 @@ import argparse
 import math
 from collections import defaultdict
 from pathlib import Path
-from statistics import geometric_mean, median
+from statistics import fmean, median
 
 import moocore
 import numpy as np
@@ -71,7 +71,7 @@ def print_pool(name: str, pool: Pool) -> None:
         shares = sorted(map(pool.share, runs))
         close = min(matched_share(run.front(), pool.reference, CLOSE_MATCH) for run in runs)
         mean_ms = 1000 * sum(run.cpu_s for run in runs) / max(1, sum(r.evaluations for r in runs))
-        entrants_ms = geometric_mean([1000 * e.cpu_s for run in runs for e in run.entrants] or [1])
+        entrants_ms = 1000 * fmean([e.cpu_s for run in runs for e in run.entrants] or [0])
         print(
             f"| {method} | {len(runs)} | {min(run.evaluations for run in runs):,} "
             f"| {shares[0]:.1%}, {median(shares):.1%}, {shares[-1]:.1%} | {close:.1%} "
