@@ -1,5 +1,6 @@
 """Checks from first principles, which share no code with the floor plan or the simulators."""
 
+import math
 from collections import Counter
 
 import numpy as np
@@ -35,6 +36,24 @@ def check_installation(installation, campaign):
             assert used <= Counter(nic.gbps for nic in parts for _ in range(nic.ports))
 
 
+def overfull_share(installation, campaign):
+    """The share of switches that lack cages if one cage holds one kind of cable.
+
+    The model mixes speeds pro rata. A switch is taken to have as many cages as its fastest ports.
+    """
+    ports = {switch.name: switch.ports for switch in campaign.hardware.switches}
+    ends = Counter(
+        (node, link.gbps, link.cable) for link in installation.cables for node in (link.a, link.b)
+    )
+    overfull = Counter()
+    for (node, gbps, _), count in ends.items():
+        if (device := installation.devices[node]).tier:
+            counts = ports[device.parts[0]]
+            overfull.setdefault(node, -counts[max(counts)])
+            overfull[node] += math.ceil(count * counts[max(counts)] / counts[gbps])
+    return np.mean([extra > 0 for extra in overfull.values()])
+
+
 def _position_m(rack, last_column, cluster):
     row, place = rack.split("-")
     number = int(place[4:])
@@ -43,7 +62,7 @@ def _position_m(rack, last_column, cluster):
 
 
 def least_step_s(workload, cluster, graph):
-    """A floor under a packed step: the mean GPU's computation, and then a stage's gradients.
+    """A floor under a packed step: the computation and, if dense, the bubble and the gradients.
 
     Unless they overlap, the first stage's gradients leave after all its computation. A server that
     holds one stage's replicas, in a ring of n, sends 2 (n - 1) / n of them through its ports.
@@ -57,11 +76,18 @@ def least_step_s(workload, cluster, graph):
     tokens = workload.copies * workload.global_batch * model.seq_len
     compute_s = tokens * token_flops / (workload.gpus * cluster.gpu_tflops * 1e12)
 
-    servers = parallel.tp * parallel.dp // size
-    if servers < 2 or model.experts or workload.dp_overlap:
+    if model.experts:
         return compute_s
-    stage_layers = model.layers // (parallel.pp * parallel.virtual_stages) * parallel.virtual_stages
-    gradient_bits = 8 * workload.gradient_bytes * dense * stage_layers / model.layers
+    chunks, virtual = parallel.pp * parallel.virtual_stages, parallel.virtual_stages
+    least_chunk = model.layers // chunks / model.layers
+    passes = workload.micro_batches * virtual + parallel.pp - 1
+    chunk_flops = workload.micro_batch * model.seq_len * token_flops * least_chunk / parallel.tp
+    compute_s = passes * chunk_flops / (cluster.gpu_tflops * 1e12)
+
+    servers = parallel.tp * parallel.dp // size
+    if servers < 2 or workload.dp_overlap:
+        return compute_s
+    gradient_bits = 8 * workload.gradient_bytes * dense * least_chunk * virtual
     gpu_gbps = np.bincount(graph.a, graph.gbps * graph.links)[: cluster.gpus].max()
     server_gbps = size * min(gpu_gbps, cluster.host_gbps)
     return compute_s + 2 * (servers - 1) / servers * gradient_bits / (server_gbps * 1e9)

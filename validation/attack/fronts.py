@@ -6,25 +6,25 @@ With no campaign it goes through the `front.json` and `campaign.json` that are a
 """
 
 import argparse
-import json
 import subprocess
 import sys
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.client import Saved
+from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.installation import install
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
+from fabricsearch.search.match import matches
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import FineStage
-from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.scores import over_workloads
-from validation.attack.by_hand import check_installation, least_step_s
+from validation.attack.by_hand import check_installation, least_step_s, overfull_share
 from validation.attack.campaigns import write_unseeded
 from validation.fine.cases import network_and_ports
 
@@ -38,6 +38,8 @@ class Findings(NamedTuple):
     """Step time gained, as a share, by the scored shuffle over the mean of three others."""
     beats_its_ports: float
     """The share by which it is faster than its ports allow."""
+    overfull_switches: float
+    """The share whose breakouts would need more cages than they have."""
     can_deadlock: bool
     relays: bool
     longest_route: int
@@ -57,6 +59,7 @@ def examine(evaluator, stage, member, most_switches):
             least_step_s(workload, campaign.cluster, graph) / score.packed_s - 1
             for workload, score in zip(campaign.workloads, member.workloads.values(), strict=True)
         ),
+        overfull_share(installation, campaign),
         needs.can_deadlock,
         needs.scale_up_hops,
         needs.longest_route,
@@ -78,6 +81,23 @@ def hidden_failure(stage, campaign, member, graph, most_switches):
     return member.resilience * (1 - over_workloads(campaign, ratios))
 
 
+def print_gains(evaluator, front):
+    """For each textbook build that no cheaper one matches, the cheapest member that does."""
+    best = []
+    for build in sorted(baselines(evaluator.campaign), key=lambda each: each.candidate.bill.cost):
+        screened = evaluator.score(build.candidate, "screen")
+        if best and matches(best, screened):
+            continue
+        best.append(screened)
+        textbook = evaluator.score(build.candidate, "fine")
+        if member := next((each for each in front if matches([each], textbook)), None):
+            needs = evaluator.explain(evaluator.prepare(member.design)).routing
+            saving = f"{1 - member.cost / textbook.cost:.1%}"
+            print(f"{build.name}: {member.key[:8]} saves {saving}", "*" * needs.can_deadlock)
+        else:
+            print(f"{build.name}: unmatched")
+
+
 def search(options):
     options.folder.mkdir(parents=True, exist_ok=True)
     file = options.folder / "unseeded.json"
@@ -95,16 +115,16 @@ def main():
     parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--members", type=int, default=25, help="to examine, from cheap to dear")
     parser.add_argument("--switches", type=int, default=48, help="the most to fail in each")
+    parser.add_argument("--gains", action="store_true", help="compare with the textbook designs")
     options = parser.parse_args()
     if options.campaign:
         search(options)
     campaign = load_campaign(options.folder / "campaign.json")
     evaluator, stage = Evaluator(campaign), FineStage(campaign)
-    front = json.loads((options.folder / "front.json").read_text())["members"]
-    front.sort(key=lambda member: member["cost"])
+    front = sorted(Saved(options.folder).front().members, key=lambda member: member.cost)
     rows = []
     for place in np.unique(np.linspace(0, len(front) - 1, options.members).astype(int)):
-        member = msgspec.json.decode(json.dumps(front[place]), type=Result)
+        member = front[place]
         rows.append(examine(evaluator, stage, member, options.switches))
         graph = evaluator.prepare(member.design).wiring.graph
         print(f"{member.key[:8]} {member.cost:,} {member.step_time_s:.3f} s", end=" ")
@@ -113,6 +133,9 @@ def main():
     print(f"{len(rows)} of {len(front)} members: mean and most")
     for name, values in zip(Findings._fields, np.array(rows).T, strict=True):
         print(f"{name:16} {values.mean():8.4f} {values.max():8.4f}")
+    if options.gains:
+        print("Against the textbook (* can deadlock)")
+        print_gains(evaluator, front)
 
 
 if __name__ == "__main__":
