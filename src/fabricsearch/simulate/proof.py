@@ -8,7 +8,7 @@ import msgspec
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import STAGES
+from fabricsearch.simulate.result import PROOF, STAGES
 
 _CAMPAIGN = {
     "name": "proof",
@@ -51,10 +51,13 @@ def proof_digest() -> str:
         evaluator = Evaluator(parse_campaign(json.dumps(_CAMPAIGN | {"routing": routing}).encode()))
         candidate = evaluator.prepare(genome)
         for stage in STAGES:
-            digest.update(msgspec.json.encode(evaluator.score(candidate, stage)))
+            result = evaluator.score(candidate, stage)
+            scores = result.step_time_s, result.resilience, result.workloads
+            digest.update(msgspec.json.encode([result.key, result.cost, *scores]))
     return digest.hexdigest()[:32]
 
 
 def prove() -> None:
-    """Load every kernel."""
-    proof_digest()
+    """Load every kernel, and raise unless the known wirings get their known results."""
+    if (digest := proof_digest()) != PROOF:
+        raise RuntimeError(f"the known wirings' results have the digest {digest}, not {PROOF}")

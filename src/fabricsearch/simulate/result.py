@@ -14,6 +14,8 @@ Rivals = tuple[tuple[float, float, float], ...]
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {"screen": "screen-1", "fine": "fine-1"}
+PROOF = "dd7835f2fc950ac12142d0cf6fe0a520"
+"""What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
 
 class WorkloadScore(Struct, frozen=True, gc=False):
