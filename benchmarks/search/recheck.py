@@ -1,13 +1,15 @@
 """Check the re-check policy against fine scores that it chose not to compute.
 
 python -m benchmarks.search.recheck 256 --budget 5000 --routing ecmp    # re-checks everything
-python -m benchmarks.search.recheck 16k --sample 200 --cores 32         # near misses and rejects
+python -m benchmarks.search.recheck 16k --sample 200 --results DIR/results.jsonl --cores 8
 """
 
 import argparse
 from contextlib import closing
+from pathlib import Path
 from random import Random
 
+import msgspec
 import numpy as np
 
 from benchmarks.search.drive import Cluster
@@ -15,10 +17,10 @@ from benchmarks.search.scorer import Scorer
 from benchmarks.search.suite import SUITE
 from fabricsearch.campaign.model import Search
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.search.front import Points, front_of, non_dominated, points_of
+from fabricsearch.search.front import Points, front_of, non_dominated, point_of, points_of
 from fabricsearch.search.match import CLOSE_MATCH, MATCH, matched_share
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import STAGES, Result
 
 
 def run_policy(
@@ -67,13 +69,18 @@ def main() -> None:
     parser.add_argument("--routing", choices=["ecmp", "spray"])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sample", type=int, help="how many near misses, and how many rejects")
+    parser.add_argument("--results", type=Path, help="check this finished run, not a new one")
     parser.add_argument("--workers", type=int, default=100, help="simulated workers")
     parser.add_argument("--cores", type=int, default=1)
     options = parser.parse_args()
     routing = {"routing": options.routing} if options.routing else {}
     campaign = SUITE[options.campaign].load(search=Search(seed=options.seed), **routing)
     with closing(Scorer(campaign, options.cores)) as scorer:
-        screen, fine = run_policy(Explorer(campaign, options.budget), scorer, options.workers)
+        if options.results:
+            saved = msgspec.json.Decoder(Result).decode_lines(options.results.read_bytes())
+            screen, fine = ([r for r in saved if r.stage == s and point_of(r)] for s in STAGES)
+        else:
+            screen, fine = run_policy(Explorer(campaign, options.budget), scorer, options.workers)
         rechecked = {result.key for result in fine}
         rejects = [result for result in screen if result.key not in rechecked]
         if options.sample:
