@@ -50,10 +50,12 @@ takes 10 to 200 ms; the four-port ZCube has 7,168 of them. No constant factor he
 | Merge twin leaves as transit | Estimated 70 times faster on two-tier bounce wirings, and no help for thin bundles, which have no twins. Not built. |
 | Refuse bounce paths in the genome | Done for top tiers: 17% of proposals, 5 of 316 front members, all 5 matched by others. |
 | Drop a slow wiring that is sure to be beaten | Done. It is sound, and saves nothing inexact. |
-| Drop any wiring over 30 s of work | Done, as a stated limit: early in a campaign there are no rivals yet. |
+| Drop any wiring over 10 s of work | Done, as a stated limit: early in a campaign there are no rivals yet. |
 
 The first estimate of work was a timing. Results must not depend on the machine, so it is now a count,
-which came within a factor of four of the clock on 36 wirings, and mostly within two.
+which came within a factor of four of the clock on 36 wirings, and mostly within two. It was
+at first extrapolated from four failures. On a three-port ZCube all four were cheap ones (32 s expected,
+160 s true), and on real machines it hung a campaign for 370 s. The count is now kept batch by batch.
 
 ## Left to do
 

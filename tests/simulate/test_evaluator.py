@@ -11,6 +11,7 @@ from fabricsearch.simulate import effort
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.scores import geometric_mean
+from fabricsearch.simulate.screen import pacing
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.compose import PHASES, step_time_s
@@ -190,3 +191,26 @@ def test_stress_repeats_the_scored_case_and_varies_it():
 
 def test_geometric_mean():
     assert geometric_mean([(2.0, 1.0), (16.0, 2.0), (5.0, 0.0)]) == 8.0
+
+
+@pytest.mark.parametrize("seed", SEEDS[:6])
+def test_failing_in_small_batches_changes_no_bit(seed, monkeypatch):
+    campaign, graph = random_case(seed)
+    monkeypatch.setattr(pacing, "_BATCH_S", 0.0)
+    design = CableList(cable_list(graph))
+    assert scored(campaign, design, ()) == scored(campaign, design)
+
+
+def test_work_that_the_first_estimate_missed_is_counted(monkeypatch):
+    campaign = campaign_of({"gpus": 64}, MOE)
+    evaluator, expected_s = Evaluator(campaign), []
+    graph = evaluator.prepare(
+        Genome((Attached(400, 3, stride=8), Upper(0, 400, 2, 3)))
+    ).wiring.graph
+    (screen, job), leaves = screened(campaign, graph), np.arange(graph.switches - 3, dtype=np.int32)
+    monkeypatch.setattr(pacing, "_BATCH_S", 0.0)
+    pacer = pacing.Pacer(screen, [job], lambda work_s, _: expected_s.append(work_s))
+    pacer._each_s, probes_s = dict.fromkeys(job.loads, 1e-12), sum(screen.work_s.values())
+    pacer.paces_without(screen, leaves, dict.fromkeys(job.loads, leaves))
+    assert expected_s[0] < 1e-6
+    assert expected_s[-1] == pytest.approx(sum(screen.work_s.values()) - probes_s, rel=0.2)

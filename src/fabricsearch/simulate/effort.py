@@ -12,7 +12,7 @@ from fabricsearch.simulate.result import Rivals
 
 PATIENCE_S = 0.1
 """Failures that promise to take longer are simulated only if the wiring may beat every rival."""
-MOST_S = 30.0
+MOST_S = 10.0
 """Failures that promise to take longer are not simulated."""
 _USUAL_GPUS = 16_384
 """Both limits are counted work, so alike on every machine. Beyond this size they grow with it."""

@@ -4,10 +4,9 @@ Every switch is covered. Its failure is simulated, or is shown to equal one that
 a bound to be no worse than one that is.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache, partial
 from itertools import islice
-from operator import mul
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +16,7 @@ from fabricsearch.simulate.screen.jobs import Load, ScreenedJob
 from fabricsearch.simulate.screen.keys import number_keys, row_keys
 from fabricsearch.simulate.screen.merging import Merged, link_keys, merge_twins, refined
 from fabricsearch.simulate.screen.outage import load_growth, shortest_paths
+from fabricsearch.simulate.screen.pacing import Pacer, Warn
 from fabricsearch.simulate.screen.phase import Pace
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.costs import Floats
@@ -28,8 +28,6 @@ _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
 
 _HUGE = 1e30
-_PROBES = 0.0, 0.3, 0.6, 0.9
-"""Where among the leaves to try a failure."""
 
 _Orbits = dict[Load, Indices]
 """For each load and node of the merged network, the lowest node that is just like it."""
@@ -42,10 +40,6 @@ class Failure(NamedTuple):
     node: int
 
 
-Warn = Callable[[float, list[float]], None]
-"""Is told the work that some failures will take, and each job's worst step so far."""
-
-
 def worst_failures(
     screen: Screen, jobs: Sequence[ScreenedJob], warn: Warn | None = None
 ) -> list[list[Failure]]:
@@ -54,33 +48,16 @@ def worst_failures(
     if not loads:
         return [[Failure(job.step_s(screen.pace), 0)] for job in jobs]
     orbits = {load: screen.symmetries.orbits(load.rotations) for load in loads}
-    unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
-    if warn:
-        work_s, worst_s = _probe(screen, jobs, list(loads))
-        warn(sum(work_s[load] * len(unlike[load]) for load in loads), worst_s)
-    paces = _leaf_paces(screen, orbits, unlike)
+    pacer = Pacer(screen, jobs, warn)
+    paces = _leaf_paces(screen, orbits, pacer)
     found = [_leaf_failures(job, orbits, paces) for job in jobs]
     if screen.fabric.graph.switches > leaves:
-        uppers = _UpperSwitches(screen, orbits)
-        limits_s = [max(failures).step_s for failures in found]
-        suspects = list(map(uppers.suspects, jobs, limits_s))
-        if warn:
-            each_s = [sum(work_s[load] for load in job.loads) for job in jobs]
-            warn(sum(map(mul, each_s, map(len, suspects))), limits_s)
-        suspects = uppers.set_apart(suspects)
+        uppers = _UpperSwitches(screen, orbits, pacer)
+        limits_s = pacer.worst_s = [max(failures).step_s for failures in found]
+        suspects = uppers.set_apart(list(map(uppers.suspects, jobs, limits_s)))
         for job, limit_s, places, failures in zip(jobs, limits_s, suspects, found, strict=True):
             failures += uppers.simulated(job, limit_s, places)
     return [list(islice(_unlike(failures), _MOST_LISTED)) for failures in found]
-
-
-def _probe(
-    screen: Screen, jobs: Sequence[ScreenedJob], loads: list[Load]
-) -> tuple[dict[Load, float], list[float]]:
-    """Fail a few leaves: each load's work for one, and each job's worst step."""
-    nodes = (np.array(_PROBES) * screen.fabric.network.leaves).astype(np.int32)
-    paces = screen.paces_without(nodes, dict.fromkeys(loads, np.arange(len(nodes), dtype=np.int32)))
-    worst_s = [float(job.steps_s(paces.__getitem__, len(nodes)).max()) for job in jobs]
-    return {load: screen.work_s[load] / len(nodes) for load in loads}, worst_s
 
 
 def _unlike(failures: list[Failure]) -> Iterator[Failure]:
@@ -91,14 +68,15 @@ def _unlike(failures: list[Failure]) -> Iterator[Failure]:
             yield failure
 
 
-def _leaf_paces(screen: Screen, orbits: _Orbits, unlike: _Orbits) -> dict[Load, Floats]:
+def _leaf_paces(screen: Screen, orbits: _Orbits, pacer: Pacer) -> dict[Load, Floats]:
     """For each load, its pace with each leaf down."""
     leaves = screen.fabric.network.leaves
+    unlike = {load: np.unique(orbit[:leaves]) for load, orbit in orbits.items()}
     nodes = np.unique(np.concatenate(list(unlike.values())))
     wanted = {load: np.searchsorted(nodes, some).astype(np.int32) for load, some in unlike.items()}
     return {
         load: paces[np.searchsorted(unlike[load], orbits[load][:leaves])]
-        for load, paces in screen.paces_without(nodes, wanted).items()
+        for load, paces in pacer.paces_without(screen, nodes, wanted).items()
     }
 
 
@@ -114,9 +92,10 @@ def _leaf_failures(job: ScreenedJob, orbits: _Orbits, paces: dict[Load, Floats])
 class _UpperSwitches:
     """The switches that have no GPUs. Those that are alike for every load count once."""
 
-    def __init__(self, screen: Screen, orbits: _Orbits) -> None:
+    def __init__(self, screen: Screen, orbits: _Orbits, pacer: Pacer) -> None:
         network, merged = screen.fabric.network, screen.merged
         self._screen = self._apart = screen
+        self._pacer = pacer
         self._twins = merge_twins(network)
         example = number_keys(self._twins.cell_of.astype(np.int64))[1]
         leaves, switches = np.searchsorted(example, [network.leaves, screen.fabric.graph.switches])
@@ -189,7 +168,7 @@ class _UpperSwitches:
                 self._nodes[[*missing.values()]],
                 np.arange(len(missing), dtype=np.int32),
             )
-            paces = self._apart.paces_without(nodes, {load: all_of_them})[load]
+            paces = self._pacer.paces_without(self._apart, nodes, {load: all_of_them})[load]
             known.update(zip(missing, paces, strict=True))
         return np.stack([known[alike] for alike in like])
 
