@@ -3,7 +3,8 @@
 python -m validation.screen.maxmin [examples/1k.yaml] [--designs zcube hpn] [--most-flows 40000]
 
 It needs Debian's python3-simgrid. With mixed sizes every flow's finishing time is compared. With
-the phase's own sizes the last one is, and so are the CPU times.
+the phase's own sizes the last one is, and so are the CPU times: of the solver run at every
+completion, and of the worst load over capacity, which is how the product times a phase.
 """
 
 import argparse
@@ -45,7 +46,9 @@ def finishing_times(paths, size, capacity):
 def simgrid(paths, size, capacity, each):
     problem = {"paths": paths, "size": size.astype(int).tolist(), "capacity": capacity.tolist()}
     text = json.dumps(problem | {"each": each})
-    return json.loads(subprocess.check_output(SIMGRID, input=text, text=True))
+    return json.loads(
+        subprocess.check_output(SIMGRID, input=text, text=True, stderr=subprocess.PIPE)
+    )
 
 
 def hashed_flows(fabric, traffic, random):
@@ -63,7 +66,7 @@ def hashed_flows(fabric, traffic, random):
 
 
 def compare(flows, random):
-    """The largest relative difference, and SimGrid's CPU time and ours."""
+    """The largest relative difference, then the CPU times of SimGrid, the solver and the loads."""
     number = {}
     paths = [[number.setdefault(link, len(number)) for link in path] for path, _ in flows]
     capacity = np.array([link[2] * 1e9 / 8 for link in number])
@@ -71,11 +74,23 @@ def compare(flows, random):
     ours, _ = finishing_times(paths[:MIXED_FLOWS], mixed, capacity)
     gap = np.abs(simgrid(paths[:MIXED_FLOWS], mixed, capacity, True)["finished"] / ours - 1).max()
     size = np.array([size_bytes for _, size_bytes in flows], np.float64)
-    (ours, cpu_s), theirs = (
-        finishing_times(paths, size, capacity),
-        simgrid(paths, size, capacity, False),
+    ours, solver_s = finishing_times(paths, size, capacity)
+    theirs = simgrid(paths, size, capacity, False)
+    links, amounts = np.concatenate(paths), np.repeat(size, list(map(len, paths)))
+    start_s = time.process_time()
+    last_s = (np.bincount(links, amounts) / capacity).max()
+    load_s = time.process_time() - start_s
+    lasts_s = [ours.max(), last_s] if (size == size[0]).all() else [ours.max()]
+    gap = max(gap, *(abs(theirs["last"] / each - 1) for each in lasts_s))
+    return gap, theirs["cpu_s"], solver_s, load_s
+
+
+def _summary(rows):
+    gap, (_, their_s, solver_s, load_s) = max(rows)[0], np.sum(rows, axis=0)
+    return (
+        f"differ by {gap:.1e}; SimGrid {their_s:.2f} s, the solver {their_s / solver_s:,.0f} times "
+        f"faster, load over capacity {their_s / load_s:,.0f} times"
     )
-    return max(gap, abs(theirs["last"] / ours.max() - 1)), theirs["cpu_s"], cpu_s
 
 
 def main():
@@ -92,16 +107,10 @@ def main():
         graph = named_baseline(design, campaign).candidate.wiring.graph
         fabric = NaiveFabric(graph, campaign.cluster, forwarding=False)
         if flows := list(islice(hashed_flows(fabric, traffic, random), options.most_flows)):
-            gap, their_s, our_s = row = compare(flows, random)
-            rows.append(row)
-            print(
-                f"{design:15} {phase} {len(flows):6} flows: differ by {gap:.1e}; "
-                f"SimGrid {their_s:.2f} s, ours {1000 * our_s:.1f} ms, {their_s / our_s:.0f} times",
-                flush=True,
-            )
-    gaps, their_s, our_s = np.transpose(rows)
-    print(f"largest difference {gaps.max():.1e}; {their_s.sum() / our_s.sum():.0f} times faster")
-    raise SystemExit(int(gaps.max() > TOLERANCE))
+            rows.append(compare(flows, random))
+            print(f"{design:15} {phase} {len(flows):6} flows: {_summary(rows[-1:])}", flush=True)
+    print(f"all: {_summary(rows)}")
+    raise SystemExit(int(max(rows)[0] > TOLERANCE))
 
 
 if __name__ == "__main__":
