@@ -71,13 +71,6 @@ def network_of_edges(leaves: int, nodes: int, node_of: Indices, *edges: Indices)
     return Network(leaves, node_of, first, *(column[order] for column in edges))
 
 
-def without(network: Network, node: int) -> Network:
-    """The network with every link of one node down. Nodes keep their numbers."""
-    live = (network.tail != node) & (network.head != node)
-    edges = (column[live] for column in network[3:])
-    return network_of_edges(network.leaves, len(network.first) - 1, network.node_of, *edges)
-
-
 @kernel
 def group_by(group: Indices, groups: int) -> Groups:
     """Sort indices by their `group`, which is below `groups`. Equals keep their order."""

@@ -39,6 +39,7 @@ class Screen:
         server_gbps = float(cluster.host_gbps if can_bind else np.inf), float(cluster.scale_up_gbps)
         self._core = Core(network, self.merged.sizes, leaf_gbps, *server_gbps)
         self._phases: dict[Load, Phase] = {}
+        self._paces: dict[Load, Pace] = {}
         self._foldings: dict[Rotation, Folding] = {}
         self.work_s: dict[Load, float] = defaultdict(float)
         """The work spent on failures, counted and not timed, in seconds of a typical core."""
@@ -51,7 +52,9 @@ class Screen:
 
     def pace(self, load: Load) -> Pace:
         """A load's pace with every switch up."""
-        return self.phase(load).healthy
+        if load not in self._paces:
+            self._paces[load] = (self._new_phase if load.shuffled else self.phase)(load).healthy
+        return self._paces[load]
 
     def paces_without(self, nodes: Indices, wanted: dict[Load, Indices]) -> dict[Load, Floats]:
         """Each load's paces with one node down, for the places in `nodes` that it wants.
