@@ -38,10 +38,26 @@ The real cause was in the screen. The first guess was ECMP's expected collisions
 the same gap: the screen charged every pipeline stage the pace of the slowest. Mending that cut the
 disagreement near the front to about ±1.5%, which did more than any predictor could.
 
+## At full size the band was mostly waste
+
+Two campaigns of 100,000 at 16,384 GPUs re-checked 4,615 and 8,313 wirings, of which 2,994 and 2,333
+were on the screen's final front. Those alone matched 99.85% and 100% of the fine front. A dense front
+needs little help, as a lucky wiring behind it is matched by a lucky one on it; a sparse one needs a
+lot (13 of 144 missed in the early 256-GPU data). There were two causes:
+
+- The band was judged while young members of the front were still waiting, so it filled gaps that were
+  about to close. They now count at their median guess.
+- The luckiest of 32 in both objectives at once is too kind. The band now starts at the 15th
+  percentile, and widens to the luckiest only if it finds that the front alone is not enough.
+
+Replayed on the saved scores, that takes 3,435 and 3,364 re-checks and misses 1 of 1,946 and 0 of 1,506.
+(The replay had to guess the fine scores of 34 and 58 wirings.) A fixed 12th percentile was not safe for
+small fronts: it missed one in 144 where the wide band missed none.
+
 ## When
 
 Re-checking early costs little time, since workers are busy either way, but an early front is soon
 overtaken. Re-checking only at the end leaves a tail of several waves. The rule is that a wiring is
-re-checked once it has stood for twice the evaluations that remain. Nothing but the textbook is
-re-checked in the first two thirds, old members go first, and at the end only the last arrivals are
+re-checked once it has stood for four times the evaluations that remain, or sixteen times for the
+band. Nothing but the textbook is re-checked in the first four fifths, old members go first, and at the end only the last arrivals are
 left. The rule uses only the order of the log, so a breeder that takes over needs no other state.

@@ -11,6 +11,7 @@ from statistics import geometric_mean
 import msgspec
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.genome import Attached
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Result
@@ -18,13 +19,14 @@ from fabricsearch.simulate.result import Result
 FAMILIES = ("zcube", "hpn", "rail-only", "rail-optimized")
 
 
-def beats(ours: Result, theirs: Result) -> bool:
-    """Cheaper, and no worse in the other two objectives."""
-    return (
-        ours.cost < theirs.cost
-        and ours.step_time_s <= theirs.step_time_s
-        and ours.resilience >= theirs.resilience
-    )
+def best_builds(fine: list[Result], family: str) -> dict[int, Result]:
+    """The family's fastest build at each bandwidth a GPU."""
+    builds: dict[int, Result] = {}
+    for build in sorted(fine, key=lambda result: (result.step_time_s, result.cost)):
+        if build.known_as == family:
+            gbps = sum(t.gbps * t.copies for t in build.design.tiers if isinstance(t, Attached))
+            builds.setdefault(gbps, build)
+    return builds
 
 
 class Comparer:
@@ -61,31 +63,33 @@ def _change(ours: Result, theirs: Result) -> str:
 
 
 def main() -> None:
-    """For each build on its family's own front, print the cheapest wiring that beats it."""
+    """For each best build, print the cheapest found wiring that is as fast and as resilient."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("campaign", type=Path)
     parser.add_argument("results", type=Path)
-    parser.add_argument("--builds", type=int, default=3, help="of each family, fastest first")
     options = parser.parse_args()
     results = msgspec.json.Decoder(Result).decode_lines(options.results.read_bytes())
     fine = [result for result in results if result.stage == "fine"]
     found = [member for member in front_of(fine) if not member.known_as]
     comparer, winners = Comparer(options.campaign), {}
     print(
-        "| Build | Its scores | Beaten by | Cheapest | Cost | Scored | Scattered | Other routing |"
+        "| Build | Its scores | Beaten by | Cheapest as good | Cost | Scattered | Other routing |"
     )
-    print("| --- " * 8 + "|")
+    print("| --- " * 7 + "|")
     for family in FAMILIES:
-        builds = front_of(result for result in fine if result.known_as == family)
-        for build in sorted(builds, key=lambda result: result.step_time_s)[: options.builds]:
-            better = [member for member in found if beats(member, build)]
-            row = [family, _scores(build), str(len(better))]
-            if better:
-                best = winners[better[0].key] = better[0]
+        for gbps, build in best_builds(fine, family).items():
+            as_good = [
+                member
+                for member in found
+                if member.step_time_s <= build.step_time_s and member.resilience >= build.resilience
+            ]
+            beaten_by = sum(member.cost < build.cost for member in as_good)
+            row = [f"{family}, {gbps}G", _scores(build), str(beaten_by)]
+            if as_good:
+                best = winners[as_good[0].key] = as_good[0]
                 row += [
                     f"{best.key[:8]}: {_scores(best)}",
                     f"{best.cost / build.cost - 1:+.1%}",
-                    _change(best, build),
                     f"{comparer.scattered_ratio(best, build) - 1:+.1%} time",
                     _change(comparer.rerouted(best), comparer.rerouted(build)),
                 ]

@@ -2,26 +2,27 @@
 
 from array import array
 from collections import deque
-from collections.abc import Callable
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
-from fabricsearch.search.match import Tolerance, matched
+from fabricsearch.search.match import Tolerance, matched, matched_share
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result
 
 Indices = NDArray[np.intp]
-Reduce = Callable[..., NDArray[np.float64]]
 
 BAND_TOLERANCE = Tolerance(cost=0.009, step_time=0.004, resilience=0.008)
 """A little under that of a match, which leaves room for a residual larger than any seen."""
 NEIGHBOURS = 32
 """The residuals of this many re-checked wirings with like scores set a wiring's band."""
-PROVEN_AGE = 2
+FRONT_AGE, BAND_AGE = 4, 16
 """A wiring is re-checked once it has stood for this many times the evaluations that remain."""
+FRONT_SUFFICES = 0.997
+"""The band is narrow while the screen's front alone matches this share of the fine front."""
+_LUCKIEST, _LUCKY, _FAIR = 0, 0.15, 0.5
 _REVIEWS = 25
 _TIME, _FRAGILITY = 1, 2
 
@@ -30,7 +31,8 @@ class Rechecks:
     """Re-checks the textbook designs, the screen's front, and the band that is too close to call.
 
     A wiring is in the band if the fine front would not match it, were the fine stage as kind to it
-    as to the luckiest of its re-checked neighbours.
+    as to the luckier of its re-checked neighbours. Once the band has turned up wirings that the
+    screen's front lacks, it widens to the luckiest neighbour.
     """
 
     def __init__(self) -> None:
@@ -98,9 +100,12 @@ class Rechecks:
         if not self._changed or not self._is_due(screens_to_come):
             return
         screen = np.array(self._screen_points).reshape(-1, 3)
-        proven = max(0, len(screen) - PROVEN_AGE * screens_to_come)
-        self._request_all(np.flatnonzero(non_dominated(screen)[:proven]))
-        self._request_all(self._band(screen, proven))
+        leading = non_dominated(screen)
+        members, band = (
+            max(0, len(screen) - age * screens_to_come) for age in (FRONT_AGE, BAND_AGE)
+        )
+        self._request_all(np.flatnonzero(leading[:members]))
+        self._request_all(self._band(screen, leading, band))
         self._screens_reviewed, self._pending_reviewed = len(screen), len(self._pending)
         self._changed = screens_to_come > 0
 
@@ -110,7 +115,7 @@ class Rechecks:
             new = screens - self._screens_reviewed
             # Reviews come closer together near the end, so that a straggler holds up little.
             enough = new * _REVIEWS >= screens + screens_to_come or new >= 3 * screens_to_come
-            return enough and screens > PROVEN_AGE * screens_to_come
+            return enough and screens > FRONT_AGE * screens_to_come
         return screens > self._screens_reviewed or 2 * self.pending <= self._pending_reviewed
 
     def _request_all(self, indices: Indices) -> None:
@@ -120,19 +125,24 @@ class Rechecks:
     def _indices(self, keys: list[str]) -> Indices:
         return np.array([self._index[key] for key in keys if key in self._index], dtype=np.intp)
 
-    def _band(self, screen: Points, proven: int) -> Indices:
+    def _band(self, screen: Points, leading: NDArray[np.bool_], proven: int) -> Indices:
         scored = {key: point for key, point in self._fine.items() if point and key in self._index}
-        fine = as_points(scored.values())
-        pending = self._indices(list(self._pending))
-        if not scored or len(fine) < min(NEIGHBOURS, len(pending)):
-            return pending
-        residuals = _Residuals(screen[self._indices(list(scored))], fine)
-        undecided = np.arange(len(screen)) < proven
-        undecided[self._indices(list(self._fine))] = undecided[pending] = False
-        candidates = np.flatnonzero(undecided)
-        expected = np.concatenate([fine, residuals.predict(screen[pending], np.median)])
-        hoped = residuals.predict(screen[candidates], np.min)
-        return candidates[~matched(expected[non_dominated(expected)], hoped, BAND_TOLERANCE)]
+        if not proven or not scored or len(scored) < min(NEIGHBOURS, self.pending):
+            return self._indices([])
+        checked, fine = self._indices(list(scored)), as_points(scored.values())
+        residuals = _Residuals(screen[checked], fine)
+        # Fine scores where they are saved, and a fair guess where they are still to come.
+        settled, pending = self._indices(list(self._fine)), self._indices(list(self._pending))
+        coming = leading.copy()
+        coming[pending], coming[settled] = True, False
+        expected = np.concatenate([fine, residuals.predict(screen[coming], _FAIR)])
+        from_front = expected[np.concatenate([leading[checked], leading[coming]])]
+        sufficient = matched_share(from_front, fine[non_dominated(fine)]) >= FRONT_SUFFICES
+        undecided = ~coming & (np.arange(len(screen)) < proven)
+        undecided[settled] = False
+        hoped = residuals.predict(screen[undecided], _LUCKY if sufficient else _LUCKIEST)
+        unmatched = ~matched(expected[non_dominated(expected)], hoped, BAND_TOLERANCE)
+        return np.flatnonzero(undecided)[unmatched]
 
 
 class _Residuals:
@@ -143,18 +153,18 @@ class _Residuals:
         self._time_ratios = fine[:, _TIME] / screen[:, _TIME]
         self._fragility_shifts = fine[:, _FRAGILITY] - screen[:, _FRAGILITY]
 
-    def predict(self, screen: Points, reduce: Reduce) -> Points:
-        """Fine scores for screened points, taking `reduce` over the neighbours' residuals."""
+    def predict(self, screen: Points, quantile: float) -> Points:
+        """Fine scores for screened points, at a quantile of the neighbours' residuals."""
         fine = screen.copy()
-        fine[:, _TIME] *= self._nearby(screen, _TIME, self._time_ratios, reduce)
-        fine[:, _FRAGILITY] += self._nearby(screen, _FRAGILITY, self._fragility_shifts, reduce)
+        fine[:, _TIME] *= self._nearby(screen, _TIME, self._time_ratios, quantile)
+        fine[:, _FRAGILITY] += self._nearby(screen, _FRAGILITY, self._fragility_shifts, quantile)
         return fine
 
     def _nearby(
-        self, screen: Points, objective: int, residuals: NDArray[np.float64], reduce: Reduce
+        self, screen: Points, objective: int, residuals: NDArray[np.float64], quantile: float
     ) -> NDArray[np.float64]:
         order = np.argsort(self._screen[:, objective], kind="stable")
         width = min(NEIGHBOURS, len(order))
-        windows = reduce(sliding_window_view(residuals[order], width), axis=1)
+        windows = np.quantile(sliding_window_view(residuals[order], width), quantile, axis=1)
         places = np.searchsorted(self._screen[order, objective], screen[:, objective])
         return np.asarray(windows[np.clip(places - width // 2, 0, len(windows) - 1)])
