@@ -2,8 +2,8 @@
 
 It runs inside a NetBox installation, not in this project's environment:
 
-    fabricsearch export examples/256.yaml hpn --format netbox --out /tmp/hpn
-    EXPORT=/tmp/hpn netbox shell -c "import runpy; runpy.run_path('validation/netbox_import.py')"
+    fabricsearch export examples/256.yaml hpn --format netbox --out out/hpn
+    EXPORT=out/hpn netbox shell -c "import runpy; runpy.run_path('validation/netbox_import.py')"
 """
 
 import csv
