@@ -40,7 +40,7 @@ they themselves invalidate, and only the caller knows that.
 ## What we assume of etcd
 
 Read in the source of 3.4.23. The rows marked * were also read in 3.6.0. Only 3.4.23 was run: no
-later build could be installed where this was written.
+later build was available.
 
 | Assumption | Finding | Held by |
 | --- | --- | --- |

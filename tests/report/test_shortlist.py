@@ -7,7 +7,7 @@ from fabricsearch.report.filters import Filters
 from fabricsearch.report.front_csv import front_csv
 from fabricsearch.report.point import points
 from fabricsearch.report.rivals import beating, family_bests, rivals_section
-from fabricsearch.report.shortlist import shortlist, shortlist_section
+from fabricsearch.report.shortlist import highlights, shortlist, shortlist_section
 from fabricsearch.search.front import front_of
 from tests.report.samples import front, random_members, result
 
@@ -97,3 +97,12 @@ def test_front_csv_keeps_every_bit():
     assert [(r["key"], float(r["step_time_s"]), float(r["resilience"])) for r in read] == [
         (m.key, m.step_time_s, m.resilience) for m in members
     ]
+
+
+def test_a_long_front_s_highlights_are_few_and_hold_the_finalists():
+    members = [result(n, 1000 + n, 2 - n / 500, 0.5) for n in range(400)]
+    shown = [point.result for point in highlights(members, 40)]
+    assert len(shown) == 40
+    assert shown == [member for member in members if member in shown]
+    assert all(finalist.result in shown for finalist in shortlist(members))
+    assert highlights(members[:40], 40) == points(members[:40])

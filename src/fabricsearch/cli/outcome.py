@@ -15,9 +15,9 @@ def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
     if json:
         print_json(status)
     else:
-        from fabricsearch.report.terminal import front_view, status_view
+        from fabricsearch.report.terminal import highlights_view, status_view
 
-        show(front_view(campaign.front()))
+        show(highlights_view(campaign.front()))
         say("")
         show(status_view(status))
     if status.state != "done":

@@ -98,3 +98,10 @@ def points(results: Iterable[Result]) -> list[Point]:
         if r.cost is not None and r.step_time_s is not None and r.resilience is not None
     ]
     return sorted(scored, key=lambda p: (p.cost, p.step_time_s, -p.resilience, p.key))
+
+
+def evenly_spaced(row: list[Point], most: int) -> list[Point]:
+    """Up to `most` of them, with the first and the last."""
+    if len(row) <= most:
+        return row
+    return [row[round(i * (len(row) - 1) / (most - 1))] for i in range(most)]

@@ -2,7 +2,7 @@
 
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
-from fabricsearch.report.point import COLUMNS, Point
+from fabricsearch.report.point import COLUMNS, Point, evenly_spaced
 
 SHOWN = 8
 
@@ -82,6 +82,4 @@ def _best_for_their_price(better: list[Point]) -> list[Point]:
     for rival in better:
         if not steps or rival.step_time_s < steps[-1].step_time_s:
             steps.append(rival)
-    if len(steps) <= SHOWN:
-        return steps
-    return [steps[round(i * (len(steps) - 1) / (SHOWN - 1))] for i in range(SHOWN)]
+    return evenly_spaced(steps, SHOWN)

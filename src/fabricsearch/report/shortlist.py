@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
-from fabricsearch.report.point import COLUMNS, Point, points
+from fabricsearch.report.point import COLUMNS, Point, evenly_spaced, points
 from fabricsearch.search.front import points_of
 from fabricsearch.search.match import Tolerance, matched
 from fabricsearch.simulate.result import Result
@@ -55,6 +55,17 @@ def shortlist(members: Iterable[Result]) -> list[Finalist]:
         for p in front
         if p.key in roles
     ]
+
+
+def highlights(members: list[Result], most: int) -> list[Point]:
+    """The whole front if it is short, or else the finalists and a spread of serious wirings."""
+    front = points(members)
+    if len(front) <= most:
+        return front
+    kept = {finalist.result.key for finalist in shortlist(members)}
+    others = [point for point in _serious(front) if point.key not in kept]
+    kept |= {point.key for point in evenly_spaced(others, most - len(kept))}
+    return [point for point in front if point.key in kept]
 
 
 def shortlist_section(members: list[Result]) -> Section:

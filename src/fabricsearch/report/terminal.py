@@ -21,6 +21,7 @@ from fabricsearch.simulate.result import Result
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier
 
+HIGHLIGHTS = 40
 _LESSER_COLUMNS = ("Family", "Power", "Worst switch down")
 
 
@@ -30,9 +31,20 @@ def front_view(front: Front) -> RenderableType:
     return sections_view([Section("Front", [stage_note(front)], table)])
 
 
+def highlights_view(front: Front) -> RenderableType:
+    """As much of the front as fits a screen."""
+    from fabricsearch.report.shortlist import highlights
+
+    shown, notes = highlights(front.members, HIGHLIGHTS), [stage_note(front)]
+    if len(shown) < len(front.members):
+        notes.append(f"Here are {len(shown)}, with the finalists. `fabricsearch front` lists all.")
+    table = Table(COLUMNS, [point.cells() for point in shown], words=(0, 1))
+    return sections_view([Section("Front", notes, table)])
+
+
 def shortlist_view(overview: Overview, filters: Filters = UNFILTERED) -> RenderableType:
     """The finalists within the filters, and what of the whole front beats the marked wirings."""
-    from fabricsearch.report.shortlist import shortlist_section  # Only this view needs numpy.
+    from fabricsearch.report.shortlist import shortlist_section  # It loads numpy.
 
     kept = filters.apply(overview.front).members
     notes = [stage_note(overview.front)]
