@@ -22,6 +22,10 @@ and commits, since a campaign of 60 results otherwise never needs two.
   now also swaps a key that never returns to an earlier value. The lesson is that any guard that can
   hold *again* is a bug. Looking for others found one in repacking, where a late merge could overlap
   a later one, and a test now replays every guarded transaction at the end of a campaign.
+- **A campaign that never finished**, in one seed of the first 10,000. It was cancelled and resumed
+  under one owner, whose second breeder numbered its leases from 1 again. A late report for an old
+  lease ended a new one, and that re-check was never run. Leases now carry the control record's
+  version too.
 - **A takeover after an election was 0.7 s late.** A dead server's last heartbeat was first seen
   after the store came back, and was dated then. A heartbeat is now dated from the look before.
 - **A server trusted workers** to refuse work of another simulator version.

@@ -33,11 +33,23 @@ gives up its place. Without that, one dead partition of 16 fills every pool with
 
 ## Fair shares
 
-Virtual time with a floor, as in fair queueing, was the first plan. A cheap campaign that is held
-back by its cap on tasks in flight pins the floor, and a newcomer then starves everyone for as long
-as the others have run ahead. Use that fades (10 s) has no floor to get wrong. A task is charged
-when it is asked for, so that a burst of asks does not all go to one campaign. Several asks may be
-out to one breeder: with only one, a team's share was bounded by its breeder's round trip.
+The first version ranked teams by use that fades in 10 s, because fair queueing needs a floor for
+newcomers, and a floor at the *least* use is pinned by any cheap campaign that its cap holds back.
+Fading passed its test, in which all tasks were alike. With 1,000 workers, a team with 40 campaigns
+then got **1.28 to 1.47** times its share. Its campaigns were young, so its tasks were mostly
+re-checks of seconds. Each time its use fell to the common level it took another lump, so on average
+it stood half a lump above the rest, and fading forgave that for ever. A longer memory would shrink
+the error, but let a new team starve an old one for as long.
+
+So it is fair queueing after all, with the floor 2 s of the machine behind whoever is *being served*.
+A debt is then never forgiven, and nothing pins the floor. A task is charged when it is asked for, so
+that a burst of asks does not all go to one campaign. Several asks may be out to one breeder: with
+only one, a team's share would be bounded by its breeder's round trip.
+
+A 256-GPU campaign has only 64 tasks in flight, so its time is 80 round trips, and each of its 2 ms
+tasks was waiting behind a pool full of 16,384-GPU ones: 45 s in all (on an overloaded machine). A
+shallower pool would make evaluators take each other's tasks and build their wirings again. Instead a
+task far quicker than the agent's usual one goes to the first free evaluator: 10-14 s.
 
 ## When tasks are scarce
 
@@ -62,4 +74,4 @@ from asking the others.
 Breeding is Python and holds the interpreter's lock, and one step can take seconds. In a thread, each
 system call of the event loop would wait up to 5 ms for that lock. A kind of server that only breeds
 would starve its own heartbeat. So the server keeps the sockets, the heartbeat and the log, and sends
-events down a pipe to the state machine. A process costs about 50 MB, and one is kept ready.
+events down a pipe to the state machine. A process costs about 50 MB, and two are kept ready.

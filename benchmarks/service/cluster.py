@@ -81,6 +81,12 @@ class Api:
         campaign["search"] = {"evaluations": evaluations, "seed": sum(name.encode())}
         return (await self.json("POST", "/v1/campaigns", campaign, token, key=name))["id"]
 
+    async def first_results(self, campaign, count):
+        url = f"{next(self._servers)}/v1/campaigns/{campaign}/results?stage=screen"
+        headers = {"Authorization": f"Bearer {self._admin_token}"}
+        async with self._session.get(url, headers=headers, raise_for_status=True) as reply:
+            return [json.loads(await reply.content.readline()) for _ in range(count)]
+
     async def team(self, name):
         return (await self.json("POST", "/v1/tokens", {"team": name}))["secret"]
 

@@ -6,25 +6,25 @@ from collections import defaultdict
 from random import Random
 
 import aiohttp
-import msgspec
+import uvloop
 
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.flood import WARM_UP_S
-from benchmarks.service.synthetic import genomes
 
 HOT = 3
 
 
-async def _read(number, cluster, hot, rate, begin_at, end_at):
+async def _read(number, cluster, hot, designs, rate, begin_at, end_at):
     random, seconds = Random(number), defaultdict(list)
-    designs = msgspec.to_builtins(genomes())
 
     async def one(api, campaign, due_at):
         kind = random.choice(["front", "status", "score"])
         path = f"/v1/campaigns/{campaign}"
         try:
             if kind == "score":
-                await api.request("POST", f"{path}/evaluations", {"design": random.choice(designs)})
+                await api.request(
+                    "POST", f"{path}/evaluations", {"design": random.choice(designs[campaign])}
+                )
             elif kind == "status":
                 await api.request("GET", path)
             else:
@@ -35,7 +35,7 @@ async def _read(number, cluster, hot, rate, begin_at, end_at):
             seconds[kind].append(time.time() - due_at)
 
     async with cluster.api() as api, asyncio.TaskGroup() as group:
-        everyone = [status["id"] for status in await api.json("GET", "/v1/campaigns")]
+        everyone = list(designs)
         due_at = begin_at
         while (due_at := due_at + random.expovariate(rate)) < end_at:
             await sleep_until(due_at)
@@ -44,12 +44,22 @@ async def _read(number, cluster, hot, rate, begin_at, end_at):
     return seconds
 
 
+async def _saved_designs(cluster):
+    """Some of each campaign's first results, few of which are still on its front."""
+    async with cluster.api() as api:
+        campaigns = [status["id"] for status in await api.json("GET", "/v1/campaigns")]
+        return {c: [r["design"] for r in await api.first_results(c, 200)] for c in campaigns}
+
+
 def reads(cluster, campaigns, options):
     """Time is counted from when a request was due, so a slow server cannot slow the load."""
-    begin_at = options.at or time.time() + 5
+    designs = uvloop.run(_saved_designs(cluster))
+    begin_at = options.at or time.time() + 0.5
     end_at, rate = begin_at + WARM_UP_S + options.seconds, options.rate / options.processes
     seconds = defaultdict(list)
-    with spread(options.processes, _read, cluster, campaigns, rate, begin_at, end_at) as futures:
+    with spread(
+        options.processes, _read, cluster, campaigns, designs, rate, begin_at, end_at
+    ) as futures:
         for future in futures:
             for kind, times in future.result().items():
                 seconds[kind] += times

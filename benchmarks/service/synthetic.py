@@ -40,7 +40,6 @@ def result_for(key, stage, design):
 
 
 def genomes(count=3000):
-    """The same in every process."""
     explorer = Explorer(load_campaign(EXAMPLES / "16k.yaml"), count, max_in_flight=count)
     return [explorer.ask(fine=False).design for _ in range(count)]
 

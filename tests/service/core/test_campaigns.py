@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from functools import partial
 
 import msgspec
 import pytest
@@ -10,6 +11,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
+from fabricsearch.service.protocol import Tasks
 from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, Usage, prefix
 from tests.service.core.worlds import simulated
@@ -121,6 +123,31 @@ async def test_cancel_stops_the_search_and_extend_resumes_it(world):
     await world.finished(campaign)
     await checks.check_done(world, campaign, exactly=True)
     assert (await world.status(campaign)).core_seconds["screen"] == pytest.approx(230 * 0.22, 0.05)
+
+
+@simulated(servers=1, screen_s=0.2)
+async def test_a_resumed_campaign_never_reuses_the_name_of_a_lease(world):
+    api, campaign = api_of(world), await world.submit(campaign_named("resumed", 500))
+    leases, witness = [], world.witness
+
+    def note_leases(frame):
+        leases.extend(name for m in frame.messages if isinstance(m, Tasks) for name in m.leases)
+        witness(frame)
+
+    world.witness = note_leases
+    await asyncio.sleep(2)
+    world.store.apply = partial(unless_it_gives_the_campaign_up, world.store.apply)
+    await api.cancel(None, campaign)
+    await asyncio.sleep(1)
+    before = len(leases)
+    await api.extend(None, campaign, 500)
+    await asyncio.sleep(2)
+    assert 0 < before < len(leases) == len(set(leases))
+
+
+def unless_it_gives_the_campaign_up(apply, transaction):
+    giving_up = any(span.start.startswith(layout.BREEDERS) for span in transaction.deletes)
+    return None if giving_up else apply(transaction)
 
 
 @simulated()

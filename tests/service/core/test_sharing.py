@@ -117,3 +117,16 @@ async def test_a_backlog_passes_the_turnstile_in_order_and_in_short_turns():
         await asyncio.sleep(0)
         most_a_turn = max(most_a_turn, len(passed) - before)
     assert passed == list(range(1000)) and 4 * most_a_turn == MESSAGES_A_TURN
+
+
+@simulated(workers=1, evaluators=8, screen_s=0.1, partitions=1)
+async def test_a_team_gains_nothing_by_having_long_tasks(world):
+    world.physics.seconds_for = lambda key, stage: 8 if stage == "fine" else 1
+    for number in range(3):
+        await world.submit(campaign_named(f"long-{number}", 5000, known=True), "long")
+    for number in range(7):
+        await world.submit(campaign_named(f"short-{number}", 5000), f"short-{number}")
+    await asyncio.sleep(250)
+    used_s = world.workers[0].pool.used_s
+    long_s = sum(seconds for text, seconds in used_s.items() if b"long-" in text)
+    assert 0.9 < 8 * long_s / used_s.total() < 1.1

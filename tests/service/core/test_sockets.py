@@ -82,7 +82,7 @@ async def test_a_campaign_outlives_its_breeders_process(tmp_path, fault):
         for breeder in breeders:
             fault(breeder)
         status = await status_once(server, campaign, lambda status: status.state != "running")
-    assert len(breeders) == 2, "the campaign's, and the spare"
+    assert len(breeders) == 3, "the campaign's, and the spares"
     assert status.state == "done" and status.saved["screen"] >= 300
 
 

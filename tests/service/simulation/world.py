@@ -31,8 +31,8 @@ def _example():
     return load_campaign(Path(__file__).parents[3] / "examples" / "256.yaml")
 
 
-def campaign_named(name, evaluations, seed=1):
-    search = {"evaluations": evaluations, "seed": seed, "start_from_known": False}
+def campaign_named(name, evaluations, seed=1, known=False):
+    search = {"evaluations": evaluations, "seed": seed, "start_from_known": known}
     example = _example()
     return example.model_copy(
         update={"name": name, "search": example.search.model_copy(update=search)}
@@ -196,7 +196,7 @@ class World:
                 while True:
                     frame = frame_of(await outbox.take())
                     await sender.awake.wait()
-                    self._witness(frame)
+                    self.witness(frame)
                     for delay_s, data in self._mishaps(frame):
                         self.group.create_task(
                             arrive(delay_s, data, type(frame), deliver, receiver)
@@ -232,7 +232,7 @@ class World:
                 deliveries.append((random.choice([0.002, 0.05, random.uniform(0, 8)]), [message]))
         return [(s, msgspec.json.encode(type(frame)(frame.cluster, m))) for s, m in deliveries]
 
-    def _witness(self, frame):
+    def witness(self, frame):
         self._trace.update(b"%r %b" % (now(), msgspec.json.encode(frame)))
         for message in frame.messages:
             if isinstance(message, Submit):

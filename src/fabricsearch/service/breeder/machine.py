@@ -105,7 +105,7 @@ class Breeder:
                 break
             fine -= task.stage == "fine"
             self._granted += 1
-            name = f"{self._start.epoch}-{self._granted}"
+            name = f"{self._start.run}-{self._granted}"
             leases[name] = task
             self._leases[name] = _Lease(task, worker, now)
         return Tasks(self._start.campaign, self._start.team, ask.ask, leases)

@@ -5,6 +5,7 @@ import contextlib
 import os
 import sys
 from asyncio.subprocess import PIPE, Process
+from collections import deque
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -14,20 +15,21 @@ import psutil
 from fabricsearch.service.breeder.steps import Outcome, Start, Step, Stepper
 from fabricsearch.service.pool.job import LENGTH, frame
 
+_SPARES = 2
 _STOPPED_LOOKS = 3
 _OUTCOME = msgspec.msgpack.Decoder(Outcome)
 
 
 class BreederProcesses:
-    """Keeps one process ready, so that a takeover does not wait for Python to start."""
+    """Keeps processes ready, so that a takeover does not wait for Python to start."""
 
     def __init__(self) -> None:
-        self._spare = asyncio.create_task(_spawn())
+        self._spares = deque(asyncio.create_task(_spawn()) for _ in range(_SPARES))
 
     @contextlib.asynccontextmanager
     async def __call__(self, start: Start) -> AsyncIterator[Stepper]:
-        spare, self._spare = self._spare, asyncio.create_task(_spawn())
-        process = await spare
+        self._spares.append(asyncio.create_task(_spawn()))
+        process = await self._spares.popleft()
         if process.returncode is not None:
             process = await _spawn()
         watching = asyncio.create_task(_kill_if_stopped(process))
@@ -40,11 +42,12 @@ class BreederProcesses:
             await _end(process)
 
     async def aclose(self) -> None:
-        await _end(await self._spare)
+        for spare in self._spares:
+            await _end(await spare)
 
 
 async def _spawn() -> Process:
-    arguments = ("-m", "fabricsearch.service.breeder.process", str(os.getpid()))
+    arguments = ("-P", "-m", "fabricsearch.service.breeder.process", str(os.getpid()))
     return await asyncio.create_subprocess_exec(sys.executable, *arguments, stdin=PIPE, stdout=PIPE)
 
 

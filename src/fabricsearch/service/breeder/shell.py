@@ -70,15 +70,17 @@ class BreederShell:
         if not controls:
             return True
         self._progress = decode(progress[0], Progress) if progress else Progress()
-        if decode(controls[0], Control).state == "running":
-            await self._breed(view, decode(inputs[0], bytes))
+        if (control := decode(controls[0], Control)).state == "running":
+            run = f"{self._epoch}.{control.version}"  # One epoch may see a campaign resume.
+            await self._breed(
+                view, Start(self._campaign, view.header.team, run, decode(inputs[0], bytes))
+            )
         await view.refresh()
         return view.control.state != "running" and await self._put_away(view)
 
-    async def _breed(self, view: View, campaign_json: bytes) -> None:
+    async def _breed(self, view: View, start: Start) -> None:
         """Returns when the campaign is no longer running."""
         self._inherited = self._progress
-        start = Start(self._campaign, view.header.team, self._epoch, campaign_json)
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, view, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(self._tidy(view))]

@@ -14,7 +14,8 @@ class Start(Struct, frozen=True):
 
     campaign: str
     team: str
-    epoch: int
+    run: str
+    """Begins the name of each of its leases, and is no other breeder's."""
     campaign_json: bytes
 
 

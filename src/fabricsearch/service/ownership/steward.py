@@ -14,6 +14,7 @@ from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.ownership.directory import Directory, Post, read_directory
 from fabricsearch.service.ownership.owned import Owned
 from fabricsearch.service.ownership.plan import (
+    CAMPAIGNS_A_SERVER,
     Liveness,
     Reach,
     plan_campaigns,
@@ -31,6 +32,8 @@ log = logging.getLogger(__name__)
 ROUND_S = 0.25
 _MOST_COUNTED_S = 0.75
 """Of the time between two rounds. If we could not write a heartbeat, nor may others have."""
+_OVERDUE_S = 0.7
+"""Then anyone takes a campaign. Its planned owner may be too new to know that it is vacant."""
 _FORGET_S = 300.0
 _ROUTES_AGAIN_S = 3.0
 
@@ -51,6 +54,7 @@ class Steward:
         self._reach = Reach()
         self._watched_s = self._watched_at = 0.0
         self._routes_sent_at = 0.0
+        self._vacant_since: dict[str, float] = {}
         self._live_urls: list[str] = []
 
     async def run(self) -> None:
@@ -114,6 +118,11 @@ class Steward:
             for campaign, (each, _) in posts.items()
         }
         plan = plan_campaigns({c: post.assignment.owner for c, post in posts.items()}, able, owners)
+        self._vacant_since = {c: self._vacant_since.get(c, self._watched_s) for c in plan}
+        room = CAMPAIGNS_A_SERVER - len(self.campaigns.shells)
+        for campaign in [c for c in plan if me in able[c]][: max(0, room)]:
+            if self._watched_s > self._vacant_since[campaign] + _OVERDUE_S:
+                plan[campaign] = me
         for campaign, post in posts.items():
             if plan.get(campaign) == me or self.campaigns.has_ended(campaign):
                 takeovers.append(self._take(post, directory.revision))

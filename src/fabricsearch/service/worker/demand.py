@@ -54,7 +54,7 @@ class Demand:
 
     def __init__(self, evaluators: int) -> None:
         self.supplies: dict[str, Supply] = {}
-        self.shares = Shares()
+        self.shares = Shares(evaluators)
         self.mean = Mean(_TASK_S[1])
         """Over all campaigns and both stages."""
         self._evaluators = evaluators
@@ -93,6 +93,7 @@ class Demand:
             self._asks += 1
             ask = Ask(supply.campaign, self._asks, count, max(0, min(count, fine)))
             charged_s = count * supply.account.expected["screen"].seconds
+            self.shares.serve(supply.account)
             self.shares.charge(supply.account, charged_s)
             self._asked[ask.ask] = _Asked(supply, ask, now, charged_s)
             wanted, fine = wanted - count, fine - ask.fine
@@ -110,7 +111,6 @@ class Demand:
 
     def tick(self, now: float) -> None:
         """A breeder that is slow to answer is left alone for a while, and others are asked."""
-        self.shares.fade([supply.account for supply in self.supplies.values()], now)
         for number, asked in list(self._asked.items()):
             if now > asked.at + _SLOW_ANSWER_S:
                 asked.supply.slow_until = now + RENEW_S
