@@ -11,11 +11,14 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.lifetime import die_with
+
+Config = TypeVar("Config", bound=msgspec.Struct)
 
 GRACE_S = 2.0
 log = logging.getLogger(__name__)
@@ -43,20 +46,12 @@ def spawn(
     command: Sequence[str],
     lock: int,
     *,
-    stdin: bytes = b"",
+    stdin: int = subprocess.DEVNULL,
     environment: Mapping[str, str] | None = None,
 ) -> subprocess.Popen[bytes]:
     """Start a child that the kernel kills when this thread ends. Call it on the main thread."""
     tie = partial(die_with, os.getpid())
-    source, sink = os.pipe()
-    os.write(sink, stdin)  # It is far smaller than a pipe's buffer.
-    os.close(sink)
-    try:
-        return subprocess.Popen(
-            command, stdin=source, env=environment, pass_fds=[lock], preexec_fn=tie
-        )
-    finally:
-        os.close(source)
+    return subprocess.Popen(command, stdin=stdin, env=environment, pass_fds=[lock], preexec_fn=tie)
 
 
 async def stop(child: subprocess.Popen[bytes]) -> None:
@@ -70,13 +65,19 @@ async def stop(child: subprocess.Popen[bytes]) -> None:
     await _ended(child)
 
 
-async def keep_running(module: str, config: msgspec.Struct, lock: int) -> None:
-    """Run a Python module with `config` on its standard input, again whenever it ends."""
+async def keep_running(module: str, config: asyncio.Future[Config], lock: int) -> None:
+    """Run a Python module with `config` on its standard input, again whenever it ends.
+
+    It starts at once, so that its imports are done by the time that `config` is.
+    """
     pause_s = 0.0
     while True:
         began = time.monotonic()
-        child = spawn([sys.executable, "-P", "-m", module], lock, stdin=msgspec.json.encode(config))
+        child = spawn([sys.executable, "-P", "-m", module], lock, stdin=subprocess.PIPE)
+        assert child.stdin
         try:
+            with contextlib.suppress(BrokenPipeError), child.stdin:
+                child.stdin.write(msgspec.json.encode(await config))  # It fits the pipe's buffer.
             await _ended(child)
         finally:
             await stop(child)

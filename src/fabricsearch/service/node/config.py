@@ -12,7 +12,7 @@ Config = TypeVar("Config")
 
 
 class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
-    """One server process. Its node starts it only after catching up with the cluster."""
+    """One server process. Its node tells it this only after catching up with the cluster."""
 
     cluster: str
     """The cluster's identity. A restore from backup has a new one."""

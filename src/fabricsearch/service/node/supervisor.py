@@ -11,6 +11,7 @@ from aiohttp import web
 
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import SUPERVISOR, server_offsets
+from fabricsearch.service.node.config import ServerConfig
 from fabricsearch.service.node.member import MemberKeeper
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site
@@ -43,9 +44,12 @@ async def _supervise(site: Site, lock: int) -> None:
             async with _refusing(site, keeper):
                 tasks.create_task(keeper.run())
                 tasks.create_task(upkeep.run())
+                told = [asyncio.Future[ServerConfig]() for _ in site.server_configs(())]
+                for awaited in told:
+                    tasks.create_task(children.keep_running(SERVER_MODULE, awaited, lock))
                 await keeper.has_served.wait()
-            for config in site.server_configs(keeper.others()):
-                tasks.create_task(children.keep_running(SERVER_MODULE, config, lock))
+            for awaited, config in zip(told, site.server_configs(keeper.others()), strict=True):
+                awaited.set_result(config)
 
 
 def _reporting(
