@@ -46,7 +46,9 @@ Real screen results at 256 GPUs are 939 bytes of JSON.
 | 512 | 147 B (3 µs) | 135 B (15 µs) | 127 B (40 µs) |
 
 With the 67-byte row and 32 bytes of index, a repacked result took about 235 bytes, which left 250
-campaigns no slack. Compressing the rows by column and halving the index brought that to about 200. Left loose, a result took about 850 bytes of etcd's file, so 50 running campaigns
+campaigns no slack. Compressing the rows by column and halving the index brought that to about 200.
+At 16,384 GPUs a body takes 223 bytes rather than 135, so a campaign takes about 32 MB, and the
+default quota holds some 210 before it refuses new ones: short of 200 finished beside 50 running. Left loose, a result took about 850 bytes of etcd's file, so 50 running campaigns
 would have added 4 GB and passed the quota. Repacking therefore runs behind the search, not only
 after it. It must never pass the breeder's own reading, or the guard on `done` could find a lane's
 next key absent because it had been merged away.

@@ -42,7 +42,8 @@ it stood half a lump above the rest, and fading forgave that for ever. A longer 
 the error, but let a new team starve an old one for as long.
 
 So it is fair queueing after all, with the floor 2 s of the machine behind whoever is *being served*.
-A debt is then never forgiven, and nothing pins the floor. A task is charged when it is asked for, so
+A debt is then never forgiven, and nothing pins the floor. In the simulation a team with long tasks
+went from 1.33 times its share to within 10% of it. A task is charged when it is asked for, so
 that a burst of asks does not all go to one campaign. Several asks may be out to one breeder: with
 only one, a team's share would be bounded by its breeder's round trip.
 
