@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 from benchmarks.requote import padded, store_campaign
-from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.local.service import local_service
 from fabricsearch.client import Client, Saved
 
 COMMANDS = """

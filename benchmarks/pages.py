@@ -18,11 +18,11 @@ import time
 from pathlib import Path
 from typing import get_args
 
-from fabricsearch.cli.client import Client
-from fabricsearch.cli.local_service import local_service
-from fabricsearch.cli.report_file import write_report_file
-from fabricsearch.cli.run_folder import STORE
-from fabricsearch.cli.saved import Saved
+from fabricsearch.cli.client.remote import Client
+from fabricsearch.cli.client.saved import Saved
+from fabricsearch.cli.local.folder import STORE
+from fabricsearch.cli.local.report import write_report_file
+from fabricsearch.cli.local.service import local_service
 from fabricsearch.report.exports.options import ExportFormat
 from tests.report.browser import chromium, tab
 

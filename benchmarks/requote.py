@@ -17,10 +17,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.local.service import local_service
 from fabricsearch.client import Saved
 from fabricsearch.service.assembly import running
-from fabricsearch.service.settings import Settings
+from fabricsearch.service.common.settings import Settings
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Result
 from fabricsearch.store.sqlite import SqliteStore

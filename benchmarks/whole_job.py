@@ -15,8 +15,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.cli.audit import audit
-from fabricsearch.cli.client import Client, Remote
+from fabricsearch.cli.client.audit import audit
+from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.report.records import Status
 
 PROGRESS_INTERVAL_S = 15

@@ -14,13 +14,14 @@ import tempfile
 import time
 from pathlib import Path
 
-from fabricsearch.cli.client import Client
+from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import Failure
-from fabricsearch.service.node import layout, local
-from fabricsearch.service.node.admin import Admin
+from fabricsearch.service.deploy import layout, local
+from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
-from tests.cli.support import small, until
+from tests.cli.support import small
+from tests.waiting import until
 
 
 def fill_disk(filler: Path) -> None:

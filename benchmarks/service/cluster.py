@@ -14,9 +14,9 @@ import numpy as np
 import uvloop
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.config import WorkerConfig
 from fabricsearch.store.etcd_gateway import EtcdConfig
 
 EXAMPLES = Path(__file__).parents[2] / "examples"

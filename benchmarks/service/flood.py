@@ -12,10 +12,10 @@ import msgspec
 
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.synthetic import Bodies
+from fabricsearch.service.common.timing import RENEW_S
 from fabricsearch.service.log.layout import partition_of
-from fabricsearch.service.outbox import Outbox
-from fabricsearch.service.protocol import Claim, Go, Routes, Stored, Submit
-from fabricsearch.service.timing import RENEW_S
+from fabricsearch.service.wire.outbox import Outbox
+from fabricsearch.service.wire.protocol import Claim, Go, Routes, Stored, Submit
 from fabricsearch.service.worker.link import Links
 
 WARM_UP_S = 3

@@ -7,13 +7,13 @@ from benchmarks.service.cluster import EXAMPLES, spread
 from benchmarks.service.synthetic import genomes, result_for
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.service.campaigns import Campaigns
-from fabricsearch.service.context import Context
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.settings import Counters, Settings
+from fabricsearch.service.common.timing import Clock
+from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.errands import Errands
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.writes import until_answered
-from fabricsearch.service.settings import Counters, Settings
-from fabricsearch.service.timing import Clock
-from fabricsearch.service.workers import Workers
 from fabricsearch.store.base import Span
 from fabricsearch.store.etcd import EtcdStore
 

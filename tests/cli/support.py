@@ -6,13 +6,11 @@ import json
 import os
 import subprocess
 import sys
-import time
 from typing import NamedTuple
 
-import psutil
 import pytest
 
-from fabricsearch.cli.local_service import local_service
+from fabricsearch.cli.local.service import local_service
 from fabricsearch.cli.main import main
 
 SMALL = {
@@ -54,21 +52,6 @@ def small(evaluations=120, **sections):
 def write_campaign(path, campaign):
     path.write_text(json.dumps(campaign, indent=1))
     return path
-
-
-def until(condition, timeout_s=400):
-    deadline = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline, "the condition never held"
-        time.sleep(0.02)
-    return value
-
-
-def ended(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 @contextlib.contextmanager

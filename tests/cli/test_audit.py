@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.cli.audit import audit, non_dominated
+from fabricsearch.cli.client.audit import audit, non_dominated
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front, Status
 from fabricsearch.simulate.result import Result

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from fabricsearch.client import Saved
-from tests.cli.support import service_in, small, until, write_campaign
+from tests.cli.support import service_in, small, write_campaign
+from tests.waiting import until
 
 
 @pytest.fixture(scope="module")

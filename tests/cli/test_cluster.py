@@ -10,9 +10,10 @@ import stat
 import psutil
 import pytest
 
-from fabricsearch.service.node import local
+from fabricsearch.service.deploy import local
 from fabricsearch.service.node.disk import MARKS_VARIABLE
-from tests.cli.support import ended, small, spawn, until, write_campaign
+from tests.cli.support import small, spawn, write_campaign
+from tests.waiting import ended, until
 
 
 @pytest.fixture

@@ -7,11 +7,12 @@ import sys
 
 import psutil
 
-from tests.cli.support import ended, small, spawn, until, write_campaign
+from tests.cli.support import small, spawn, write_campaign
+from tests.waiting import ended, until
 
 ENDLESS_JOBS = """
 import sys, time
-from fabricsearch.service.lifetime import map_in_parallel
+from fabricsearch.service.system.lifetime import map_in_parallel
 try:
     map_in_parallel(2, time.sleep, [10**6] * 5)
 except KeyboardInterrupt:

@@ -4,8 +4,9 @@ import os
 import signal
 
 from fabricsearch.client import Client
-from tests.cli.support import small, until, write_campaign
+from tests.cli.support import small, write_campaign
 from tests.cli.test_cluster import folder as folder
+from tests.waiting import until
 
 BUDGET = 250
 

@@ -8,7 +8,8 @@ import psutil
 import pytest
 
 from fabricsearch.client import Saved
-from tests.cli.support import ended, small, spawn, until, write_campaign
+from tests.cli.support import small, spawn, write_campaign
+from tests.waiting import ended, until
 
 FILES = [
     "status.json",
@@ -33,7 +34,7 @@ def finish(*arguments):
 
 
 def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command, monkeypatch):
-    monkeypatch.setattr("fabricsearch.service.pool.machine.usable_cores", lambda: 1)
+    monkeypatch.setattr("fabricsearch.service.system.resources.usable_cores", lambda: 1)
     file, out = write_campaign(tmp_path / "c.yaml", small(evaluations=999)), tmp_path / "out"
     printed, progress = finish(file, "--out", out, "--evaluations", 60)
     assert all((out / name).stat().st_size for name in FILES)

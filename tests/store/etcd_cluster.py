@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import subprocess
 
-from fabricsearch.service.node import etcd_command, layout
+from fabricsearch.service.deploy import layout
+from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node import etcd_command
 from fabricsearch.service.node.bundle import founders
-from fabricsearch.service.node.local import free_addresses
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd import EtcdStore
 

@@ -11,8 +11,8 @@ from fabricsearch.campaign.errors import InputError
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
-    from fabricsearch.cli.client import Remote
-    from fabricsearch.cli.source import Source
+    from fabricsearch.cli.client.remote import Remote
+    from fabricsearch.cli.client.source import Source
     from fabricsearch.fabric.design import Design
 
 StageName = Literal["screen", "fine"]
@@ -44,7 +44,7 @@ _KEY = re.compile(rf"(?:(.+)/)?([0-9a-f]{{4,32}}|{_ROLES})", re.IGNORECASE)
 
 def remote(campaign_id: str) -> "Remote":
     """A campaign on the service that the environment names."""
-    from fabricsearch.cli.client import Client
+    from fabricsearch.cli.client.remote import Client
 
     return Client().campaign(campaign_id)
 
@@ -52,7 +52,7 @@ def remote(campaign_id: str) -> "Remote":
 def open_source(argument: str) -> "Source":
     """A folder or an archive if there is one of that name, and otherwise an ID."""
     if Path(argument).exists():
-        from fabricsearch.cli.saved import Saved
+        from fabricsearch.cli.client.saved import Saved
 
         return Saved(argument)
     if not _may_be_id(argument):

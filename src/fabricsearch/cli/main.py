@@ -10,7 +10,7 @@ from typing import Annotated, NoReturn
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli import campaign_files, cluster, designs, manage, read, run, tokens
+from fabricsearch.cli.commands import campaign_files, cluster, designs, manage, read, run, tokens
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note, say
 

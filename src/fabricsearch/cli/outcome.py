@@ -6,7 +6,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note, print_json, say, show
 
 if TYPE_CHECKING:
-    from fabricsearch.cli.source import Source
+    from fabricsearch.cli.client.source import Source
     from fabricsearch.report.records import Status
 
 
@@ -26,7 +26,7 @@ def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
 
 def note_lost_scores(earlier: "Source", campaign: "Source") -> None:
     """Say so if a change has left no score of the earlier campaign valid."""
-    from fabricsearch.service.requote import changes_to_scores
+    from fabricsearch.service.api.requote import changes_to_scores
 
     if changed := changes_to_scores(earlier.input(), campaign.input()):
         note(f"No score can be reused, because {', '.join(changed[:5])} changed.")

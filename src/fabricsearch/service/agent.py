@@ -10,10 +10,10 @@ from functools import partial
 
 import uvloop
 
-from fabricsearch.service.logs import configure_logging
-from fabricsearch.service.node.config import WorkerConfig, from_stdin
+from fabricsearch.service.common.config import WorkerConfig, from_stdin
 from fabricsearch.service.pool.forker import ProofFailed
 from fabricsearch.service.pool.pool import EvaluatorPool
+from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.service.worker.link import work
 
 

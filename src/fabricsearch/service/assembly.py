@@ -8,14 +8,14 @@ from typing import NamedTuple
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.campaigns import Campaigns
-from fabricsearch.service.context import Context
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import sole_error
+from fabricsearch.service.common.settings import Counters, Settings
+from fabricsearch.service.common.timing import Clock
+from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.errands import Errands
-from fabricsearch.service.errors import sole_error
 from fabricsearch.service.hub import Hub
 from fabricsearch.service.ownership.steward import Steward
-from fabricsearch.service.settings import Counters, Settings
-from fabricsearch.service.timing import Clock
-from fabricsearch.service.workers import Workers
 from fabricsearch.store.base import Store
 
 

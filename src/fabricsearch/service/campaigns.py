@@ -11,9 +11,9 @@ from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
-from fabricsearch.service.context import Context
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.errands import Errands
-from fabricsearch.service.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cable_lists import stored_form
 from fabricsearch.service.log.cursor import Archived

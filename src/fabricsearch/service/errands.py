@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.task import Task
-from fabricsearch.service.context import Context
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.timing import RENEW_S, TERM_S, Terms, wait
 from fabricsearch.service.log.records import Header
-from fabricsearch.service.protocol import CLOSED, USER_LEASE, Renew, Report, Tasks
-from fabricsearch.service.timing import RENEW_S, TERM_S, Terms, wait
+from fabricsearch.service.wire.protocol import CLOSED, USER_LEASE, Renew, Report, Tasks
 from fabricsearch.store.base import Span, Unavailable
 
 

@@ -8,15 +8,16 @@ from collections.abc import Iterator
 import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 
-from fabricsearch.service.context import Context
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.workers import Connection
 from fabricsearch.service.errands import Errands
-from fabricsearch.service.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.records import decode
-from fabricsearch.service.outbox import Outbox
 from fabricsearch.service.ownership.steward import Steward
-from fabricsearch.service.protocol import (
+from fabricsearch.service.wire.outbox import Outbox
+from fabricsearch.service.wire.protocol import (
     MAX_FRAME_BYTES,
     PING_S,
     USER_LEASE,
@@ -31,8 +32,7 @@ from fabricsearch.service.protocol import (
     ToServer,
     WorkerFrame,
 )
-from fabricsearch.service.turnstile import Turnstile
-from fabricsearch.service.workers import Connection
+from fabricsearch.service.wire.turnstile import Turnstile
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Span, Unavailable
 

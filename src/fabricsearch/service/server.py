@@ -11,9 +11,9 @@ import uvloop
 
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import running
-from fabricsearch.service.logs import configure_logging
-from fabricsearch.service.node.config import ServerConfig, from_stdin
-from fabricsearch.service.settings import Settings
+from fabricsearch.service.common.config import ServerConfig, from_stdin
+from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.store.etcd import EtcdStore
 
 

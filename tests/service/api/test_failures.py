@@ -15,7 +15,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.assembly import Server
-from fabricsearch.service.settings import Counters
+from fabricsearch.service.common.settings import Counters
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 

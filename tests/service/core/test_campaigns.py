@@ -9,9 +9,9 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.service.errors import Conflict, Damaged, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
-from fabricsearch.service.protocol import Tasks
+from fabricsearch.service.wire.protocol import Tasks
 from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, Usage, prefix
 from tests.service.core.worlds import simulated

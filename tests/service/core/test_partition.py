@@ -6,10 +6,11 @@ import msgspec
 import pytest
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.log.records import Control
 from fabricsearch.service.partition.book import Gate
 from fabricsearch.service.partition.machine import Partition
-from fabricsearch.service.protocol import (
+from fabricsearch.service.wire.protocol import (
     Busy,
     Claim,
     Closed,
@@ -20,7 +21,6 @@ from fabricsearch.service.protocol import (
     Stored,
     Submit,
 )
-from fabricsearch.service.settings import Counters
 from fabricsearch.simulate.result import SIMULATOR, Result
 from fabricsearch.store.base import MAX_COMMIT_BYTES, Guard
 

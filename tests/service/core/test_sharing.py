@@ -13,7 +13,7 @@ from fabricsearch.service.ownership.plan import (
     plan_campaigns,
     plan_partitions,
 )
-from fabricsearch.service.turnstile import MESSAGES_A_TURN, Turnstile
+from fabricsearch.service.wire.turnstile import MESSAGES_A_TURN, Turnstile
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 

@@ -12,9 +12,9 @@ import pytest
 from aiohttp import web
 
 from fabricsearch.service.assembly import running
-from fabricsearch.service.node.config import WorkerConfig
-from fabricsearch.service.protocol import PATH, VERSION
-from fabricsearch.service.settings import Settings
+from fabricsearch.service.common.config import WorkerConfig
+from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.wire.protocol import PATH, VERSION
 from fabricsearch.service.worker.link import work
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.sqlite import SqliteStore

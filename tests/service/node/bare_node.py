@@ -3,10 +3,10 @@
 import sys
 from pathlib import Path
 
-from fabricsearch.service.logs import configure_logging
 from fabricsearch.service.node.etcd_command import TUNING
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.supervisor import run_node
+from fabricsearch.service.system.json_logs import configure_logging
 
 
 class Serverless(Site):

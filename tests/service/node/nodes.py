@@ -9,11 +9,11 @@ import subprocess
 import sys
 from pathlib import Path
 
-from fabricsearch.service.node import layout
-from fabricsearch.service.node.admin import Admin
+from fabricsearch.service.deploy import layout
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.disk import MARKS_VARIABLE
-from fabricsearch.service.node.local import free_addresses
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Transaction, prefix
 from fabricsearch.store.etcd import EtcdStore

@@ -7,7 +7,7 @@ import aiohttp
 import psutil
 import pytest
 
-from fabricsearch.service.node.admin import Admin
+from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.etcd_log import segments
 from fabricsearch.store.base import Unavailable
 from tests.service.node.nodes import until

@@ -6,9 +6,9 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.node import backup, layout
-from fabricsearch.service.node.admin import Admin
-from fabricsearch.service.node.local import free_addresses
+from fabricsearch.service.deploy import backup, layout
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from tests.service.node.nodes import Nodes, until
 from tests.store.etcd_cluster import patiently

@@ -8,7 +8,7 @@ from unittest import mock
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.service.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import prefix

@@ -16,8 +16,15 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.machine import Breeder
-from fabricsearch.service.protocol import VERSION, Hello, ServerFrame, Stored, Submit, WorkerFrame
-from fabricsearch.service.settings import Settings
+from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.wire.protocol import (
+    VERSION,
+    Hello,
+    ServerFrame,
+    Stored,
+    Submit,
+    WorkerFrame,
+)
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Unavailable

@@ -11,7 +11,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.call import BACKEND, GRANT, reply
 from fabricsearch.service.api.shapes import Error
 from fabricsearch.service.api.tokens import Role
-from fabricsearch.service.errors import Conflict, Damaged, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.store.base import Unavailable
 
 _STATUSES = {InputError: 422, NotFound: 404, Conflict: 409, Unavailable: 503, Damaged: 500}

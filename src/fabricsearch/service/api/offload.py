@@ -13,7 +13,7 @@ from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.lifetime import tied_pool
+from fabricsearch.service.system.lifetime import tied_pool
 from fabricsearch.store.base import Unavailable
 
 T = TypeVar("T")

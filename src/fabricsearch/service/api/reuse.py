@@ -11,7 +11,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.proposals import marked_results
-from fabricsearch.service.requote import Requote, changes_to_scores, reprice, textbook_keys
+from fabricsearch.service.api.requote import Requote, changes_to_scores, reprice, textbook_keys
 from fabricsearch.simulate.result import STAGES, Result
 
 _PIECE_BYTES = 512 * 1024

@@ -3,9 +3,9 @@
 import asyncio
 
 from fabricsearch.service.breeder.steps import Outcome, Step, Stepper
-from fabricsearch.service.context import Context
-from fabricsearch.service.protocol import Ask, Report, ToBreeder
+from fabricsearch.service.common.context import Context
 from fabricsearch.service.reader.view import View
+from fabricsearch.service.wire.protocol import Ask, Report, ToBreeder
 
 _PROGRESS_S = 0.5
 

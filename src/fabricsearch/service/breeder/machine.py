@@ -8,9 +8,9 @@ import msgspec
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
+from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log.records import Progress
-from fabricsearch.service.protocol import Ask, Renew, Report, Tasks
-from fabricsearch.service.timing import Terms
+from fabricsearch.service.wire.protocol import Ask, Renew, Report, Tasks
 from fabricsearch.simulate.result import STAGES, Result, Stage
 
 MOST_TASKS_AN_ASK = 256

@@ -12,9 +12,9 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
-from fabricsearch.service.lifetime import die_with
-from fabricsearch.service.logs import configure_logging
 from fabricsearch.service.pool.job import LENGTH, frame
+from fabricsearch.service.system.json_logs import configure_logging
+from fabricsearch.service.system.lifetime import die_with
 
 Message = TypeVar("Message")
 

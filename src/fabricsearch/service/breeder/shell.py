@@ -8,17 +8,17 @@ from msgspec.structs import replace
 
 from fabricsearch.service.breeder.driver import Driver
 from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
-from fabricsearch.service.context import Context
-from fabricsearch.service.errors import NotFound
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.timing import wait
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, Progress, changed, decode, encode
 from fabricsearch.service.log.repack import repack
 from fabricsearch.service.log.writes import PAUSE_S, landed, until_answered
-from fabricsearch.service.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, read_header
-from fabricsearch.service.timing import wait
+from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 
 _QUIET_S = 0.25

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from msgspec import Struct
 
 from fabricsearch.service.log.records import Progress
-from fabricsearch.service.protocol import Tasks, ToBreeder
+from fabricsearch.service.wire.protocol import Tasks, ToBreeder
 
 
 class Start(Struct, frozen=True):

@@ -5,7 +5,7 @@ import hashlib
 
 import zstandard
 
-from fabricsearch.service.errors import NotFound
+from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.log.writes import landed

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fabricsearch.service.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Rows, positioned
 from fabricsearch.service.log.lane import Landed, Lane, rows_of, sizes_of

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.service.errors import Damaged
+from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import ROW, Batch, Rows
 from fabricsearch.service.log.records import decode

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from fabricsearch.search.evidence import Trust
-from fabricsearch.service.errors import Damaged
+from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import Stage
 from fabricsearch.store.base import Entry, Guard

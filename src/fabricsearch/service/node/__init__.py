@@ -1,1 +1,1 @@
-"""The node supervisor, and the files that describe a cluster."""
+"""A node: the supervisor of one etcd member and its servers."""

@@ -7,8 +7,8 @@ from typing import ClassVar, Literal, Self
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.node.address import ETCD, Address, Member, server_offsets
-from fabricsearch.service.node.config import WorkerConfig
 from fabricsearch.service.node.files import write_json
 from fabricsearch.store.etcd_gateway import EtcdConfig
 from fabricsearch.store.tls import Tls

@@ -16,7 +16,7 @@ from typing import TypeVar
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.lifetime import die_with
+from fabricsearch.service.system.lifetime import die_with
 
 Config = TypeVar("Config", bound=msgspec.Struct)
 

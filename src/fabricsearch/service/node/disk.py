@@ -9,10 +9,10 @@ from typing import Literal
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.files import sync
 from fabricsearch.service.node.decide import Roster
 from fabricsearch.service.node.etcd_log import LogEnd, read_log_end, segments
 from fabricsearch.service.node.files import write_json, write_private
+from fabricsearch.service.system.files import sync
 
 MARKS_VARIABLE = "FABRICSEARCH_MARKS"
 """Names another memory-backed folder for marks. Emptying it has the effect of a reboot."""

@@ -7,9 +7,9 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.files import sync
 from fabricsearch.service.node.address import ETCD, PEER, Address, Member
 from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.system.files import sync
 from fabricsearch.store.tls import Tls
 
 OLDEST_VERSION = (3, 4, 23)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from fabricsearch.service.files import write_atomically
+from fabricsearch.service.system.files import write_atomically
 
 
 def write_private(path: Path, content: bytes) -> None:

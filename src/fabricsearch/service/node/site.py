@@ -7,9 +7,9 @@ from pathlib import Path
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.node.address import Address, server_offsets
 from fabricsearch.service.node.bundle import DATA, SEED, NodeBundle, Plan
-from fabricsearch.service.node.config import ServerConfig
 from fabricsearch.store.tls import Tls
 
 

@@ -9,9 +9,9 @@ from ssl import SSLContext
 import msgspec
 from aiohttp import web
 
+from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import SUPERVISOR, server_offsets
-from fabricsearch.service.node.config import ServerConfig
 from fabricsearch.service.node.member import MemberKeeper
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site

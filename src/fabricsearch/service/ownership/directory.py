@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Assignment, Presence, decode
-from fabricsearch.service.protocol import Active, Owner, Routes
+from fabricsearch.service.wire.protocol import Active, Owner, Routes
 from fabricsearch.store.base import Entry, Guard, Store, prefix
 
 

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from fabricsearch.service.breeder.shell import BreederShell
 from fabricsearch.service.breeder.steps import Breeders
-from fabricsearch.service.context import Context
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.timing import wait
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Head, Presence, encode
 from fabricsearch.service.log.writes import until_answered
@@ -22,8 +23,7 @@ from fabricsearch.service.ownership.plan import (
     spread,
 )
 from fabricsearch.service.partition.shell import PartitionShell
-from fabricsearch.service.protocol import Routes
-from fabricsearch.service.timing import wait
+from fabricsearch.service.wire.protocol import Routes
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Guard, Span, Transaction
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, Batch, compressed
 from fabricsearch.service.log.lane import Landed, rows_of
 from fabricsearch.service.log.records import Control, encode
-from fabricsearch.service.protocol import Simulators, Stored, ToPartition
+from fabricsearch.service.wire.protocol import Simulators, Stored, ToPartition
 from fabricsearch.store.base import Guard
 
 log = logging.getLogger(__name__)

@@ -4,12 +4,14 @@ from typing import NamedTuple
 
 import msgspec
 
+from fabricsearch.service.common.settings import Counters
+from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import identity, is_key, row_and_line
 from fabricsearch.service.log.lane import Landed
 from fabricsearch.service.log.records import Head, encode
 from fabricsearch.service.partition.book import Book, Gate, Holder, Pending, stored
-from fabricsearch.service.protocol import (
+from fabricsearch.service.wire.protocol import (
     Answer,
     Busy,
     Claim,
@@ -20,8 +22,6 @@ from fabricsearch.service.protocol import (
     Submit,
     ToPartition,
 )
-from fabricsearch.service.settings import Counters
-from fabricsearch.service.timing import Terms
 from fabricsearch.simulate.result import Result
 from fabricsearch.store.base import Guard, Transaction
 

@@ -3,16 +3,16 @@
 import asyncio
 import logging
 
-from fabricsearch.service.context import Context
-from fabricsearch.service.errors import Damaged
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.common.timing import TICK_S, wait
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, Header, decode
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.partition.book import Gate
 from fabricsearch.service.partition.machine import GRACE_S, Partition
-from fabricsearch.service.protocol import Submit, ToPartition
-from fabricsearch.service.timing import TICK_S, wait
+from fabricsearch.service.wire.protocol import Submit, ToPartition
 from fabricsearch.store.base import Guard, Span, Transaction
 
 log = logging.getLogger(__name__)

@@ -10,9 +10,9 @@ import filelock
 from numba.core import event
 
 from fabricsearch.fabric.jit import cache_root
-from fabricsearch.service.lifetime import ctrl_c_held, die_with
-from fabricsearch.service.pool.machine import usable_cores
 from fabricsearch.service.pool.signatures import LIST, compile_listed
+from fabricsearch.service.system.lifetime import ctrl_c_held, die_with
+from fabricsearch.service.system.resources import usable_cores
 
 T = TypeVar("T")
 

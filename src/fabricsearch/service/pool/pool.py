@@ -9,8 +9,8 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.service.pool.events import Event, Keyed
 from fabricsearch.service.pool.forker import Forker
 from fabricsearch.service.pool.job import Job, Step
-from fabricsearch.service.pool.machine import default_memory_limit_bytes
 from fabricsearch.service.pool.process import EvaluatorProcess
+from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.simulate.result import Rivals, Stage
 
 _PATIENCE_S = 0.25

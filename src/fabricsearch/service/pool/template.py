@@ -15,9 +15,9 @@ import sys
 from pathlib import Path
 from typing import NoReturn, cast
 
-from fabricsearch.service.lifetime import die_with
 from fabricsearch.service.pool.evaluator import serve
 from fabricsearch.service.pool.job import FORK, LENGTH, Ending, Engine, frame
+from fabricsearch.service.system.lifetime import die_with
 
 _NICENESS = 5
 _MAXRSS_BYTES = 1 if sys.platform == "darwin" else 1024

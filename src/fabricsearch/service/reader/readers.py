@@ -9,8 +9,8 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.records import Front, Status
-from fabricsearch.service.context import Context
-from fabricsearch.service.errors import NotFound
+from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import is_key
 from fabricsearch.service.log.blobs import read_blob

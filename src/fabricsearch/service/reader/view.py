@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncIterator
 
-from fabricsearch.service.errors import NotFound
+from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob, write_blob
 from fabricsearch.service.log.cursor import Archived, Cursor, Page

@@ -6,9 +6,9 @@ import itertools
 import logging
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 
-from fabricsearch.service.outbox import Outbox
 from fabricsearch.service.pool.events import Event
-from fabricsearch.service.protocol import ToServer, WorkerFrame
+from fabricsearch.service.wire.outbox import Outbox
+from fabricsearch.service.wire.protocol import ToServer, WorkerFrame
 from fabricsearch.service.worker.machine import Pool, Worker
 
 log = logging.getLogger(__name__)

@@ -5,8 +5,8 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from fabricsearch.service.protocol import Ask
-from fabricsearch.service.timing import RENEW_S
+from fabricsearch.service.common.timing import RENEW_S
+from fabricsearch.service.wire.protocol import Ask
 from fabricsearch.service.worker.job import Job
 from fabricsearch.service.worker.shares import Account, Mean, Shares
 

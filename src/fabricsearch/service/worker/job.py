@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.design import Design
 from fabricsearch.search.task import Task
 from fabricsearch.service.log.batch import design_hash
-from fabricsearch.service.protocol import Claim, Hold, Submit, ToPartition
+from fabricsearch.service.wire.protocol import Claim, Hold, Submit, ToPartition
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 

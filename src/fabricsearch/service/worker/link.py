@@ -12,11 +12,11 @@ from typing import Protocol
 import aiohttp
 import msgspec
 
-from fabricsearch.service.errors import sole_error
-from fabricsearch.service.node.config import WorkerConfig
-from fabricsearch.service.outbox import Outbox
+from fabricsearch.service.common.config import WorkerConfig
+from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.pool.events import Event
-from fabricsearch.service.protocol import (
+from fabricsearch.service.wire.outbox import Outbox
+from fabricsearch.service.wire.protocol import (
     MAX_FRAME_BYTES,
     PATH,
     PING_S,

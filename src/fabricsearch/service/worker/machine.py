@@ -8,9 +8,10 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
-from fabricsearch.service.protocol import (
+from fabricsearch.service.wire.protocol import (
     CLOSED,
     USER_LEASE,
     Answer,
@@ -29,7 +30,6 @@ from fabricsearch.service.protocol import (
     ToServer,
     ToWorker,
 )
-from fabricsearch.service.timing import RENEW_S, TERM_S
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.simulate.result import SIMULATOR, Rivals, Stage

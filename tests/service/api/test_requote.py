@@ -8,7 +8,7 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.service.requote import Requote, changes_to_scores, reprice, textbook_keys
+from fabricsearch.service.api.requote import Requote, changes_to_scores, reprice, textbook_keys
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES, Result
 from tests.cli.support import small

@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-from fabricsearch.service.outbox import Outbox
-from fabricsearch.service.protocol import Hello, Simulators, ToWorker
+from fabricsearch.service.wire.outbox import Outbox
+from fabricsearch.service.wire.protocol import Hello, Simulators, ToWorker
 
 
 class Connection(NamedTuple):

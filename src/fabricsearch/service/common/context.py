@@ -2,9 +2,9 @@
 
 from typing import NamedTuple
 
-from fabricsearch.service.settings import Counters, Settings
-from fabricsearch.service.timing import Clock
-from fabricsearch.service.workers import Workers
+from fabricsearch.service.common.settings import Counters, Settings
+from fabricsearch.service.common.timing import Clock
+from fabricsearch.service.common.workers import Workers
 from fabricsearch.store.base import Store
 
 

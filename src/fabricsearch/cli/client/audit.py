@@ -8,7 +8,7 @@ from itertools import pairwise
 import numpy as np
 from msgspec import Struct
 
-from fabricsearch.cli.source import Source
+from fabricsearch.cli.client.source import Source
 from fabricsearch.report.records import Front, Status
 from fabricsearch.simulate.result import STAGES, Result, Stage
 

@@ -31,10 +31,10 @@ def run(
 
     Run it again to resume, or with more --evaluations to search on.
     """
-    from fabricsearch.cli.local_run import load_with_overrides, run_in
-    from fabricsearch.cli.run_folder import REPORT
-    from fabricsearch.cli.saved import Saved
-    from fabricsearch.service.pool.machine import usable_cores
+    from fabricsearch.cli.client.saved import Saved
+    from fabricsearch.cli.local.folder import REPORT
+    from fabricsearch.cli.local.run import load_with_overrides, run_in
+    from fabricsearch.service.system.resources import usable_cores
 
     campaign = load_with_overrides(file, evaluations=evaluations, seed=seed)
     try:

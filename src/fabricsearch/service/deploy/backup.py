@@ -13,9 +13,10 @@ from typing import IO, Literal
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import etcd_command, layout
+from fabricsearch.service.deploy import layout
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node import etcd_command
 from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.admin import Admin
 from fabricsearch.service.node.bundle import Plan
 
 _MANIFEST, _SNAPSHOT = "backup.json", "snapshot.db"

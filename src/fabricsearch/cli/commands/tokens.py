@@ -22,7 +22,7 @@ def create(
     json: JsonOption = False,
 ) -> None:
     """Create a token, and print its secret this once."""
-    from fabricsearch.cli.client import Client
+    from fabricsearch.cli.client.remote import Client
 
     token = Client().create_token(team, role, remark)
     if json:
@@ -35,7 +35,7 @@ def create(
 @app.command("list")
 def list_tokens(json: JsonOption = False) -> None:
     """List the tokens that have been created."""
-    from fabricsearch.cli.client import Client
+    from fabricsearch.cli.client.remote import Client
 
     tokens = Client().tokens()
     if json:
@@ -49,7 +49,7 @@ def list_tokens(json: JsonOption = False) -> None:
 @app.command()
 def revoke(token_id: Annotated[str, typer.Argument(metavar="ID", help="As listed.")]) -> None:
     """Revoke a token, on every server at once."""
-    from fabricsearch.cli.client import Client
+    from fabricsearch.cli.client.remote import Client
 
     Client().revoke_token(token_id)
     say(f"Revoked {token_id}.")

@@ -13,12 +13,12 @@ from typing import TypeVar
 
 import msgspec
 
-from fabricsearch.cli.client import Client
+from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import Failure, Unreachable
 from fabricsearch.service.api.tokens import new_secret
+from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.embedded_config import EmbeddedConfig
-from fabricsearch.service.lifetime import die_with
-from fabricsearch.service.node.config import WorkerConfig
+from fabricsearch.service.system.lifetime import die_with
 
 T = TypeVar("T")
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.frame import to_frame
+from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Front, Status
 from fabricsearch.simulate.result import Result, Stage

@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import layout
+from fabricsearch.service.deploy import layout
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.decide import Roster

@@ -20,7 +20,7 @@ from fabricsearch.cli.outcome import note_lost_scores, show_outcome
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
-    from fabricsearch.cli.client import Remote
+    from fabricsearch.cli.client.remote import Remote
     from fabricsearch.report.records import Status
 
 app = typer.Typer()
@@ -39,7 +39,7 @@ def submit(
     json: JsonOption = False,
 ) -> None:
     """Start a campaign on the service, and print its ID."""
-    from fabricsearch.cli.client import Client
+    from fabricsearch.cli.client.remote import Client
 
     client = Client()
     campaign = client.submit(file, reuse=earlier)
@@ -57,7 +57,7 @@ def submit(
 @app.command("list")
 def list_campaigns(json: JsonOption = False) -> None:
     """List your team's campaigns."""
-    from fabricsearch.cli.client import Client
+    from fabricsearch.cli.client.remote import Client
 
     statuses = Client().campaigns()
     if json:
@@ -82,15 +82,15 @@ def score(
     json: JsonOption = False,
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
-    from fabricsearch.cli.client import Remote
+    from fabricsearch.cli.client.remote import Remote
 
     campaign = open_source(target)
     wanted = open_design(design, campaign.input(), campaign)
     if isinstance(campaign, Remote):
         result = campaign.score(wanted, stage)
     else:
-        from fabricsearch.cli.local_run import score_in
-        from fabricsearch.service.pool.machine import usable_cores
+        from fabricsearch.cli.local.run import score_in
+        from fabricsearch.service.system.resources import usable_cores
 
         result = score_in(Path(target), wanted, usable_cores())[stage]
     if json:

@@ -10,8 +10,8 @@ import filelock
 from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.saved import FRONTS, INPUT, MARKED, RESULTS, STATUS, Saved
-from fabricsearch.service.files import atomic_path, write_atomically
+from fabricsearch.cli.client.saved import FRONTS, INPUT, MARKED, RESULTS, STATUS, Saved
+from fabricsearch.service.system.files import atomic_path, write_atomically
 
 REPORT = "report.html"
 FRONT_CSV = "front.csv"

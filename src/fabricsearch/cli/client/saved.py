@@ -10,12 +10,12 @@ from typing import IO, TYPE_CHECKING, TypeVar
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import pretty_json
-from fabricsearch.cli.source import Source
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front, Status
-from fabricsearch.service.files import atomic_file
+from fabricsearch.service.system.files import atomic_file
 from fabricsearch.simulate.result import STAGES, Result, Stage
 
 if TYPE_CHECKING:
@@ -118,7 +118,7 @@ def write_records(source: Source, create: Create) -> int:
 
 def write_archive(source: Source, path: Path) -> int:
     """Put a checked copy of a finished campaign on disk, and return its last position."""
-    from fabricsearch.cli.audit import audit
+    from fabricsearch.cli.client.audit import audit
 
     status = source.status()
     if status.active:

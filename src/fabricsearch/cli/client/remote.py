@@ -13,8 +13,8 @@ from urllib.parse import quote
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.source import Source
-from fabricsearch.cli.transport import Broken, Request, Transport
+from fabricsearch.cli.client.source import Source
+from fabricsearch.cli.client.transport import Broken, Request, Transport
 from fabricsearch.fabric.design import Design
 from fabricsearch.report.records import Front, Status
 from fabricsearch.service.api.shapes import NewToken
@@ -196,7 +196,7 @@ class Remote(Source):
 
     def archive(self, file: str | Path) -> Status:
         """Move the results into a new zip file, which `Saved` reads. The input and fronts stay."""
-        from fabricsearch.cli.saved import write_archive
+        from fabricsearch.cli.client.saved import write_archive
 
         return self._post("/archive", upto=write_archive(self, Path(file)))
 

@@ -15,7 +15,7 @@ from fabricsearch.cli.arguments import (
 )
 from fabricsearch.cli.output import JsonOption, note, print_json, show
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
-from fabricsearch.service.files import write_atomically
+from fabricsearch.service.system.files import write_atomically
 
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier
@@ -41,7 +41,7 @@ def evaluate(
     """Score one wiring, with its breakdown and path lengths."""
     question, source = open_campaign(campaign)
     wanted = open_design(design, question, source)
-    from fabricsearch.cli.evaluation import evaluate_design
+    from fabricsearch.cli.local.evaluation import evaluate_design
 
     evaluation = _simulate(lambda: evaluate_design(question, wanted, stage))
     if json:

@@ -11,8 +11,8 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
+    from fabricsearch.service.deploy.admin import Admin
     from fabricsearch.service.node.address import Address
-    from fabricsearch.service.node.admin import Admin
     from fabricsearch.service.node.bundle import Plan
 
 app = typer.Typer()
@@ -49,7 +49,7 @@ def up(
 
     Only --workers can change once the cluster exists.
     """
-    from fabricsearch.service.node import layout, local
+    from fabricsearch.service.deploy import layout, local
 
     settings = layout.Settings(
         tls=False, local=True, servers=servers, partitions=partitions, quota_mib=quota_mib
@@ -71,7 +71,7 @@ def up(
 @cluster.command()
 def down(data: Data) -> None:
     """Stop a cluster on this machine, and keep its data."""
-    from fabricsearch.service.node import local
+    from fabricsearch.service.deploy import local
 
     local.down(data)
 
@@ -86,7 +86,7 @@ def init(
     tls: Annotated[bool, typer.Option(help="Only loopback addresses can do without.")] = True,
 ) -> None:
     """Write the configuration, certificates and tokens of a cluster of several machines."""
-    from fabricsearch.service.node import layout
+    from fabricsearch.service.deploy import layout
     from fabricsearch.service.node.address import Address
 
     settings = layout.Settings(tls=tls, servers=servers, partitions=partitions, quota_mib=quota_mib)
@@ -156,8 +156,8 @@ def backup(
     ] = None,
 ) -> None:
     """Copy all that is saved to one file, while the cluster runs."""
-    from fabricsearch.service.files import atomic_file
-    from fabricsearch.service.node.backup import back_up, salvage
+    from fabricsearch.service.deploy.backup import back_up, salvage
+    from fabricsearch.service.system.files import atomic_file
 
     with _admin(data) as admin, atomic_file(out, private=True) as file:
         if from_disk:
@@ -180,7 +180,7 @@ def restore(
     quota_mib: Quota = QUOTA_MIB,
 ) -> None:
     """Write a new cluster, with new certificates and tokens, that starts from a backup."""
-    from fabricsearch.service.node import backup, layout, local
+    from fabricsearch.service.deploy import backup, layout, local
     from fabricsearch.service.node.address import Address
 
     settings = layout.Settings(
@@ -204,9 +204,9 @@ def node(
     ] = None,
 ) -> None:
     """Run one of a cluster's nodes: an etcd member and its servers."""
-    from fabricsearch.service.logs import configure_logging
     from fabricsearch.service.node.site import Site
     from fabricsearch.service.node.supervisor import run_node
+    from fabricsearch.service.system.json_logs import configure_logging
 
     site = Site.load(folder, data, listen)
     configure_logging(f"node {site.name}")
@@ -221,7 +221,7 @@ def worker(
     """Score wirings for a cluster, on this machine's cores."""
     from fabricsearch.service.agent import run_agent
     from fabricsearch.service.node.bundle import WorkerBundle
-    from fabricsearch.service.pool.machine import usable_cores
+    from fabricsearch.service.system.resources import usable_cores
 
     run_agent(WorkerBundle.load(folder).config(folder, workers or usable_cores()))
 
@@ -238,15 +238,15 @@ def _failing_if_unavailable() -> Iterator[None]:
 
 @contextlib.contextmanager
 def _admin(data: Path) -> Iterator["Admin"]:
-    from fabricsearch.service.node.admin import Admin
+    from fabricsearch.service.deploy.admin import Admin
 
     with _failing_if_unavailable():
         yield Admin(data)
 
 
 def _new_address(plan: "Plan", host: str | None) -> "Address":
+    from fabricsearch.service.deploy.local import free_addresses
     from fabricsearch.service.node.address import Address
-    from fabricsearch.service.node.local import free_addresses
 
     if host:
         return Address.parse(host)
@@ -256,7 +256,7 @@ def _new_address(plan: "Plan", host: str | None) -> "Address":
 
 
 def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None:
-    from fabricsearch.service.node.layout import CLIENT_FILE, WORKER_FOLDER
+    from fabricsearch.service.deploy.layout import CLIENT_FILE, WORKER_FOLDER
 
     if plan.local:
         say(f"To start {only or 'it'}: fabricsearch cluster up --data {data}")

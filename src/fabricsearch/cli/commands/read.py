@@ -131,9 +131,9 @@ def report(
     stage: StageOption = "fine",
 ) -> None:
     """Write the report: one HTML file that works offline."""
-    from fabricsearch.cli.report_file import write_report_file
+    from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.service.pool.engine import prove
-    from fabricsearch.service.pool.machine import usable_cores
+    from fabricsearch.service.system.resources import usable_cores
 
     campaign = open_source(source)
     overview = campaign.overview(campaign.front(stage))
@@ -148,7 +148,7 @@ def audit(source: SourceArgument, json: JsonOption = False) -> None:
 
     Exits with status 1 if a front is not exact or a key is saved twice.
     """
-    from fabricsearch.cli.audit import audit as run_audit
+    from fabricsearch.cli.client.audit import audit as run_audit
 
     found = run_audit(open_source(source))
     if json:

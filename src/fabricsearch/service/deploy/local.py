@@ -15,12 +15,13 @@ import msgspec
 import psutil
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import children, etcd_command, layout
+from fabricsearch.service.deploy import layout
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import Address, port_count, server_offsets
-from fabricsearch.service.node.admin import Admin
 from fabricsearch.service.node.bundle import DATA, Plan
 from fabricsearch.service.node.files import write_json
-from fabricsearch.service.pool.machine import usable_cores
+from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.store.base import Unavailable
 
 RUNNING_FILE = "cluster.json"

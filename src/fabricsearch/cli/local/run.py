@@ -8,18 +8,18 @@ from pydantic import ValidationError
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
-from fabricsearch.cli.client import Client, Remote
-from fabricsearch.cli.local_service import LocalService, local_service
+from fabricsearch.cli.client.remote import Client, Remote
+from fabricsearch.cli.client.saved import STATUS, Saved, write_records
+from fabricsearch.cli.local.folder import FRONT_CSV, LOG, REPORT, STORE, check_same, claim, locked
+from fabricsearch.cli.local.service import LocalService, local_service
 from fabricsearch.cli.outcome import note_lost_scores
 from fabricsearch.cli.output import note, pretty_json
 from fabricsearch.cli.progress import LiveProgress
-from fabricsearch.cli.run_folder import FRONT_CSV, LOG, REPORT, STORE, check_same, claim, locked
-from fabricsearch.cli.saved import STATUS, Saved, write_records
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.records import Status
-from fabricsearch.service.files import atomic_file, write_atomically
+from fabricsearch.service.system.files import atomic_file, write_atomically
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
 _PATIENCE_S = 2
@@ -79,7 +79,7 @@ def _follow(running: Remote, service: LocalService, folder: Path, progress: Live
 
 
 def _write_files(campaign: Remote, folder: Path, workers: int) -> Status:
-    from fabricsearch.cli.report_file import write_report_file
+    from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.report.front_csv import front_csv
 
     overview = campaign.overview(campaign.front())

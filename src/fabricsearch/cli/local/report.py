@@ -5,8 +5,8 @@ from pathlib import Path
 
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview
-from fabricsearch.service.files import atomic_path
-from fabricsearch.service.lifetime import map_in_parallel
+from fabricsearch.service.system.files import atomic_path
+from fabricsearch.service.system.lifetime import map_in_parallel
 
 
 def write_report_file(overview: Overview, path: Path, cores: int) -> None:

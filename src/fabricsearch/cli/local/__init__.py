@@ -1,0 +1,1 @@
+"""The work that commands do on this machine, with no cluster."""

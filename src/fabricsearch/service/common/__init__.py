@@ -1,0 +1,1 @@
+"""What the service's parts share: configuration, the clock, connected workers and errors."""
