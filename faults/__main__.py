@@ -17,8 +17,9 @@ from faults.checker import PROMISES, no_waste, violations
 from faults.clients import Api, Clients, Load
 from faults.figures import summary
 from faults.history import History
+from faults.machines import FAKETIME
 from faults.network import ISOLATED
-from faults.record import Recorder, pack, read_record
+from faults.record import Json, Recorder, pack, read_record
 from faults.rig import HARNESS, Rig, Shape, StalledError
 from faults.scenarios import SCENARIOS
 from faults.trial import REQUEST_TIMEOUT_S, run_trial, small_campaign
@@ -26,12 +27,12 @@ from faults.worker import Worker
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 Record = Annotated[Path, typer.Option(help="The .jsonl file to append to.")]
-Budget = Annotated[int, typer.Option(help="Of each campaign. 0 is endless, until cancelled.")]
+Budget = Annotated[int, typer.Option(help="Of each campaign that is not endless.")]
+Endless = Annotated[int, typer.Option(help="Teams whose campaigns run until the end, for timing.")]
 
 
-def _load(campaign: Path | None, budget: int, seed: int) -> Load:
-    text = YAML(typ="safe").load(campaign) if campaign else small_campaign()
-    return Load(text, budget or 1_000_000, seed=seed, endless=not budget)
+def _text(campaign: Path | None) -> Json:
+    return YAML(typ="safe").load(campaign) if campaign else small_campaign()
 
 
 @app.command()
@@ -43,6 +44,7 @@ def run(
     workers: int = 2,
     real_agents: bool = False,
     budget: Budget = 150,
+    endless: Endless = 0,
     campaign: Path | None = None,
     hold_s: float = 0.0,
     seed: int = 1,
@@ -51,14 +53,17 @@ def run(
     """Run faults against a cluster on this machine, and check the record."""
     if unknown := set(scenarios) - set(SCENARIOS):
         raise typer.BadParameter(f"no such scenario: {', '.join(unknown)}")
+    clocks = bool({"clocks", "jump_clocks"} & set(scenarios))
+    if clocks and not FAKETIME:
+        raise typer.BadParameter("clocks cannot jump without libfaketime: install faketime")
     if not isolated:
         os.execvp(ISOLATED[0], [*ISOLATED, *HARNESS, *sys.argv[1:], "--isolated"])
-    clocks = bool({"clocks", "jump_clocks"} & set(scenarios))
     shape = Shape(nodes, servers, workers, real_agents, fake_clocks=clocks, hold_s=hold_s)
     rig = Rig(out.resolve(), shape, seed)
     steps = [step for name in scenarios for step in SCENARIOS[name]]
+    work = Load(_text(campaign), budget, seed=seed, endless_teams=endless, reusing=real_agents)
     with suppress(StalledError):
-        asyncio.run(run_trial(rig, _load(campaign, budget, seed), steps))
+        asyncio.run(run_trial(rig, work, steps))
     check(rig.records, faultless=real_agents and scenarios == ["calm"])
     shutil.rmtree(rig.cluster, ignore_errors=True)
 
@@ -71,15 +76,18 @@ def load(
     seconds: Annotated[float, typer.Option(help="After this, no campaign is started.")],
     ca: Annotated[Path | None, typer.Option(envvar="FABRICSEARCH_CA")] = None,
     budget: Budget = 5000,
+    teams: int = 10,
+    endless: Endless = 0,
     campaign: Path | None = None,
     seed: int = 1,
 ) -> None:
-    """Keep ten campaigns running on a cluster and read them, and then record the final logs."""
+    """Keep each team's campaigns running on a cluster and read them. Then record the final logs."""
+    work = Load(_text(campaign), budget, teams, seed=seed, endless_teams=endless, reusing=True)
 
     async def drive(access: Access) -> None:
         async with access.session(REQUEST_TIMEOUT_S) as session:
             api = Api(session, Recorder(record))
-            clients = Clients(api, access.servers, _load(campaign, budget, seed))
+            clients = Clients(api, access.servers, work)
             asyncio.get_running_loop().call_later(seconds, clients.ending.set)
             await clients.run()
             await clients.read_everything()

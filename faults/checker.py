@@ -1,5 +1,6 @@
 """Holds a record against each promise of docs/guarantees.md. Each check yields its violations."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from urllib.parse import urlsplit
@@ -58,6 +59,9 @@ def genuine(history: History) -> Iterator[str]:
     offers: dict[tuple[str, str, str], dict[int, Scores]] = defaultdict(dict)
     for offer in history.all(Submitted):
         offers[_subject(offer)][offer.attempt] = offer.scores
+    for created in history.all(Created):
+        for row in history.logs[created.earlier].rows if created.earlier else ():
+            offers[created.campaign, row.stage, row.key][-1] = row.scores
     for campaign, log in history.logs.items():
         for row in log.rows:
             if row.scores not in offers[campaign, row.stage, row.key].values():
@@ -79,6 +83,8 @@ def stored_score(history: History) -> Iterator[str]:
         if first != asked.row:
             yield f"{asked}, but earlier {first}"
     for lookup in history.all(Lookup):
+        if not lookup.row and lookup.answered > history.removed_at(lookup.campaign, deleting=True):
+            continue
         row = history.logs[lookup.campaign].by_key.get((lookup.stage, lookup.key))
         known = history.told_before(lookup.campaign, lookup.stage, lookup.sent)
         if row != lookup.row and (lookup.row or (row and row.position <= known)):
@@ -138,13 +144,41 @@ def whole_streams(history: History) -> Iterator[str]:
 
 
 def one_campaign(history: History) -> Iterator[str]:
-    """An idempotency key makes one campaign, which lasts."""
+    """An idempotency key makes one campaign, which lasts until it is deleted."""
     for listing in history.all(Listing):
         counts = Counter(listing.names.values())
         yield from (f"{name} made {n} campaigns" for name, n in counts.items() if n > 1)
         for created in history.all(Created):
-            if listing.names.get(created.campaign) != created.name:
+            kept = history.removed_at(created.campaign, deleting=True) == math.inf
+            if kept and listing.names.get(created.campaign) != created.name:
                 yield f"{created}, but it is not listed"
+
+
+def reuses(history: History) -> Iterator[str]:
+    """A campaign made from a finished one at the same prices has all that its search scored."""
+    for created in history.all(Created):
+        for old in history.logs[created.earlier].rows if created.earlier else ():
+            new = history.logs[created.campaign].by_key.get((old.stage, old.key))
+            carried = new and new.scores == old.scores and new.source in ("reused", "user")
+            if old.scores and old.source != "user" and not carried:
+                yield f"{created} has {new} for {old}"
+
+
+def stays_removed(history: History) -> Iterator[str]:
+    """No server brings back a deleted campaign, or an archived one's results."""
+    for event in history.all(Exchange):
+        if isinstance(event, Attempt | Refusal) or (isinstance(event, Lookup) and not event.row):
+            continue
+        if event.sent > history.removed_at(event.campaign, deleting=True, confirmed=True):
+            yield f"{_name(event)} came after its deletion"
+        unarchived = isinstance(event, Stream) or (isinstance(event, Status) and not event.archived)
+        archived_at = history.removed_at(event.campaign, deleting=False, confirmed=True)
+        if unarchived and event.sent > archived_at:
+            yield f"{_name(event)} came after its archiving"
+    for listing in history.all(Listing):
+        for campaign in listing.names:
+            if listing.sent > history.removed_at(campaign, deleting=True, confirmed=True):
+                yield f"{campaign} was deleted, but is listed"
 
 
 def complete(history: History) -> Iterator[str]:
@@ -172,9 +206,11 @@ def complete(history: History) -> Iterator[str]:
 
 
 def refuses(history: History) -> Iterator[str]:
-    """Without a majority nothing succeeds. The only refusal is a 503 that gives a reason."""
+    """Without a majority nothing succeeds. Only what is being removed gets an error but 503."""
     for refusal in history.all(Refusal):
-        if refusal.status != 503 or not refusal.reason:
+        removed_at = history.removed_at(refusal.campaign, deleting=refusal.status == 404)
+        gone = refusal.status in (404, 409) and refusal.answered > removed_at
+        if not (refusal.reason and (refusal.status == 503 or gone)):
             yield str(refusal)
     successes = [
         event
@@ -212,7 +248,7 @@ def no_waste(history: History) -> Iterator[str]:
 Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, whole_streams,
-    one_campaign, complete, refuses, resumes,
+    one_campaign, reuses, stays_removed, complete, refuses, resumes,
 )  # fmt: skip
 
 

@@ -20,6 +20,7 @@ from faults.record import Json, Recorder, Row
 
 Answer = TypeVar("Answer")
 POLL_S = 0.3
+ENDLESS_BUDGET = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,8 @@ class Api:
     record: Recorder
     refused_at: float = 0.0
     """When the latest request that got a 503 was sent."""
+    unsettled: set[str] = field(default_factory=set)
+    """Names with a submission that may still arrive, and would be a new one after a deletion."""
 
     async def call(
         self, server: str, campaign: str, request: str, missing: bool = False, **options: Any
@@ -62,18 +65,20 @@ class Api:
                 return None
             whole = False
         reply = Reply((sent, time.time(), server, campaign), status, bytes(body), whole)
-        if status == 200 or (missing and status == 404):
+        if status in (200, 204) or (missing and status == 404):
             return reply
         reason = reply.json().get("error", "") if body.startswith(b"{") else ""
         self.record(events.Refusal(*reply.when, request, status, reason))
         self.refused_at = max(self.refused_at, sent if status == 503 else 0)
         return None
 
-    async def submit(self, server: str, campaign: Json) -> str | None:
-        headers = {"Idempotency-Key": campaign["name"]}
-        if not (reply := await self.call(server, "", "POST", json=campaign, headers=headers)):
+    async def submit(self, server: str, campaign: Json, earlier: str) -> str | None:
+        headers, query = {"Idempotency-Key": campaign["name"]}, {"from": earlier} if earlier else {}
+        reply = await self.call(server, "", "POST", json=campaign, headers=headers, params=query)
+        if not reply:
+            self.unsettled.add(campaign["name"])
             return None
-        created = events.Created(*reply.when[:3], reply.json()["id"], campaign["name"])
+        created = events.Created(*reply.when[:3], reply.json()["id"], campaign["name"], earlier)
         self.record(created)
         return created.campaign
 
@@ -135,8 +140,10 @@ class Load:
     teams: int = 10
     reads_per_s: float = 30
     seed: int = 1
-    endless: bool = False
-    """The budget is out of reach, so the campaigns are cancelled at the end."""
+    endless_teams: int = 0
+    """The first teams' budgets are out of reach, so their campaigns are cancelled at the end."""
+    reusing: bool = False
+    """Some campaigns start from an earlier one, which needs real scores."""
 
 
 @dataclass
@@ -152,6 +159,7 @@ class Clients:
     def __post_init__(self) -> None:
         self._dice = random.Random(self.load.seed)
         self._seen: dict[str, deque[Json]] = defaultdict(lambda: deque(maxlen=50))
+        self._current: dict[int, str] = {}
 
     async def run(self) -> None:
         """Loads the cluster until the last campaign has ended."""
@@ -175,9 +183,10 @@ class Clients:
         """The final log of each campaign, and what every server then says of it."""
         listing = await self._persist(self.api.call, "", "GET")
         names = {status["id"]: status["name"] for status in listing.json()}
-        for campaign in self.campaigns:
-            await self._persist(self.api.results, campaign, 0, True)
-            await self._persist(self.api.status, campaign)
+        for campaign in names:
+            if not (await self._persist(self.api.status, campaign)).archived:
+                await self._persist(self.api.results, campaign, 0, True)
+                await self._persist(self.api.status, campaign)
             await asyncio.gather(
                 self.api.results(self._server(), campaign),
                 *(
@@ -188,24 +197,46 @@ class Clients:
         self.api.record(events.Listing(*listing.when[:2], names))
 
     async def _team(self, team: int) -> None:
-        """Submits each campaign twice at once, and extends every third.
+        """Submits each campaign twice at once, and extends, reuses, archives or deletes some.
 
         Few start from the textbook designs, whose keys are always the same and miss partitions.
         """
+        endless, earlier = team < self.load.endless_teams, ""
+        budget = ENDLESS_BUDGET if endless else self.load.budget
         for number in itertools.count(team):
-            search = {"evaluations": self.load.budget, "seed": self.load.seed + 100 * team + number}
+            search = {"evaluations": budget, "seed": self.load.seed + 100 * team + number}
             search["start_from_known"] = number % 4 == 0
-            text = self.load.campaign | {"name": secrets.token_hex(8), "search": search}
+            name = secrets.token_hex(8)
+            text = self.load.campaign | {"name": name, "search": search}
             campaign, _ = await asyncio.gather(
-                self._persist(self.api.submit, text), self._persist(self.api.submit, text)
+                *(self._persist(self.api.submit, text, earlier) for _ in range(2))
             )
             self.campaigns.append(campaign)
-            await self._await_end(campaign, self.load.endless)
+            self._current[team] = campaign
+            await self._await_end(campaign, endless)
             if number % 3 == 0 and not self.ending.is_set():
-                await self._persist(self.api.extend, campaign, 2 * self.load.budget)
-                await self._await_end(campaign, self.load.endless)
+                await self._persist(self.api.extend, campaign, 2 * budget)
+                await self._await_end(campaign, endless)
             if self.ending.is_set():
                 return
+            earlier = campaign if self.load.reusing and number % 4 == 3 else ""
+            if number % 4 in (1, 2):
+                await self._remove(campaign, deleting=False)
+            if number % 4 == 2 and name not in self.api.unsettled:
+                await self._remove(campaign, deleting=True)
+
+    async def _remove(self, campaign: str, deleting: bool) -> None:
+        """Readers carry on meanwhile, so an evaluation may be saved after the download."""
+        self.api.record(events.Removal(time.time(), time.time(), campaign, deleting, False))
+        if deleting:
+            await self._persist(self.api.call, campaign, "DELETE", True)
+        else:
+            while not (await self._persist(self.api.status, campaign)).archived:
+                if results := await self.api.results(self._server(), campaign, final=True):
+                    body = {"upto": results[-1]["position"]}
+                    await self.api.call(self._server(), campaign, "POST archive", json=body)
+                await asyncio.sleep(POLL_S)
+        self.api.record(events.Removal(time.time(), time.time(), campaign, deleting, True))
 
     async def _await_end(self, campaign: str, cancel: bool) -> None:
         while (await self._persist(self.api.status, campaign)).state in ("queued", "running"):
@@ -214,9 +245,9 @@ class Clients:
             await asyncio.sleep(POLL_S)
 
     async def _read(self) -> None:
-        """One request to any server, mostly about one of the newest campaigns."""
+        """One request to any server, mostly about a team's latest campaign."""
         dice, server = self._dice, self._server()
-        recent = self.campaigns[-self.load.teams :]
+        recent = list(self._current.values())
         campaign = dice.choice(recent if dice.random() < 0.9 else self.campaigns)
         seen, stage, kind = self._seen[campaign], dice.choice(("screen", "fine")), dice.random()
         if kind < 0.5:

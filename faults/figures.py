@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from faults.history import History
-from faults.record import Acknowledged, Fault, FinalLog, Granted, Status, partition_of
+from faults.record import Acknowledged, Fault, Granted, Status, partition_of
 
 SETTLE_S = 0.5
 """Work claimed sooner than this after a fault may have been leased before it, so is not counted."""
@@ -41,7 +41,7 @@ def elapsed_s(history: History) -> float:
 def summary(history: History) -> Iterator[str]:
     kinds = Counter(type(event).__name__ for event in history.events)
     yield ", ".join(f"{count} {kind}" for kind, count in sorted(kinds.items()))
-    saved = sum(len(final.rows) for final in history.all(FinalLog))
+    saved = sum(len(log.rows) for log in history.logs.values())
     grants = Counter((grant.campaign, grant.stage, grant.key) for grant in history.all(Granted))
     counted = sum({status.campaign: status.repeated for status in history.all(Status)}.values())
     yield (

@@ -1,12 +1,23 @@
 """A record, indexed for the checker."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import accumulate
 from typing import Any, TypeVar
 
-from faults.record import Acknowledged, Entry, Evaluation, FinalLog, Front, Lookup, Row, Stream
+from faults.record import (
+    Acknowledged,
+    Entry,
+    Evaluation,
+    FinalLog,
+    Front,
+    Lookup,
+    Removal,
+    Row,
+    Stream,
+)
 
 Kind = TypeVar("Kind", bound=Entry)
 
@@ -38,6 +49,7 @@ class History:
         self._by_kind: dict[type, list[Any]] = {}
         self.logs: dict[str, Log] = defaultdict(lambda: Log([]))
         self.logs.update({final.campaign: Log(final.rows) for final in self.all(FinalLog)})
+        self._removals = {(r.campaign, r.deleting, r.confirmed): r.sent for r in self.all(Removal)}
         told: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
         for ack in self.all(Acknowledged):
             told[ack.campaign, ack.stage].append((ack.answered, ack.position))
@@ -62,6 +74,10 @@ class History:
                     yield from ((event, row) for row in rows)
                 case Lookup(row=Row() as row) | Evaluation(row=row):
                     yield event, row
+
+    def removed_at(self, campaign: str, *, deleting: bool, confirmed: bool = False) -> float:
+        """When its archiving or deletion was begun, or confirmed. Infinity for never."""
+        return self._removals.get((campaign, deleting, confirmed), math.inf)
 
     def told_before(self, campaign: str, stage: str, time: float) -> int:
         """The highest position of which anybody had been told before a time, or 0."""

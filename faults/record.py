@@ -88,6 +88,8 @@ class Created(Exchange):
     """A submission's answer. The name is also its idempotency key."""
 
     name: str
+    earlier: str = ""
+    """The campaign whose results it reuses, at the same prices."""
 
 
 class Status(Exchange):
@@ -98,6 +100,7 @@ class Status(Exchange):
     repeated: int
     disagreements: int
     final_position: int | None
+    archived: bool = False
 
 
 class Extended(Exchange):
@@ -122,7 +125,7 @@ class Stream(Exchange):
 
 
 class FinalLog(Exchange):
-    """All of a campaign's results, read after the faults and the load have ended."""
+    """All of a campaign's results, read at the end or to archive it. The last one counts."""
 
     rows: list[Row]
 
@@ -146,6 +149,14 @@ class Refusal(Exchange):
     reason: str
 
 
+class Removal(Entry):
+    """Written before a campaign is archived or deleted, and again once that is confirmed."""
+
+    campaign: str
+    deleting: bool
+    confirmed: bool
+
+
 class Listing(Entry):
     """The name of every campaign by its id, at the end."""
 
@@ -166,7 +177,7 @@ class Stall(Entry):
 
 Event = (
     Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
-    | Lookup | Evaluation | Refusal | Listing | Fault | Stall
+    | Lookup | Evaluation | Refusal | Removal | Listing | Fault | Stall
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
 _WINDOW_BITS = 30

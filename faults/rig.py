@@ -14,7 +14,7 @@ from pathlib import Path
 
 from faults.access import NETWORK_ERRORS, Access
 from faults.clients import Api, Clients
-from faults.machines import FABRICSEARCH, FAKETIME, Node, Program
+from faults.machines import FABRICSEARCH, Node, Program
 from faults.network import Network
 from faults.record import DECODER, PARTITIONS, Acknowledged, Fault, Stall, partition_of
 
@@ -53,7 +53,7 @@ class Rig:
             Node(host, self.network.on(host), self.cluster / f"n{number}", logs / f"n{number}.log")
             for number, host in enumerate(self.network.hosts, 1)
         ]
-        for node in self.nodes if shape.fake_clocks and FAKETIME else ():
+        for node in self.nodes if shape.fake_clocks else ():
             node.fake_clock()
         words = (self.cluster / "client.env").read_text().split()
         token = dict(word.split("=") for word in words if "=" in word)["FABRICSEARCH_TOKEN"]

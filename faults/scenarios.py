@@ -7,7 +7,9 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from itertools import chain
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
+
+from psutil import Process
 
 from faults.machines import Node, send
 from faults.network import ROUTER
@@ -25,6 +27,11 @@ SERVER, BREEDER, ETCD = "service.server", "breeder.process", "--data-dir"
 
 def hosts(nodes: list[Node]) -> list[str]:
     return [node.host for node in nodes]
+
+
+def hit(victims: list[Process], number: Signals) -> None:
+    assert victims, "a fault that hits nothing proves nothing"
+    send(victims, number)
 
 
 async def kill_worker(rig: Rig) -> None:
@@ -48,23 +55,23 @@ async def pause_owner(rig: Rig) -> None:
 
 
 async def kill_breeders(rig: Rig) -> None:
-    send([breeder for node in rig.nodes for breeder in node.processes(BREEDER)], SIGKILL)
+    hit([breeder for node in rig.nodes for breeder in node.processes(BREEDER)], SIGKILL)
     await rig.endure("all breeders killed", rig.saving())
 
 
 async def pause_breeders(rig: Rig) -> None:
     busiest = max(rig.nodes, key=lambda node: len(node.processes(BREEDER)))
-    send(busiest.processes(BREEDER), SIGSTOP)
+    hit(busiest.processes(BREEDER), SIGSTOP)
     await rig.endure("a node's breeders paused", asyncio.sleep(LAPSE_S))
 
 
 async def kill_etcd_leader(rig: Rig) -> None:
-    send((await rig.leader()).processes(ETCD), SIGKILL)
+    hit((await rig.leader()).processes(ETCD), SIGKILL)
     await rig.endure("etcd's leader killed", rig.saving())
 
 
 async def pause_etcd_leader(rig: Rig) -> None:
-    send((await rig.leader()).processes(ETCD), SIGSTOP)
+    hit((await rig.leader()).processes(ETCD), SIGSTOP)
     await rig.endure("etcd's leader paused", rig.saving())
 
 

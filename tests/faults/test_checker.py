@@ -95,6 +95,54 @@ def test_a_design_with_two_results_is_caught():
     assert list(violations(History(events))) == ["stored_score"]
 
 
+def removals(deleting):
+    return [r.Removal(40, 40, "id", deleting, False), r.Removal(42, 42, "id", deleting, True)]
+
+
+ARCHIVED, DELETED = removals(False), [*removals(False), *removals(True)]
+
+
+@pytest.mark.parametrize(
+    ("removed", "event", "broken"),
+    [
+        (ARCHIVED, r.Refusal(*at(41), "GET results", 409, "archived"), []),
+        (ARCHIVED, r.Refusal(*at(39), "GET results", 409, "archived"), ["refuses"]),
+        (ARCHIVED, r.Refusal(*at(43), "GET", 404, "no such campaign"), ["refuses"]),
+        (ARCHIVED, r.Front(*at(43), "screen", None, 7, 3, 0, [CHEAP, TIED]), []),
+        (ARCHIVED, r.Stream(*at(43), 0, ROWS, True), ["stays_removed"]),
+        (ARCHIVED, replace(good_record()["status"], sent=43, answered=44), ["stays_removed"]),
+        (ARCHIVED, r.Lookup(*at(43), "screen", "c", None), ["stored_score"]),
+        (ARCHIVED, r.Listing(43, 44, {}), ["one_campaign"]),
+        (DELETED, r.Refusal(*at(43), "GET", 404, "no such campaign"), []),
+        (DELETED, r.Lookup(*at(43), "screen", "c", None), []),
+        (DELETED, r.Lookup(*at(43), "screen", "c", WORSE), ["stays_removed"]),
+        (DELETED, r.Listing(43, 44, {}), []),
+        (DELETED, r.Listing(43, 44, {"id": "name"}), ["stays_removed"]),
+    ],
+)
+def test_a_removal_excuses_only_what_it_removes(removed, event, broken):
+    assert list(violations(History([*good_record().values(), *removed, event]))) == broken
+
+
+REUSED = [replace(row, source="reused") for row in ROWS]
+
+
+@pytest.mark.parametrize(
+    ("rows", "broken"),
+    [
+        (REUSED, []),
+        (REUSED[1:], ["reuses"]),
+        ([CHEAP, *REUSED[1:]], ["reuses"]),
+        ([replace(REUSED[0], key="new"), *REUSED], ["genuine"]),
+    ],
+)
+def test_a_new_quote_has_the_earlier_results_and_no_others(rows, broken):
+    record = good_record() | {"listing": r.Listing(50, 51, {"id": "name", "new": "quote"})}
+    when = *at(40)[:3], "new"
+    events = [*record.values(), r.Created(*when, "quote", "id"), r.FinalLog(*when, rows)]
+    assert list(violations(History(events))) == broken
+
+
 def test_a_record_reads_back_packed_or_with_a_torn_end(tmp_path):
     events = list(good_record().values())
     for name in ("packed.jsonl", "torn.jsonl"):

@@ -32,16 +32,19 @@ def run(arguments, folder, **environment):
 
 RUNS = {
     "real agents": "processes --real-agents --budget=40 --seed=1",
-    "three nodes": "kill_minority pause_minority split deafen shatter kill_all --seed=2",
-    "three disks": "empty_disk forgetful_majority reboot_all_with_old_disk --seed=3",
+    "three nodes": "nodes --seed=2",
+    "three networks": "network --seed=3",
+    "three disks": "disks --seed=4",
     "five nodes": "kill_minority pause_minority split deafen kill_majority --nodes=5 --seed=5",
-    "five disks": "empty_disk forgetful_majority --nodes=5 --seed=6",
-    **({"clocks": "clocks --seed=7"} if FAKETIME else {}),
+    "five disks": "empty_disk forgetful_majority reboot_all_with_old_disk --nodes=5 --seed=6",
+    "clocks": "clocks --seed=7",
 }
 
 
 @pytest.mark.parametrize("arguments", RUNS.values(), ids=RUNS.keys())
 def test_promises_are_kept(arguments, tmp_path):
+    if "clocks" in arguments and not FAKETIME:
+        pytest.skip("needs libfaketime")
     outcome = run(arguments, tmp_path)
     assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {tmp_path}"
 
@@ -57,8 +60,8 @@ def test_promises_are_kept(arguments, tmp_path):
 )
 def test_a_planted_bug_is_caught(bug, promise, tmp_path):
     path = os.pathsep.join(filter(None, [str(HERE / "planted"), os.environ.get("PYTHONPATH")]))
-    outcome = run("split --budget=0", tmp_path, PLANTED_BUG=bug, PYTHONPATH=path)
-    assert outcome.returncode == 1
+    outcome = run("split --endless=10", tmp_path, PLANTED_BUG=bug, PYTHONPATH=path)
+    assert outcome.returncode == 1, outcome.stdout + outcome.stderr
     history = History(read_record(tmp_path / "record"))
     broken = violations(history)
     assert promise in broken, outcome.stdout + outcome.stderr
