@@ -184,3 +184,7 @@ async def test_saving_resumes_in_every_partition_within_five_seconds_of_a_death(
     for campaign in campaigns:
         taken_at = world.store.entries[b"a/%b" % campaign.encode()].revision
         assert world.store.results[campaign][-1]["position"] > max(taken_at, majority_back_at)
+    resumed_at = world.store.revision
+    await asyncio.sleep(5)  # What was in flight is not enough: all must go on saving.
+    assert all(head.revision > resumed_at for head in world.store.select(prefix(b"h/")))
+    assert all(world.store.results[c][-1]["position"] > resumed_at for c in campaigns)
