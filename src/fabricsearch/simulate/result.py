@@ -14,7 +14,7 @@ Rivals = tuple[tuple[float, float, float], ...]
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {"screen": "screen-1", "fine": "fine-1"}
-PROOF = "dd7835f2fc950ac12142d0cf6fe0a520"
+PROOF = "2f8940d30390da6b1f4c7bbbc3fbbf63"
 """What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
 

@@ -30,9 +30,9 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
         "0x1.10cc2e19676d5p-3",
-        "0x1.3a3d57d143c1dp-3",
+        "0x1.3a33cd984a89bp-3",
         "0x1.23db3750fad5ap-3",
-        "0x1.d689331306625p-11",
+        "0x1.e5a0070d84c8ep-11",
     ]
 
 

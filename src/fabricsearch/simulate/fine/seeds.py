@@ -14,7 +14,8 @@ TARGET_ERROR = 0.001
 """Seeds are added until the step time's standard error is below this share of it."""
 FAILURE_ERROR = 0.002
 """The same for the step time with a switch down."""
-FEWEST_SEEDS, FIRST_SEEDS, FIRST_FAILURE_SEEDS, MOST_SEEDS = 3, 24, 8, 512
+FIRST_SEEDS, FIRST_MINOR_SEEDS, FIRST_FAILURE_SEEDS = (3, 24), (2, 8), (3, 8)
+MOST_SEEDS = 512
 _FIRST_WORK, _MORE_WORK, _MORE_FAILURE_WORK = 6_000_000, 150_000_000, 15_000_000
 _WORK_PER_TASK, _RESOURCES_PER_WORK = 30, 10
 _WORTH_REDUCING = 0.1
@@ -31,10 +32,10 @@ class Run:
         self.work += routed.scanned_resources // _RESOURCES_PER_WORK
         """Of one seed."""
 
-    def start(self, most_seeds: int = FIRST_SEEDS) -> "Run":
-        """Cheap runs get many seeds at once, since a few can all miss a rare collision."""
+    def start(self, seeds: tuple[int, int]) -> "Run":
+        """Run the fewest of `seeds`, or if they are cheap the most: a few can miss a collision."""
         if self._routed.hashed_flows:
-            self.add_seeds(min(max(FEWEST_SEEDS, _FIRST_WORK // self.work), most_seeds))
+            self.add_seeds(min(max(seeds[0], _FIRST_WORK // self.work), seeds[1]))
         else:
             self.add_seeds(1)
             del self._routed

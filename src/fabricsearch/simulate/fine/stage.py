@@ -11,7 +11,15 @@ from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.fine.blocks import Blocks, server_blocks
 from fabricsearch.simulate.fine.loads import RoutedFabric, RoutedJob
 from fabricsearch.simulate.fine.plan import step_plan, transfers
-from fabricsearch.simulate.fine.seeds import MOST_SEEDS, Run, failed_s, mean, refine
+from fabricsearch.simulate.fine.seeds import (
+    FIRST_MINOR_SEEDS,
+    FIRST_SEEDS,
+    MOST_SEEDS,
+    Run,
+    failed_s,
+    mean,
+    refine,
+)
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.routing.network import Network
 from fabricsearch.simulate.routing.ports import Ports
@@ -19,6 +27,8 @@ from fabricsearch.simulate.workload.compose import step_time_s
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 
 _AS_BAD = 1.003
+_MINOR_WEIGHT = 0.1
+"""A scattered run with no more than this weight in the step time starts with fewer seeds."""
 
 
 class FineTimes(NamedTuple):
@@ -85,7 +95,12 @@ class FineStage:
 
     def _healthy(self, fabric: RoutedFabric, key: str) -> tuple[list[list[float]], float]:
         """Each job's time under each of its seeds, and the step time's relative error."""
-        runs = [self._run(job, fabric, key).start() for job in range(len(self._jobs))]
+        runs = []
+        for job, weight in enumerate(self._weights):
+            minor = job >= len(self._campaign.workloads) and weight <= _MINOR_WEIGHT
+            runs.append(
+                self._run(job, fabric, key).start(FIRST_MINOR_SEEDS if minor else FIRST_SEEDS)
+            )
         error = refine(runs, self._weights)
         return [run.times_s for run in runs], error
 
