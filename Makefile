@@ -3,9 +3,9 @@ BIN := $(CURDIR)/.venv/bin
 ETCD_DIR := $(CURDIR)/.tools/etcd
 export PATH := $(BIN):$(PATH):$(ETCD_DIR)/usr/bin
 
-# The demo's budget grows with the cores, so that it takes about as long on any machine.
+# The demo's budget grows with the cores. About the first 100 evaluations go to textbook designs.
 CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
-DEMO_EVALUATIONS ?= $(shell expr $(CORES) \* 200)
+DEMO_EVALUATIONS ?= $(shell expr 100 + $(CORES) \* 50)
 
 .PHONY: demo install test lint etcd pins clean
 
