@@ -53,6 +53,9 @@ were not saved, with no worker to score them. 5,000 a second is about what 1,000
 of its time to other tenants), and acknowledgements rose to p99 350-490 ms, though the rate held.
 That has not been traced.
 
+On a shared machine at a load of 55, with 200 finished campaigns of 5,000 results stored and 3,000
+results a second arriving, 500 reads a second of all three kinds had p50 28 ms and p99 120 ms.
+
 ## 4. One breeder
 
 With screens of 100 ms, 400 workers need 4,000 tasks a second from one process, and the search spends

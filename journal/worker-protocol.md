@@ -43,14 +43,15 @@ the error, but let a new team starve an old one for as long.
 
 So it is fair queueing after all, with the floor 2 s of the machine behind whoever is *being served*.
 A debt is then never forgiven, and nothing pins the floor. In the simulation a team with long tasks
-went from 1.33 times its share to within 10% of it. A task is charged when it is asked for, so
+went from 1.33 times its share to within 10% of it, and the team with 40 campaigns got 1.09 (one run). A task is charged when it is asked for, so
 that a burst of asks does not all go to one campaign. Several asks may be out to one breeder: with
 only one, a team's share would be bounded by its breeder's round trip.
 
 A 256-GPU campaign has only 64 tasks in flight, so its time is 80 round trips, and each of its 2 ms
 tasks was waiting behind a pool full of 16,384-GPU ones: 45 s in all (on an overloaded machine). A
 shallower pool would make evaluators take each other's tasks and build their wirings again. Instead a
-task far quicker than the agent's usual one goes to the first free evaluator: 10-14 s.
+task far quicker than the agent's usual one goes to the first free evaluator. On an idle machine
+with 100 ms screens that gave 10-14 s. The overloaded one, with 250 ms screens, still took 39 s.
 
 ## When tasks are scarce
 
