@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fabricsearch.report.text import printable
+from fabricsearch.service.system.files import pretty_json
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -36,13 +37,6 @@ def print_json(value: object) -> None:
     sys.stdout.flush()
     sys.stdout.buffer.write(pretty_json(value))
     sys.stdout.flush()
-
-
-def pretty_json(value: object) -> bytes:
-    """Indented JSON with a final line end."""
-    import msgspec
-
-    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
 
 
 def _plain(text: str) -> str:

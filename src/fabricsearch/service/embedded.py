@@ -10,9 +10,8 @@ import uvloop
 
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import running
-from fabricsearch.service.common.config import from_stdin
+from fabricsearch.service.common.config import EmbeddedConfig, from_stdin
 from fabricsearch.service.common.settings import Settings
-from fabricsearch.service.embedded_config import EmbeddedConfig
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.store.sqlite import SqliteStore
 

@@ -18,16 +18,7 @@ from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Transaction, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently
-
-
-async def until(holds):
-    """Wait for a condition, which may be a coroutine, and return its value."""
-    async with asyncio.timeout(120):
-        while True:
-            found = holds()
-            if found := await found if asyncio.iscoroutine(found) else found:
-                return found
-            await asyncio.sleep(0.05)
+from tests.waiting import eventually
 
 
 class Nodes:
@@ -103,7 +94,7 @@ class Nodes:
             report = await self.report(name)
             return report if report and holds(report) else None
 
-        return await until(reached)
+        return await eventually(reached)
 
     async def serving(self, *names):
         for name in names or self.plan.nodes:

@@ -10,7 +10,7 @@ import pytest
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.etcd_log import segments
 from fabricsearch.store.base import Unavailable
-from tests.service.node.nodes import until
+from tests.waiting import eventually
 
 
 def is_waiting(words):
@@ -101,7 +101,7 @@ async def test_power_is_lost_everywhere_in_the_middle_of_rejoining(cluster, step
     nodes.cut_power("n3")
     await nodes.save()
     nodes.start("n3")
-    await until(lambda: f"step: {step}" in nodes.log("n3"))
+    await eventually(lambda: f"step: {step}" in nodes.log("n3"))
     nodes.cut_power()
     nodes.start()
     await nodes.check()
@@ -133,7 +133,7 @@ async def test_a_running_node_mends_a_dead_member_and_a_wiped_folder(cluster):
     nodes = await cluster()
     (etcd,) = psutil.Process(nodes.processes["n1"].pid).children()
     etcd.kill()
-    await until(lambda: "step: Start" in nodes.log("n1").partition("etcd ended")[2])
+    await eventually(lambda: "step: Start" in nodes.log("n1").partition("etcd ended")[2])
     await nodes.check()
     before = (await nodes.reaches("n2", lambda report: report.serving)).peer_url
     shutil.rmtree(nodes.data("n2"), ignore_errors=True)

@@ -10,8 +10,9 @@ from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
-from tests.service.node.nodes import Nodes, until
+from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently
+from tests.waiting import eventually
 
 
 def spare_address(nodes):
@@ -35,7 +36,7 @@ async def test_a_replaced_node_cannot_come_back(cluster):
     assert await nodes.admin(Admin.replace, "n2", spare_address(nodes)) == "n4"
     nodes.start("n4", "n2")
     removed = nodes.processes.pop("n2")
-    await until(lambda: removed.poll() is not None)
+    await eventually(lambda: removed.poll() is not None)
     assert "was removed from the cluster" in nodes.log("n2")
     await nodes.serving()
     nodes.kill("n1")
@@ -82,7 +83,7 @@ async def test_a_full_store_takes_writes_again_once_something_is_deleted(cluster
             except Unavailable as error:
                 return isinstance(error, StoreFull)
 
-        await until(is_full)
+        await eventually(is_full)
         usage = await patiently(store.usage)
         assert usage.used_bytes > 0.8 * usage.quota_bytes
         await nodes.check()

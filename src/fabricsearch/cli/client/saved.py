@@ -12,10 +12,9 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.errors import Failure
-from fabricsearch.cli.output import pretty_json
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front, Status
-from fabricsearch.service.system.files import atomic_file
+from fabricsearch.service.system.files import atomic_file, pretty_json
 from fabricsearch.simulate.result import STAGES, Result, Stage
 
 if TYPE_CHECKING:

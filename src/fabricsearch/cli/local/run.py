@@ -13,13 +13,13 @@ from fabricsearch.cli.client.saved import STATUS, Saved, write_records
 from fabricsearch.cli.local.folder import FRONT_CSV, LOG, REPORT, STORE, check_same, claim, locked
 from fabricsearch.cli.local.service import LocalService, local_service
 from fabricsearch.cli.outcome import note_lost_scores
-from fabricsearch.cli.output import note, pretty_json
+from fabricsearch.cli.output import note
 from fabricsearch.cli.progress import LiveProgress
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.records import Status
-from fabricsearch.service.system.files import atomic_file, write_atomically
+from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
 _PATIENCE_S = 2

@@ -4,7 +4,6 @@ import contextlib
 import os
 import socket
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -16,9 +15,8 @@ import msgspec
 from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import Failure, Unreachable
 from fabricsearch.service.api.tokens import new_secret
-from fabricsearch.service.common.config import WorkerConfig
-from fabricsearch.service.embedded_config import EmbeddedConfig
-from fabricsearch.service.system.lifetime import die_with
+from fabricsearch.service.common.config import EmbeddedConfig, WorkerConfig
+from fabricsearch.service.system.lifetime import die_with, module_command
 
 T = TypeVar("T")
 
@@ -41,7 +39,7 @@ class LocalService:
         """Start one of the service's modules."""
         with self._log.open("ab") as log:
             child = self._children[module] = subprocess.Popen(
-                [sys.executable, "-P", "-m", f"fabricsearch.service.{module}"],
+                module_command(f"fabricsearch.service.{module}"),
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,

@@ -31,6 +31,18 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
     partitions: int
 
 
+class EmbeddedConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """The one server of a `run`."""
+
+    store: str
+    """Path of the SQLite file."""
+    listener: int
+    """The descriptor of an inherited socket that listens at `url`."""
+    url: str
+    admin_token: str
+    worker_token: str
+
+
 class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """One worker agent. It learns the cluster's identity from the servers."""
 

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from fabricsearch.service.node.files import write_private
+from fabricsearch.service.system.files import write_private
 
 LIFETIME = datetime.timedelta(days=20 * 365)
 CLOCK_SLACK = datetime.timedelta(days=365)

@@ -14,8 +14,7 @@ from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.node.address import Address, etcd_cluster_id, port_count
 from fabricsearch.service.node.bundle import SEED, NodeBundle, Plan, WorkerBundle, founders
-from fabricsearch.service.node.files import write_private
-from fabricsearch.service.system.files import sync
+from fabricsearch.service.system.files import sync, write_private
 
 SIZES = (1, 3, 5)
 WORKER_FOLDER = "worker"

@@ -6,7 +6,6 @@ import random
 import signal
 import socket
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
@@ -20,7 +19,8 @@ from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import Address, port_count, server_offsets
 from fabricsearch.service.node.bundle import DATA, Plan
-from fabricsearch.service.node.files import write_json
+from fabricsearch.service.system.files import pretty_json, write_private
+from fabricsearch.service.system.lifetime import module_command
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.store.base import Unavailable
 
@@ -109,7 +109,7 @@ def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Runni
         nodes = [_node(folder, plan, name, before) for name in plan.nodes]
         agents = _agents(folder, workers, before)
         running = Running(plan.server_urls(), plan.admin_token, nodes, agents)
-        write_json(folder / RUNNING_FILE, running)
+        write_private(folder / RUNNING_FILE, pretty_json(running))
     _wait_for_service(folder, running, timeout_s)
     return running
 
@@ -153,7 +153,7 @@ def _launch(folder: Path, name: str, *arguments: str) -> int:
     _log_path(folder, name).parent.mkdir(exist_ok=True)
     with _log_path(folder, name).open("ab") as log:
         return subprocess.Popen(
-            [sys.executable, "-P", "-m", "fabricsearch", *arguments],
+            module_command("fabricsearch", *arguments),
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,

@@ -9,7 +9,7 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.node.address import ETCD, Address, Member, server_offsets
-from fabricsearch.service.node.files import write_json
+from fabricsearch.service.system.files import pretty_json, write_private
 from fabricsearch.store.etcd_gateway import EtcdConfig
 from fabricsearch.store.tls import Tls
 
@@ -37,7 +37,7 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError(f"{path}: {error}") from error
 
     def save(self, folder: Path) -> None:
-        write_json(folder / self.FILE, self)
+        write_private(folder / self.FILE, pretty_json(self))
 
 
 class Plan(_File, frozen=True, kw_only=True):

@@ -6,7 +6,6 @@ import fcntl
 import logging
 import os
 import subprocess
-import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
@@ -16,7 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.system.lifetime import die_with
+from fabricsearch.service.system.lifetime import die_with, module_command
 
 Config = TypeVar("Config", bound=msgspec.Struct)
 
@@ -73,7 +72,7 @@ async def keep_running(module: str, config: asyncio.Future[Config], lock: int) -
     pause_s = 0.0
     while True:
         began = time.monotonic()
-        child = spawn([sys.executable, "-P", "-m", module], lock, stdin=subprocess.PIPE)
+        child = spawn(module_command(module), lock, stdin=subprocess.PIPE)
         assert child.stdin
         try:
             with contextlib.suppress(BrokenPipeError), child.stdin:

@@ -11,8 +11,7 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.decide import Roster
 from fabricsearch.service.node.etcd_log import LogEnd, read_log_end, segments
-from fabricsearch.service.node.files import write_json, write_private
-from fabricsearch.service.system.files import sync
+from fabricsearch.service.system.files import pretty_json, sync, write_private
 
 MARKS_VARIABLE = "FABRICSEARCH_MARKS"
 """Names another memory-backed folder for marks. Emptying it has the effect of a reboot."""
@@ -154,7 +153,7 @@ class Disk:
         return list(map(_identity, segments(self.etcd)))
 
     def _save(self, record: _Record) -> None:
-        write_json(self._record_path, record)
+        write_private(self._record_path, pretty_json(record))
         self._record = record
 
     def _read_record(self) -> _Record:

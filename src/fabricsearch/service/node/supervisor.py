@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from fabricsearch.service.common.config import ServerConfig
+from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import SUPERVISOR, server_offsets
 from fabricsearch.service.node.member import MemberKeeper
@@ -25,12 +26,12 @@ LOCK_PATIENCE_S = 5.0
 def run_node(site: Site) -> None:
     """Run until SIGTERM or Ctrl-C."""
     etcd_command.check_installed()
-    with children.locked(site.folder, LOCK_PATIENCE_S) as lock:
-        try:
-            with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
-                asyncio.run(_supervise(site, lock))
-        except ExceptionGroup as group:
-            raise group.exceptions[0] from None
+    with (
+        children.locked(site.folder, LOCK_PATIENCE_S) as lock,
+        sole_error(),
+        contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt),
+    ):
+        asyncio.run(_supervise(site, lock))
 
 
 async def _supervise(site: Site, lock: int) -> None:

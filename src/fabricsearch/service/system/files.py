@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
+import msgspec
+
 
 @contextlib.contextmanager
 def atomic_path(path: Path, private: bool = False) -> Iterator[Path]:
@@ -37,10 +39,21 @@ def atomic_file(path: Path, private: bool = False) -> Iterator[IO[bytes]]:
         yield file
 
 
-def write_atomically(path: Path, data: bytes, private: bool = False) -> None:
+def write_atomically(path: Path, data: bytes) -> None:
     """Replace a file's contents in one step."""
-    with atomic_file(path, private) as file:
+    with atomic_file(path) as file:
         file.write(data)
+
+
+def write_private(path: Path, data: bytes) -> None:
+    """The same, for a file that only its owner may read."""
+    with atomic_file(path, private=True) as file:
+        file.write(data)
+
+
+def pretty_json(value: object) -> bytes:
+    """Indented JSON with a final line end."""
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
 
 
 def sync(path: Path) -> None:

@@ -16,6 +16,11 @@ Answer = TypeVar("Answer")
 _PR_SET_PDEATHSIG = 1
 
 
+def module_command(module: str, *arguments: object) -> list[str]:
+    """Runs a module in this Python. No file in the current folder can stand in for an import."""
+    return [sys.executable, "-P", "-m", module, *map(str, arguments)]
+
+
 def die_with(parent: int) -> None:
     """Leave Ctrl-C to the parent, and have Linux kill this process when the parent ends.
 
