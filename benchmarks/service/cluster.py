@@ -15,9 +15,7 @@ import uvloop
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.service.common.config import WorkerConfig
-from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.store.etcd_gateway import EtcdConfig
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -28,13 +26,7 @@ class Cluster:
         self.servers = plan.server_urls()
         self.ca = str(folder / "ca.pem") if plan.tls else None
         self.partitions = plan.partitions
-        self.etcd = EtcdConfig(
-            endpoints=tuple(address.url(ETCD, plan.tls) for address in plan.nodes.values()),
-            cluster_id=plan.etcd_cluster_id,
-            quota_bytes=plan.quota_bytes,
-            folder=str(folder),
-            tls=plan.tls_files(folder),
-        )
+        self.etcd = plan.etcd_config(folder)
         self.admin_token, self._worker_token = plan.admin_token, plan.worker_token
 
     def worker_config(self, evaluators):

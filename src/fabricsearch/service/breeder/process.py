@@ -12,7 +12,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
-from fabricsearch.service.pool.job import LENGTH, frame
+from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.service.system.lifetime import die_with
 
@@ -20,9 +20,9 @@ Message = TypeVar("Message")
 
 
 def _receive(pipe: BinaryIO, kind: type[Message]) -> Message:
-    if not (length := pipe.read(LENGTH.size)):
+    if not (message := read_frame(pipe)):
         sys.exit(0)
-    return msgspec.msgpack.decode(pipe.read(*LENGTH.unpack(length)), type=kind)
+    return msgspec.msgpack.decode(message, type=kind)
 
 
 def _breed(inward: BinaryIO, outward: BinaryIO) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import sys
 from asyncio.subprocess import PIPE, Process
 from collections import deque
 from collections.abc import AsyncIterator
@@ -13,7 +12,8 @@ import msgspec
 import psutil
 
 from fabricsearch.service.breeder.steps import Outcome, Start, Step, Stepper
-from fabricsearch.service.pool.job import LENGTH, frame
+from fabricsearch.service.system.frames import frame, receive_frame
+from fabricsearch.service.system.lifetime import module_command
 
 _SPARES = 2
 _STOPPED_LOOKS = 3
@@ -47,8 +47,8 @@ class BreederProcesses:
 
 
 async def _spawn() -> Process:
-    arguments = ("-P", "-m", "fabricsearch.service.breeder.process", str(os.getpid()))
-    return await asyncio.create_subprocess_exec(sys.executable, *arguments, stdin=PIPE, stdout=PIPE)
+    command = module_command("fabricsearch.service.breeder.process", os.getpid())
+    return await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE)
 
 
 async def _kill_if_stopped(process: Process) -> None:
@@ -64,8 +64,7 @@ async def _kill_if_stopped(process: Process) -> None:
 async def _step(process: Process, step: Step) -> Outcome:
     assert process.stdin and process.stdout
     process.stdin.write(frame(step))
-    (length,) = LENGTH.unpack(await process.stdout.readexactly(LENGTH.size))
-    return _OUTCOME.decode(await process.stdout.readexactly(length))
+    return _OUTCOME.decode(await receive_frame(process.stdout))
 
 
 async def _end(process: Process) -> None:

@@ -11,7 +11,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
-from fabricsearch.service.pool.job import LENGTH, Engine, Job, frame
+from fabricsearch.service.pool.job import Engine, Job
+from fabricsearch.service.system.frames import frame, read_frame
 
 KEPT_WIRINGS = 4
 """Wirings that wait for their claims. One that has been let go is built again."""
@@ -23,8 +24,8 @@ def serve(connection: socket.socket, engine: Engine) -> None:
     built: dict[int, Candidate] = {}
     decoder = msgspec.msgpack.Decoder(Job)
     with connection.makefile("rb") as incoming:
-        while header := incoming.read(LENGTH.size):
-            job = decoder.decode(incoming.read(LENGTH.unpack(header)[0]))
+        while message := read_frame(incoming):
+            job = decoder.decode(message)
             connection.sendall(frame(_attempt(job, engine, built)))
 
 

@@ -11,7 +11,9 @@ from typing import Any
 
 import msgspec
 
-from fabricsearch.service.pool.job import FORK, LENGTH, Ending
+from fabricsearch.service.pool.job import FORK, Ending
+from fabricsearch.service.system.frames import LENGTH
+from fabricsearch.service.system.lifetime import module_command
 
 _EXIT_S = 1
 _TEMPLATE = "fabricsearch.service.pool.template"
@@ -85,7 +87,7 @@ class Forker:
         with theirs:
             arguments = [self._engine, theirs.fileno(), os.getpid(), self.memory_limit_bytes]
             self._template = subprocess.Popen(
-                [sys.executable, "-P", "-m", _TEMPLATE, *map(str, arguments)],
+                module_command(_TEMPLATE, *arguments),
                 pass_fds=[theirs.fileno()],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,

@@ -1,9 +1,7 @@
 """What passes between the pool and its own processes, over local sockets."""
 
-import struct
 from typing import TYPE_CHECKING, Literal, Protocol
 
-import msgspec
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
@@ -14,8 +12,6 @@ if TYPE_CHECKING:
 
 Step = Literal["key"] | Stage
 
-LENGTH = struct.Struct("<I")
-"""Goes before each message, which is MessagePack."""
 FORK = 0
 """A request to the template is this, sent with the socket to serve, or a process to end."""
 
@@ -53,9 +49,3 @@ class Engine(Protocol):
 
     def score(self, job: Job, candidate: "Candidate", stage: Stage) -> Result:
         """The wiring's result. Raises InputError if it breaks a limit."""
-
-
-def frame(message: object) -> bytes:
-    """A message with its length before it."""
-    body = msgspec.msgpack.encode(message)
-    return LENGTH.pack(len(body)) + body

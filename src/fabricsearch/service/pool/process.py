@@ -9,7 +9,8 @@ import psutil
 from fabricsearch.service.pool.blame import own_fault
 from fabricsearch.service.pool.events import Crashed, Event, Interrupted
 from fabricsearch.service.pool.forker import Child, Forker
-from fabricsearch.service.pool.job import LENGTH, Job, frame
+from fabricsearch.service.pool.job import Job
+from fabricsearch.service.system.frames import frame, receive_frame
 
 STALLED_CHECKS = 30
 """Checks in a row that find an evaluator stopped or asleep before it is replaced. Counting checks
@@ -50,8 +51,7 @@ class EvaluatorProcess:
             if self._writer.is_closing():
                 raise ConnectionResetError
             self._writer.write(frame(job))
-            [size] = LENGTH.unpack(await self._reader.readexactly(LENGTH.size))
-            event = _DECODER.decode(await self._reader.readexactly(size))
+            event = _DECODER.decode(await receive_frame(self._reader))
         except (asyncio.IncompleteReadError, ConnectionError):
             return await self._explain_death(job)
         finally:

@@ -16,7 +16,8 @@ from pathlib import Path
 from typing import NoReturn, cast
 
 from fabricsearch.service.pool.evaluator import serve
-from fabricsearch.service.pool.job import FORK, LENGTH, Ending, Engine, frame
+from fabricsearch.service.pool.job import FORK, Ending, Engine
+from fabricsearch.service.system.frames import LENGTH, frame
 from fabricsearch.service.system.lifetime import die_with
 
 _NICENESS = 5
