@@ -182,7 +182,7 @@ def stays_removed(history: History) -> Iterator[str]:
 
 
 def complete(history: History) -> Iterator[str]:
-    """`done` means that the budget is saved and the screen's front re-checked, and it is final."""
+    """`done` means that the budget is saved and the screen's front re-checked. An end is final."""
     last = {status.campaign: status for status in _last_statuses(history)}
     for extended in history.all(Extended):
         if last[extended.campaign].budget < extended.budget:
@@ -190,19 +190,21 @@ def complete(history: History) -> Iterator[str]:
     for status in {(s.campaign, s.final_position): s for s in history.all(Status)}.values():
         if status.state == "failed":
             yield str(status)
-        if status.state != "done":
+        if status.state not in ("done", "cancelled"):
             continue
         log = history.logs[status.campaign]
         rows = log.between(0, status.final_position or 0)
+        late = [row for row in log.rows[len(rows) :] if row.source != "user"]
+        if late and status.budget == last[status.campaign].budget:
+            yield f"{status}, but then came {late[0]}"
+        if status.state == "cancelled":
+            continue
         if status.stopped_because != "exhausted" and _spent(rows) < status.budget:
             yield f"{status}, with only {_spent(rows)} saved"
         rechecked = {row.key for row in rows if row.stage == "fine"}
         for member in non_dominated(row for row in rows if row.stage == "screen"):
             if member.key not in rechecked:
                 yield f"{status}, but {member} was not re-checked"
-        late = [row for row in log.rows[len(rows) :] if row.source != "user"]
-        if late and status.budget == last[status.campaign].budget:
-            yield f"{status}, but then came {late[0]}"
 
 
 def refuses(history: History) -> Iterator[str]:

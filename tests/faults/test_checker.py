@@ -73,6 +73,7 @@ def test_the_good_record_passes():
         ("one_campaign", "listing", {"names": {}}),
         ("complete", "status", {"budget": 4}),
         ("complete", "status", {"final_position": 7}),
+        ("complete", "status", {"state": "cancelled", "final_position": 7}),
         ("complete", "log", {"rows": ROWS[:4]}),
         ("complete", "log", {"rows": [*ROWS, replace(WORSE, key="late", position=11)]}),
         ("refuses", "refusal", {"status": 500}),
