@@ -51,7 +51,11 @@ async def _end(cluster, options):
 
 
 async def _load(cluster):
-    names = ("fabricsearch_results_saved", "fabricsearch_takeovers", "process_cpu_seconds_total")
+    names = (
+        "fabricsearch_results_saved_total",
+        "fabricsearch_takeovers_total",
+        "process_cpu_seconds_total",
+    )
     async with cluster.api() as api:
         loads = {name: [await api.metric(url, name) for url in cluster.servers] for name in names}
         used_bytes = await api.metric(None, "fabricsearch_store_used_bytes")

@@ -11,34 +11,45 @@ import uvloop
 
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import running
-from fabricsearch.service.common.config import ServerConfig, from_stdin
+from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.system.json_logs import configure_logging
+from fabricsearch.store.base import Store
 from fabricsearch.store.etcd import EtcdStore
+from fabricsearch.store.tls import Tls
 
 
-async def _serve(config: ServerConfig) -> None:
+async def serve_until_told(
+    store: Store,
+    settings: Settings,
+    config: ServerConfig | EmbeddedConfig,
+    listener: socket.socket,
+    tls: Tls | None = None,
+) -> None:
+    """Serve until SIGTERM, and then close the store."""
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
-    settings = Settings(
-        cluster=config.cluster, name=config.name, url=config.url, partitions=config.partitions
-    )
-    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
-    listener = socket.create_server((config.listen_host, config.listen_port), family=family)
     async with contextlib.AsyncExitStack() as stack:
-        store = EtcdStore(config.etcd)
         stack.push_async_callback(store.close)
         server = await stack.enter_async_context(running(store, settings))
-        api = serve_api(
+        async with serve_api(
             server,
             store,
             admin_token=config.admin_token,
             worker_token=config.worker_token,
             listener=listener,
-            tls=config.tls,
-        )
-        await stack.enter_async_context(api)
-        await stop.wait()
+            tls=tls,
+        ):
+            await stop.wait()
+
+
+async def _serve(config: ServerConfig) -> None:
+    settings = Settings(
+        cluster=config.cluster, name=config.name, url=config.url, partitions=config.partitions
+    )
+    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
+    listener = socket.create_server((config.listen_host, config.listen_port), family=family)
+    await serve_until_told(EtcdStore(config.etcd), settings, config, listener, config.tls)
 
 
 def main() -> None:

@@ -180,6 +180,8 @@ def test_metrics_and_logs_parse_and_give_nothing_away(service, http, folder):
     metrics = http("GET", "/metrics").text
     names = {family.name for family in text_string_to_metric_families(metrics)}
     assert {"fabricsearch_http_request_seconds", "fabricsearch_store_used_bytes"} <= names
+    assert "# TYPE fabricsearch_results_saved_total counter" in http("GET", "/metrics").text
+    assert "# TYPE fabricsearch_workers_connected gauge" in http("GET", "/metrics").text
     assert name not in metrics
     assert "secretive" not in metrics
     log = (folder / "service.log").read_text()

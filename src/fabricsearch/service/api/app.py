@@ -21,6 +21,7 @@ from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
 from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.web.routes import add_pages
+from fabricsearch.service.wire.protocol import PATH
 from fabricsearch.store.base import Span, Store, Unavailable
 from fabricsearch.store.tls import Tls
 
@@ -45,7 +46,7 @@ async def serve_api(
         token_hash(admin_token): Grant("admin", ADMIN_TEAM),
         token_hash(worker_token): Grant("worker", "workers"),
     }
-    metrics = Metrics(lambda: server.counters)
+    metrics = Metrics(server.counters)
     offload = Offload(_OFFLOAD_PROCESSES)
     offload.warm(campaign_routes.__name__)
     relay = Relay(server.home_of, tls.client_context() if tls else None)
@@ -55,7 +56,7 @@ async def serve_api(
     app.on_response_prepare.append(_add_headers)
     for operation in OPERATIONS:
         app.router.add_route(operation.method, operation.path, operation.handle)
-    app.router.add_get("/internal/worker", server.hub.serve)
+    app.router.add_get(PATH, server.hub.serve)
     add_pages(app)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
     await runner.setup()

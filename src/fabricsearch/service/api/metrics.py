@@ -2,26 +2,29 @@
 
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import GaugeMetricFamily, Metric, UnknownMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from fabricsearch.service.api.call import GRANT
 from fabricsearch.service.api.middleware import route_of
+from fabricsearch.service.common.settings import Counters
 from fabricsearch.store.base import Usage
+
+_PRESENT_VALUES = ("partitions_owned", "campaigns_owned", "workers_connected")
 
 _log = logging.getLogger(__name__)
 
 
 class Metrics(Collector):
-    """One server's metrics. `counters` gives the service's own, as a struct of numbers."""
+    """One server's metrics."""
 
-    def __init__(self, counters: Callable[[], msgspec.Struct]) -> None:
+    def __init__(self, counters: Counters) -> None:
         self._counters = counters
         self._usage: Usage | None = None
         self._registry = CollectorRegistry()
@@ -61,8 +64,9 @@ class Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         """The figures that are read at each scrape."""
-        for name, value in msgspec.structs.asdict(self._counters()).items():
-            yield UnknownMetricFamily(f"fabricsearch_{name}", name.replace("_", " "), value)
+        for name, value in msgspec.structs.asdict(self._counters).items():
+            family = GaugeMetricFamily if name in _PRESENT_VALUES else CounterMetricFamily
+            yield family(f"fabricsearch_{name}", name.replace("_", " "), value)
         store = {"up": self._usage is not None, **(self._usage._asdict() if self._usage else {})}
         for name, value in store.items():
             yield GaugeMetricFamily(f"fabricsearch_store_{name}", name.replace("_", " "), value)
