@@ -13,6 +13,7 @@ import moocore
 import numpy as np
 
 from benchmarks.search.record import Run, load_runs, reference_front
+from benchmarks.search.suite import SUITE
 from fabricsearch.search.front import Points, as_points
 from fabricsearch.search.match import CLOSE_MATCH, matched, matched_share
 
@@ -86,7 +87,9 @@ def _print_races(pool: Pool, ours: list[Run]) -> None:
     print()
     if len(pool.textbook):
         slowest = max(map(pool.evaluations_to_textbook, ours))
-        print(f"- All {len(pool.textbook)} textbook builds matched after {slowest:,} evaluations.")
+        missed = max((~matched(run.front(), pool.textbook)).sum() for run in ours)
+        outcome = f"{missed} never matched" if missed else f"all matched after {slowest:,}"
+        print(f"- {len(pool.textbook)} textbook builds: {outcome}.")
     for rival in ("pymoo-raw", "pymoo-genome", "random"):
         if runs := pool.runs.get(rival):
             share, spent = median(map(pool.share, runs)), median(run.evaluations for run in runs)
@@ -129,7 +132,8 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--plot", type=Path)
     options = parser.parse_args()
-    pools = {name: Pool(runs) for name, runs in load_runs(options.folder).items()}
+    runs = load_runs(options.folder)
+    pools = {name: Pool(runs[name]) for name in SUITE if name in runs}
     for name, pool in pools.items():
         print_pool(name, pool)
     if options.plot:

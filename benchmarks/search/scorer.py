@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from filelock import FileLock
 from msgspec import Struct
 
 import fabricsearch
@@ -64,10 +65,11 @@ class Scorer:
         folder = cache_root() / "benchmark-scores"
         folder.mkdir(parents=True, exist_ok=True)
         self._cache = sqlite3.connect(folder / f"{model_digest(campaign)}.sqlite", timeout=600)
-        self._cache.executescript(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF;"
-            "CREATE TABLE IF NOT EXISTS scores (task BLOB PRIMARY KEY, score BLOB) WITHOUT ROWID"
-        )
+        with FileLock(folder / "lock"):  # Changing the journal mode does not wait for a busy file.
+            self._cache.executescript(
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF;"
+                "CREATE TABLE IF NOT EXISTS scores (task PRIMARY KEY, score) WITHOUT ROWID"
+            )
         self._unwritten: list[tuple[bytes, bytes]] = []
         self.cores = cores
         _start(campaign)

@@ -5,8 +5,8 @@ from fabricsearch.report import terminal
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import points
 from fabricsearch.report.progress import progress_line
-from fabricsearch.search.trust import trust_of
 from tests.report import samples
+from tests.search.world import trust_of
 
 
 def shown(view, width=160):

@@ -1,8 +1,8 @@
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
 from fabricsearch.search.family import family_of
-from fabricsearch.search.trust import SETTLED_EVALUATIONS, TrustTracker, trust_of
-from tests.search.world import scored
+from fabricsearch.search.trust import SETTLED_EVALUATIONS, TrustTracker
+from tests.search.world import scored, trust_of
 
 
 def test_a_front_that_improved_in_the_last_quarter_is_moving():

@@ -7,6 +7,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 GENOME = Genome((Attached(400, 8),))
@@ -47,6 +48,13 @@ def scored(key, cost, step_time_s, resilience, stage="screen", **fields):
         resilience=resilience,
         **{"design": GENOME, **fields},
     )
+
+
+def trust_of(results):
+    tracker = TrustTracker()
+    for result in results:
+        tracker.add(result)
+    return tracker.trust()
 
 
 class World:

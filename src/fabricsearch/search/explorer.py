@@ -110,11 +110,6 @@ class Explorer:
         return replace(self._trust.trust(), too_slow=self._refusals["effort"])
 
     @property
-    def in_flight(self) -> int:
-        """Screens that were handed out and have not ended."""
-        return len(self._screening)
-
-    @property
     def rechecks_pending(self) -> int:
         """Re-checks that are queued or running."""
         return self._rechecks.pending

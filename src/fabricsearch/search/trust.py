@@ -1,7 +1,6 @@
 """Gather the evidence for whether to trust a front or to search longer."""
 
 from collections import Counter, deque
-from collections.abc import Iterable
 
 from fabricsearch.search.evidence import Family, Trust
 from fabricsearch.search.family import family_of
@@ -55,11 +54,3 @@ class TrustTracker:
             verdict="moving" if share < SETTLED_SHARE else "settled" if enough else "too_short",
             families=sorted(families, key=lambda f: (-f.on_front, -f.tried, f.name)),
         )
-
-
-def trust_of(results: Iterable[Result]) -> Trust:
-    """The evidence in a campaign's results, given in position order."""
-    tracker = TrustTracker()
-    for result in results:
-        tracker.add(result)
-    return tracker.trust()
