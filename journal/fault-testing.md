@@ -67,3 +67,26 @@ usually dominated anyway.
   starts and replays the log. Timing only the partitions would have shown every target as met.
 
 Fourteen storms of twenty overlapping faults, on idle machines, broke no promise.
+
+## A second reading
+
+The harness, and three tests that had been replaced after they failed, were read again by a model that
+had written none of them.
+
+| Replaced | As strict? |
+| --- | --- |
+| The planted bugs' demand for `resumes` | Yes, for its purpose. The false alarm that it guarded against needs a missing final log, which the test now rules out directly. |
+| The load without textbook designs | Yes. No wait, limit or check changed, and more distinct keys are saved. |
+| The simulated takeover, "a commit from every partition between 4.4 and 5 s" | The old test was wrong: in three seeds of six, a partition or a campaign was idle in that window while results were saved at the full rate, as workers caught up on the others. But the new one would pass a partition that saved once and stuck, so it now demands that all go on saving. |
+| CI's selection of faults | No. It had dropped eight faults to save time, among them the only calls-only partition. They are back, for about 100 s of a process's time. |
+
+The harness itself takes under a tenth of a run's processor time: etcd takes 40%, the servers 30%, the
+supervisors 11% and breeders' start-up 8%. The waste was elsewhere. With `PYTHONDONTWRITEBYTECODE` set and
+packages installed uncompiled, each of hundreds of processes compiled its libraries again, which
+up to tripled the cost of an import.
+
+Archiving was the promise most worth adding, since it is the one command that drops results. The
+download before it serves as the campaign's final log, so a result that is acknowledged and then
+archived unseen breaks `durable` with no new check. Readers keep evaluating meanwhile, and the
+service did answer "has results after position N" in those races. A campaign is deleted only if all of
+its submissions were answered: one that arrives after the deletion rightly makes a new campaign.
