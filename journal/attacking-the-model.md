@@ -57,13 +57,13 @@ searches of 100,000 that started from the textbook, with 20 members and 3 or 4 r
 | `examples/16k.yaml`, in full | 16,384 | 0 | 0.6 | 20 | 0 |
 
 Every member fits its racks and its ports, pro rata, and every cable spans its two racks, by a check that
-shares no code with the floor plan. None beats a floor worked out by hand from its FLOPs and ports.
+shares no code with the floor plan. None beats a floor worked out from its FLOPs and ports.
 The 0.007 is hash noise: on the two members that showed it, other seeds move one failure's time by up
 to 1.6%. Under ECMP at this size, differences in resilience below 0.01 mean little.
 
-Two members were worked in full by hand.
+Two members were worked in full from first principles.
 
-| Member | By hand | Fine stage |
+| Member | From first principles | Fine stage |
 | --- | --- | --- |
 | GPT-3 on eight rails of 400G | 2.118 s with no fabric, + 5.59 GB x 30/16 at 50 GB/s = 2.328 s, before pipeline sends | 2.334 s |
 | Llama 70B on four switches of 200G | 3.359 s + 4.54 GB x 62/32 at 25 GB/s = 3.711 s; with a relay carrying two GPUs, 4.063 s | 3.717 s and 4.075 s |
@@ -122,5 +122,5 @@ No rule wins everywhere, and the final scores come from the fine stage. The pric
 ## Shapes
 
 Seventeen shapes went through `check`, both stages, the exports and a short `run`, with every textbook
-design that fits. None broke. The stages differ by up to 5.5% on them, most where expert groups straddle
+design that fits. None broke. (24,576 GPUs was run only before the two mends.) The stages differ by up to 5.5% on them, most where expert groups straddle
 servers. The laws in `tests/attack/test_laws.py` hold in both stages.

@@ -8,7 +8,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
 from tests.fabric.campaigns import cable_list, renamed
-from validation.attack.by_hand import least_step_s
+from validation.attack.first_principles import least_step_s
 from validation.screen.cases import random_case
 
 pytestmark = [pytest.mark.parametrize("stage", STAGES), pytest.mark.parametrize("seed", range(12))]

@@ -24,8 +24,8 @@ from fabricsearch.search.match import matches
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.scores import over_workloads
-from validation.attack.by_hand import check_installation, least_step_s, overfull_share
 from validation.attack.campaigns import write_unseeded
+from validation.attack.first_principles import check_installation, least_step_s, overfull_share
 from validation.fine.cases import network_and_ports
 
 

@@ -15,7 +15,7 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.installation import install
-from validation.attack.by_hand import check_installation, least_step_s
+from validation.attack.first_principles import check_installation, least_step_s
 
 FORMATS = "bom", "cables", "graphml", "dot", "netbox", "simai"
 SCORES = "key", "cost", "step_time_s", "resilience", "workloads"
