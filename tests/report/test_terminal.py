@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 from rich.console import Console
 
 from fabricsearch.report import terminal
@@ -57,3 +58,11 @@ def test_a_status_says_whether_to_search_on_and_raises_alarms():
     assert trust.advice() in text
     assert trust.families[0].name in text
     assert "ALARM: 1 repeat disagreed" in text
+
+
+@pytest.mark.parametrize("ending", ["budget", "exhausted"])
+def test_wirings_that_were_too_slow_to_score_are_never_passed_over_in_silence(ending):
+    trust = replace(trust_of([samples.result(1, 100, 1.0, 0.5, stage="screen")]), too_slow=1234)
+    text = shown(terminal.status_view(samples.status(search=trust, stopped_because=ending)), 400)
+    assert "1,234" in text
+    assert "too slow to score" in text

@@ -3,6 +3,7 @@
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.records import Front, Status
+from fabricsearch.search.evidence import Trust
 
 FAMILIES_SHOWN = 10
 
@@ -76,9 +77,8 @@ def trust_section(status: Status) -> Section:
     trust = status.search
     if trust is None or not trust.evaluations:
         return Section(title, status_notes(status))
-    exhausted = status.stopped_because == "exhausted"
     sentences = [
-        "A longer search would add nothing." if exhausted else trust.advice(),
+        _exhausted(trust) if status.stopped_because == "exhausted" else trust.advice(),
         f"{trust.new_members:,} of the {text.count(trust.front_size, 'wiring')} on the screen's "
         f"front came in the last quarter. The first three quarters already matched "
         f"{trust.matched_share:.1%} of that front within 1% of cost and 0.5% of step time, and "
@@ -92,3 +92,8 @@ def trust_section(status: Status) -> Section:
         rows.append((others, sum(f.tried for f in rest), sum(f.on_front for f in rest)))
     cells = [[name, f"{tried:,}", f"{on_front:,}"] for name, tried, on_front in rows]
     return Section(title, sentences, Table(["Family", "Screened", "On the screen's front"], cells))
+
+
+def _exhausted(trust: Trust) -> str:
+    skipped = f" It left out at least {text.count(trust.too_slow, 'wiring')} as too slow to score."
+    return "A longer search would add nothing." + (skipped if trust.too_slow else "")

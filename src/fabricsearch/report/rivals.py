@@ -42,7 +42,9 @@ def textbook_section(marked: list[Point], front: list[Point]) -> Section:
         "Against the textbook designs",
         [
             "Each family's fastest build (the cheapest, among ties), and the cheapest wiring that "
-            "is at least as fast and as resilient."
+            "is at least as fast and as resilient.",
+            "A search leaves out builds whose failures would take too long to simulate, such as "
+            "large ZCubes of over two ports a GPU. The score command adds any build.",
         ],
         Table([*COLUMNS[:5], "Beaten by", "Cost change"], rows, words=(0, 1, 5)),
     )
