@@ -44,7 +44,7 @@ def textbook_section(marked: list[Point], front: list[Point]) -> Section:
             "Each family's fastest build (the cheapest, among ties), and the cheapest wiring that "
             "is at least as fast and as resilient.",
             "A search leaves out builds whose failures would take too long to simulate, such as "
-            "large ZCubes of over two ports a GPU. The score command adds any build.",
+            "large ZCubes of over two ports a GPU. The evaluate command scores any build.",
         ],
         Table([*COLUMNS[:5], "Beaten by", "Cost change"], rows, words=(0, 1, 5)),
     )
