@@ -71,3 +71,19 @@ Giving up after a run of repeats would miss rare genomes in a tiny space, and en
 waste a large one. So chance and enumeration take turns: 60 tries, then 400 steps of the odometer. A
 space is exhausted when the odometer ends, or after 500 such turns find nothing, which happens only when
 limits rule out nearly everything.
+
+## What the final benchmark left open
+
+All three unseeded 16,384-GPU runs matched over 99% of the reference front and all three missed ZCube,
+which is on it. A share of points hides the loss of one good design as hypervolume does, only less. A
+draw is a crossed pair of tiers with a bundle about once in 400, and almost never with the right sizes.
+Letting a second attached tier cross the first half the time, and leaving 30% of sketches unperturbed,
+raised that to once in 34. It was not kept, because there was no time to show that fronts gain from it.
+It is the first thing to try next, with a mutation that moves a crossing stride along with its group.
+
+Against the paper's encoding the aim was its final share in a fiftieth of its evaluations. That was met
+on two campaigns of five. At 1,024 GPUs raw search reaches 62%, which would need 380 evaluations, and our
+first few hundred proposals are random draws. Seeding with the textbook is the quick start that users get.
+
+A race in creating the score cache's file killed one run on five of the benchmark's machines, which is
+why `256` has four seeds. Other campaigns got two more seeds afterwards; no finished run was left out.

@@ -38,5 +38,5 @@ class Trust(Struct, frozen=True, kw_only=True):
             "moving": f"{moved}: it is still moving, so extend the search.",
             "too_short": f"{moved}, but {self.evaluations:,} evaluations are too few to tell.",
         }[self.verdict]
-        skipped = f" Wirings that were too slow to score: {self.too_slow:,}."
+        skipped = f" Wirings that were too slow to score: at least {self.too_slow:,}."
         return verdict + skipped * bool(self.too_slow)
