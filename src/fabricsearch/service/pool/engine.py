@@ -4,6 +4,7 @@ import importlib
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.service.pool.job import Job, Step
 from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.simulate import proof
@@ -13,6 +14,8 @@ from fabricsearch.simulate.result import Result, Stage
 _CPU_LIMITS_S: dict[Step, float] = {"key": 120, "screen": 120, "fine": 900}
 _USUAL_SIZE = 2 * 16_384
 """The limits above hold up to this many GPUs, summed over workloads, and grow beyond it."""
+_GENOME_KEY_LIMIT_S = 10
+"""For 16,384 GPUs. BLISS can take exponential time, and one such genome holds its campaign open."""
 _CACHED_SIZE = 50 * _USUAL_SIZE
 _CACHED_CAMPAIGNS = 64
 
@@ -28,7 +31,10 @@ def prove() -> None:
 
 def cpu_limit_s(job: Job) -> float:
     """Hundreds of times what a step usually takes, so that only a true hang reaches it."""
-    return _CPU_LIMITS_S[job.step] * max(1, _size(_evaluator(job)) / _USUAL_SIZE)
+    evaluator = _evaluator(job)
+    if job.step == "key" and isinstance(job.design, Genome):
+        return _GENOME_KEY_LIMIT_S * max(1, evaluator.campaign.cluster.gpus / 16_384)
+    return _CPU_LIMITS_S[job.step] * max(1, _size(evaluator) / _USUAL_SIZE)
 
 
 def build(job: Job) -> Candidate:
