@@ -26,18 +26,25 @@ from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from validation.screen.twin import TOLERANCE
 
 
+def unfolded_paces(screen):
+    """Like `screen.pace`, but scattered traffic is routed on every rail."""
+
+    @cache
+    def pace(load):
+        if load.shuffled:
+            load = copy(load)
+            load.shuffled = False
+        return screen.pace(load)
+
+    return pace
+
+
 def plain_scores(campaign, graph, packed, scattered):
     """For each workload: its packed, scattered and worst failed step times."""
     cluster, (forwarding, cut_off) = campaign.cluster, connectivity(graph, campaign)
     switches = np.arange(graph.switches, dtype=np.int32)
     screen = Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster, switches)
-
-    @cache
-    def unfolded_pace(load):
-        load = copy(load)
-        load.shuffled = False
-        return screen.pace(load)
-
+    unfolded_pace = unfolded_paces(screen)
     for job, shuffled in zip(packed, scattered, strict=True):
         job, failure_s = job.on(screen.pace), None
         if not cut_off.any():

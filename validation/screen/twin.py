@@ -15,8 +15,10 @@ from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from validation.screen.cases import random_case
 from validation.screen.naive import naive_paces
 
-TOLERANCE = 1e-6
-"""Rounding can move a load across the edge of one of the cells of the expected maximum."""
+TOLERANCE = 1e-7
+ON_CELL_EDGES = {522: 3e-7}
+"""Seeds with a tolerance of their own. All their loads lie on the edges of the expected maximum's
+cells, so rounding decides which two share a cell. See journal/screen-checks.md."""
 
 
 def differences(case):
@@ -77,10 +79,10 @@ def main():
         for seed, (gaps, features) in zip(seeds, pool.map(_check, seeds), strict=True):
             largest |= Counter(gaps)
             seen.update([*features, *gaps])
-            if max(gaps.values()) > TOLERANCE:
+            if max(gaps.values()) > ON_CELL_EDGES.get(seed, TOLERANCE):
                 wrong += 1
                 print(f"seed {seed} differs: {gaps}", flush=True)
-    print(f"{len(seeds) - wrong} of {len(seeds)} wirings agree within {TOLERANCE:g}")
+    print(f"{len(seeds) - wrong} of {len(seeds)} wirings agree within their tolerance")
     print("wirings with each feature:", dict(seen))
     print("largest relative differences:", dict(largest))
     raise SystemExit(wrong > 0)
