@@ -57,6 +57,23 @@ which came within a factor of four of the clock on 36 wirings, and mostly within
 at first extrapolated from four failures. On a three-port ZCube all four were cheap ones (32 s expected,
 160 s true), and on real machines it hung a campaign for 370 s. The count is now kept batch by batch.
 
+### Sampling, measured
+
+`python -m experiments.sampled_failures.compare CAMPAIGN --evaluations N` fails a few random switches
+of each tier, on the candidates of an exact search, so none was bred to fool it. Times are of the
+failures alone. "Missed" means that some workload's worst step came out over 1% too short.
+
+| Switches a tier | 1,024 GPUs, N = 500: ms | Missed, of 446 | Most | 16,384 GPUs, N = 400: ms | Missed, of 340 | Most |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1.3 | 177 | 31% | 14 | 327 | 48% |
+| 4 | 1.8 | 46 | 23% | 22 | 266 | 43% |
+| 16 | 3.7 | 6 | 7% | 65 | 90 | 13% |
+| All, with the screen's short cuts | 4.6 | 0 | | 42 | 0 | |
+
+At 16,384 GPUs a sample of 16 is slower than the exact method, and wrong on a quarter of the wirings.
+The sample uses no symmetry or bound, and the wirings that the search dropped as slow are left out:
+only there would it save much.
+
 ## Left to do
 
 Failures are still 40% of the mean, mostly on wirings whose rings across planes break the rails'
