@@ -1,6 +1,6 @@
 """Time one campaign through `fabricsearch run`: wall time, core-seconds and peak memory.
 
-python -m benchmarks.campaign [examples/16k.yaml] [--evaluations 20000] [--workers N]
+python -m benchmarks.campaign [examples/16k.yaml] [--evaluations 5000] [--workers N]
 """
 
 import argparse
@@ -66,7 +66,7 @@ def measure(campaign: Path, options: list[str]) -> dict[str, object]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("campaign", type=Path, nargs="?", default=Path("examples/16k.yaml"))
-    parser.add_argument("--evaluations", default="20000")
+    parser.add_argument("--evaluations", default="5000")
     arguments, run_options = parser.parse_known_args()
     measure(Path("examples/256.yaml"), ["--evaluations", "20"])  # Compiles the kernels.
     options = ["--evaluations", arguments.evaluations, *run_options]
