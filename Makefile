@@ -2,6 +2,8 @@ PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 ETCD_DIR := $(CURDIR)/.tools/etcd
 export PATH := $(BIN):$(PATH):$(ETCD_DIR)/usr/bin
+# Packages are installed without bytecode, so Python must keep what it compiles on first import.
+unexport PYTHONDONTWRITEBYTECODE
 
 # The demo's budget grows with the cores. About the first 100 evaluations go to textbook designs.
 CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
