@@ -12,6 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.space import Scope, Space
 from fabricsearch.fabric.space.values import nearest
+from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.variation import Variation
 from tests.search.world import small_campaign
@@ -74,6 +75,13 @@ def test_the_space_holds_every_textbook_wiring(campaign):
 def test_enumeration_misses_nothing_that_is_drawn_or_bred():
     space = Space(small_campaign(gpus=16, ports=8), Scope(2, tiers=2, dimensions=0, bundles=1))
     assert set(genomes(space, 500)) <= set(space.everything())
+
+
+def test_random_draws_reach_tiers_that_cross_at_full_size():
+    campaign = load_campaign(EXAMPLES / "16k.yaml")
+    zcubes = {build.genome for build in textbook_builds(campaign, "zcube")}
+    space, random = Space(campaign), Random(1)
+    assert any(space.draw(random) in zcubes for _ in range(30_000))
 
 
 def test_nearest_goes_by_ratio():

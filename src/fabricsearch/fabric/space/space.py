@@ -58,30 +58,42 @@ class Space:
 
     def draw(self, random: Random) -> Genome | None:
         """A random legal genome, or None after a dead end. Simple structures come most often."""
-        attached = 1
-        while attached < self._max_attached and random.random() < 0.35:
-            attached += 1
+        # Crossing tiers work only if many genes agree, and are slow to screen if they don't. So
+        # such a sketch is snapped as it is, and there are few enough of them to try them all.
+        crossed = random.random() < 0.2
+        wish = self._sketch(random, crossed)
+        if not self.allows(wish):
+            return None
+        # Without side links, several networks seldom join all servers unless one does so alone.
+        plain = not wish.bundles and not any(tier.dimensions for tier in wish.tiers)
+        spanning = len(wish.tiers) - 1 if plain and random.random() < 0.8 else None
+        return self._settle(wish, nearest if crossed else at_random(random), spanning)
+
+    def _sketch(self, random: Random, crossed: bool) -> Genome:
+        scope, chance = self._scope, random.random
         gbps = random.choice(self._legal.nic_speeds(()))
-        tiers = [self._likely_attached(gbps, random) for _ in range(attached)]
-        while len(tiers) < self._scope.tiers and random.random() < 0.8 / (
-            len(tiers) - attached + 1
-        ):
-            parent = len(tiers) - 1 if random.random() < 0.7 else random.randrange(len(tiers))
+        roots = [self._likely_attached(gbps, random)]
+        while len(roots) < self._max_attached and chance() < 0.35:
+            last = roots[-1] = replace(roots[-1], copies=1)
+            crossing = replace(last, stride=last.group * last.stride)
+            roots.append(crossing if crossed else self._likely_attached(gbps, random))
+        attached = len(roots)
+        # Tiers that cross each other can be joined directly, and have less need of one above.
+        rising = 0.3 if crossed and attached > 1 else 0.8
+        tiers: list[Attached | Upper] = [*roots]
+        while len(tiers) < scope.tiers and chance() < rising / (len(tiers) - attached + 1):
+            parent = len(tiers) - 1 if chance() < 0.7 else random.randrange(len(tiers))
             tiers.append(blank_upper(parent))
-        for _ in range(self._scope.dimensions):
-            if random.random() < (0.7 if len(tiers) == 1 else 0.1):
+        for _ in range(scope.dimensions):
+            if chance() < (0.7 if len(tiers) == 1 else 0.1):
                 index = random.randrange(len(tiers))
                 tiers[index] = with_dimension(tiers[index], random.choice(DIMENSION_KINDS))
         bundles = [
-            blank_bundle(lower, upper)
+            replace(blank_bundle(lower, upper), gbps=gbps)
             for lower, upper in combinations(range(len(tiers)), 2)
-            if random.random() < (0.6 / (attached - 1) if upper < attached else 0.06)
+            if chance() < (0.6 / (attached - 1) if upper < attached else 0.06)
         ]
-        wish = Genome(tuple(tiers), tuple(bundles[: self._scope.bundles]))
-        # Without side links, several networks seldom join all servers unless one does so alone.
-        plain = not bundles and not any(tier.dimensions for tier in tiers)
-        spanning = len(tiers) - 1 if plain and random.random() < 0.8 else None
-        return self._settle(wish, at_random(random), spanning) if self.allows(wish) else None
+        return Genome(tuple(tiers), tuple(bundles[: scope.bundles]))
 
     def bulk(self, genome: Genome) -> float:
         """Its switches over those of a three-tier Clos of the largest switch, on the same ports."""
@@ -123,10 +135,10 @@ class Space:
             and len(wish.bundles) <= self._scope.bundles
         )
 
-    def _likely_attached(self, gbps: int, random: Random) -> Attached | Upper:
-        """A wish for some share of some switch's ports, on some of the server's rails."""
-        models = [model for model in self._campaign.hardware.switches if gbps in model.ports]
-        group = random.choice(models).ports[gbps] * random.choice(_GPU_EIGHTHS) // 8
+    def _likely_attached(self, gbps: int, random: Random) -> Attached:
+        """A wish for a share of some switch's ports, more often a large one's, on some rails."""
+        radixes = [model.ports.get(gbps, 0) for model in self._campaign.hardware.switches]
+        group = random.choices(radixes, weights=radixes)[0] * random.choice(_GPU_EIGHTHS) // 8
         stride = random.choice(divisors(self._campaign.cluster.gpus_per_server))
         return Attached(gbps, group, random.choice((1, 2, MOST)), stride)
 
