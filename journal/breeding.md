@@ -77,9 +77,14 @@ limits rule out nearly everything.
 All three unseeded 16,384-GPU runs matched over 99% of the reference front and all three missed ZCube,
 which is on it. A share of points hides the loss of one good design as hypervolume does, only less. A
 draw is a crossed pair of tiers with a bundle about once in 400, and almost never with the right sizes.
-Letting a second attached tier cross the first half the time, and leaving 30% of sketches unperturbed,
-raised that to once in 34. It was not kept, because there was no time to show that fronts gain from it.
-It is the first thing to try next, with a mutation that moves a crossing stride along with its group.
+
+Crossing tiers have no slope to climb, so the mend is in the draws. Perturbing crossed sketches at
+random, like any other, reached ZCube within 1,150 draws for 36 of 40 seeds, but made an endless supply
+of thin cubes, which are the slowest wirings to screen. Snapping them unperturbed leaves a finite set:
+40 of 40 seeds, and a mean draw of 0.20 core-seconds against 0.13 (200 draws each), or about 4% of a
+campaign. Two seeds each at 256 and 1,024 GPUs stayed within the earlier seeds' range at 10,000
+evaluations. This prior was written with ZCube in view, so finding ZCube no longer shows that the search
+would find another family as narrow.
 
 Against the paper's encoding the aim was its final share in a fiftieth of its evaluations. That was met
 on two campaigns of five. At 1,024 GPUs raw search reaches 62%, which would need 380 evaluations, and our
