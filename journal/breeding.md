@@ -80,10 +80,13 @@ draw is a crossed pair of tiers with a bundle about once in 400, and almost neve
 
 Crossing tiers have no slope to climb, so the mend is in the draws. Perturbing crossed sketches at
 random, like any other, reached ZCube within 1,150 draws for 36 of 40 seeds, but made an endless supply
-of thin cubes, which are the slowest wirings to screen. Snapping them unperturbed leaves a finite set:
-40 of 40 seeds, and a mean draw of 0.20 core-seconds against 0.13 (200 draws each), or about 4% of a
-campaign. Two seeds each at 256 and 1,024 GPUs stayed within the earlier seeds' range at 10,000
-evaluations. This prior was written with ZCube in view, so finding ZCube no longer shows that the search
+of thin cubes, which are the slowest wirings to screen. Snapping them unperturbed looked cheap in
+a sample of 200 draws (0.20 core-seconds each against 0.13), and short runs at 256 and 1,024 GPUs stayed
+within the earlier seeds' range. That sample misled: it was spread over 10,000 draws, and the cubes all
+come in the first thousand. A real run stalled five cores for over two minutes on about 90 of them, at 4
+to over 12 s each. So a crossed sketch must now just span the cluster, which leaves about ten, and is
+drawn only when the textbook is off. Of 40 seeds, 39 reach ZCube within 1,100 draws.
+This prior was written with ZCube in view, so finding ZCube no longer shows that the search
 would find another family as narrow.
 
 Against the paper's encoding the aim was its final share in a fiftieth of its evaluations. That was met

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.campaign.model import Search
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
@@ -79,6 +80,7 @@ def test_enumeration_misses_nothing_that_is_drawn_or_bred():
 
 def test_random_draws_reach_tiers_that_cross_at_full_size():
     campaign = load_campaign(EXAMPLES / "16k.yaml")
+    campaign = campaign.model_copy(update={"search": Search(start_from_known=False)})
     zcubes = {build.genome for build in textbook_builds(campaign, "zcube")}
     space, random = Space(campaign), Random(1)
     assert any(space.draw(random) in zcubes for _ in range(30_000))

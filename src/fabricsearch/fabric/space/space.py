@@ -58,16 +58,22 @@ class Space:
 
     def draw(self, random: Random) -> Genome | None:
         """A random legal genome, or None after a dead end. Simple structures come most often."""
-        # Crossing tiers work only if many genes agree, and are slow to screen if they don't. So
-        # such a sketch is snapped as it is, and there are few enough of them to try them all.
-        crossed = random.random() < 0.2
+        # Crossing tiers work only if many genes agree, so such a sketch is snapped as it is. They
+        # are slow to screen, and needless if the textbook supplies cubes to breed from.
+        crossed = not self._campaign.search.start_from_known and random.random() < 0.2
         wish = self._sketch(random, crossed)
-        if not self.allows(wish):
+        if not self.allows(wish) or (crossed and not self._is_cube(wish)):
             return None
         # Without side links, several networks seldom join all servers unless one does so alone.
         plain = not wish.bundles and not any(tier.dimensions for tier in wish.tiers)
         spanning = len(wish.tiers) - 1 if plain and random.random() < 0.8 else None
         return self._settle(wish, nearest if crossed else at_random(random), spanning)
+
+    def _is_cube(self, wish: Genome) -> bool:
+        """Whether its tiers are all attached, and the last one's groups just span the cluster."""
+        last = wish.tiers[-1]
+        plain = not any(tier.dimensions for tier in wish.tiers)
+        return plain and isinstance(last, Attached) and last.stride * last.group // self.gpus == 1
 
     def _sketch(self, random: Random, crossed: bool) -> Genome:
         scope, chance = self._scope, random.random
