@@ -1,5 +1,9 @@
+import signal
 import subprocess
 import sys
+
+# A shell's background job ignores Ctrl-C, and so would the children that some tests interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_configure(config):
