@@ -90,3 +90,33 @@ download before it serves as the campaign's final log, so a result that is ackno
 archived unseen breaks `durable` with no new check. Readers keep evaluating meanwhile, and the
 service did answer "has results after position N" in those races. A campaign is deleted only if all of
 its submissions were answered: one that arrives after the deletion rightly makes a new campaign.
+
+### Starvation
+
+Pinned to two cores, two clusters side by side stalled: they saved in bursts, and a restarted server
+failed its health check for 120 s. Nothing was lost. Most refusals were timeouts of the store's probe,
+which allows as little as 0.13 s for a new TLS connection and drops it when it is late, so the guess was
+a storm of handshakes that fed itself. Each row ran on three otherwise idle machines, for about 90 s:
+
+| On two cores | Faults endured by a five-node cluster | Results saved |
+| --- | --- | --- |
+| Two clusters | 0 or 1 | 138 to 864 |
+| The same, with a whole deadline for a probe after 2.5 s of failures | 0 or 1 | 177 to 800 |
+| The same, with one shared probe a member, which outlives its callers | 0 or 1 | 250 to 1,831 |
+| The same, with both | 0 or 1 | 227 to 1,075 |
+| One cluster | 3 to 5 | 4,923 to 6,003 |
+
+Neither change mended it, so the store stayed as it was, and the tests now take turns where they would
+have under two cores each. Their limits and loads are unchanged. The cause is not settled: half of the
+processor time gave a tenth of the results, so some retry does feed itself, and that is worth finding.
+
+### Total power loss
+
+On separate machines the last campaign took 16.1 and 18.5 s to save again. The logs showed servers that
+were started only once etcd had a leader, campaigns left for seconds to a late server that still
+believed their dead owner alive, and second breeders that started cold. Now servers start beside etcd,
+anyone may take a campaign that stays vacant, and two breeders are kept ready. With eleven times the
+evaluators and larger fabrics it took 17.0 and 16.6 s, so the target of 15 s is still missed. The first
+save came at 7 s and not 9. The rest was not traced.
+
+The 12% that worker kills seemed to add came from an overloaded machine: on an idle one it was 0% and -2%.
