@@ -3,6 +3,7 @@
 import asyncio
 import json
 from functools import partial
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -11,6 +12,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.reader.index import Index
 from fabricsearch.service.wire.protocol import Tasks
 from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, Usage, prefix
@@ -273,3 +276,23 @@ def test_a_damaged_or_missing_batch_is_an_error_and_is_never_skipped(harm):
             await api_of(world).front(None, campaign, "screen")
 
     scenario()
+
+
+@simulated()
+async def test_a_lookup_that_an_archiving_overtakes_does_not_deny_the_result(world):
+    campaign = await world.submit(campaign_named("overtaken", 200))
+    await asyncio.sleep(1.5)
+    saved = [result for result in world.store.results[campaign] if result["stage"] == "screen"]
+    front = {member["key"] for member in checks.naive_front(saved)}
+    key = next(r["key"] for r in saved if r["key"] not in front and r["source"] == "search")
+    find_known = Index.find_known
+
+    async def overtaken(index, wanted):
+        if index._hashes:
+            await world.finished(campaign)
+            upto = world.store.revision
+            await world.call(lambda api: api.archive(None, campaign, upto))
+        return await find_known(index, wanted)
+
+    with patch.object(Index, "find_known", overtaken), pytest.raises(Archived):
+        await world.call(lambda api: api.lookup(None, campaign, "screen", key))

@@ -156,9 +156,13 @@ class Readers:
             if found := await find_in_store(self._store, view.campaign, wanted):
                 return found
             await view.refresh()  # It may have been archived or deleted meanwhile.
+        if not view.control.repacked:
+            if found := await self._index(campaign).find(wanted):
+                return found
+            await view.refresh()  # Here too, its batch may have gone since the index saw it.
         if view.control.archived:
             raise Archived(view.campaign)
-        return None if view.control.repacked else await self._index(view.campaign).find(wanted)
+        return None
 
     async def _tally_upto(self, view: View, upto: int) -> Tally:
         tally = Tally.empty(view.header.partitions)
