@@ -91,12 +91,17 @@ archived unseen breaks `durable` with no new check. Readers keep evaluating mean
 service did answer "has results after position N" in those races. A campaign is deleted only if all of
 its submissions were answered: one that arrives after the deletion rightly makes a new campaign.
 
+It found a wrong answer, in two of three runs of five nodes on two cores, and in none on faster
+machines. A server that was recovering from a partition took 5 s over a lookup, the campaign was archived
+meanwhile, and the server answered 404 for a saved result. One of its two ways to search checked again
+for an archiving after a miss, and the other did not. Now both do, and a simulated test forces the race.
+
 ### Starvation
 
 Pinned to two cores, two clusters side by side stalled: they saved in bursts, and a restarted server
 failed its health check for 120 s. Nothing was lost. Most refusals were timeouts of the store's probe,
 which allows as little as 0.13 s for a new TLS connection and drops it when it is late, so the guess was
-a storm of handshakes that fed itself. Each row ran on three otherwise idle machines, for about 90 s:
+a storm of handshakes that fed itself. Each row ran on three otherwise idle machines, and was read after about 90 s:
 
 | On two cores | Faults endured by a five-node cluster | Results saved |
 | --- | --- | --- |
