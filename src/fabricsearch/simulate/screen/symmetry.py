@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.fabric.space.values import divisors
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, group_by
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.keys import Keys, join_orbits, mix, number_keys, plus, row_keys
@@ -34,9 +35,9 @@ _STILL = Rotation(1, 0, 0)
 def rotations_of(pattern: Pattern, stages: Stages, gpus_per_server: int) -> list[Rotation]:
     """The rotations that leave a pattern and its stages as they are."""
     servers = len(stages.masks)
-    turns = [Rotation(1, 0, turn) for turn in _divisors(gpus_per_server)[:-1]]
+    turns = [Rotation(1, 0, turn) for turn in divisors(gpus_per_server)[:-1]]
     steps = [
-        Rotation(block, step, 0) for block in _divisors(servers) for step in _divisors(block)[:-1]
+        Rotation(block, step, 0) for block in divisors(servers) for step in divisors(block)[:-1]
     ]
     kind = number_keys(row_keys(stages.masks))[0]
     steps = [
@@ -44,10 +45,6 @@ def rotations_of(pattern: Pattern, stages: Stages, gpus_per_server: int) -> list
     ]
     original = _pattern_key(pattern, gpus_per_server, _STILL)
     return [r for r in turns + steps if _pattern_key(pattern, gpus_per_server, r) == original]
-
-
-def _divisors(number: int) -> list[int]:
-    return [divisor for divisor in range(1, number + 1) if number % divisor == 0]
 
 
 class Symmetries:
