@@ -141,6 +141,16 @@ def test_hashing_costs_time_and_more_flows_cost_less():
     assert step_s("spray", 1) == step_s("spray", 16) < step_s("ecmp", 16) < step_s("ecmp", 1)
 
 
+@pytest.mark.parametrize("design", [TOP_OF_RACK, RAILS, UNEVEN])
+def test_a_best_case_is_exact_but_for_a_resilience_that_is_never_too_low(design):
+    evaluator = Evaluator(campaign_of({"gpus": 64}, MOE))
+    candidate = evaluator.prepare(design)
+    result = evaluator.score(candidate, "screen")
+    cost, step_s, resilience = evaluator.best_case(candidate)
+    assert (cost, step_s) == (result.cost, result.step_time_s)
+    assert resilience == pytest.approx(result.resilience * (result.failure_slowdown or 1))
+
+
 def test_a_slow_wiring_is_given_up_only_if_even_its_best_case_is_beaten(monkeypatch):
     campaign = campaign_of({"gpus": 64}, MOE)
     exact = scored(campaign, UNEVEN)

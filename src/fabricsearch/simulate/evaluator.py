@@ -17,7 +17,7 @@ from fabricsearch.simulate.effort import check_effort
 from fabricsearch.simulate.explanation import Explanation, LinksDown, Stress
 from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.parts import Spread
-from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
+from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Scores, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.scores import mean_step_s, over_workloads
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
@@ -88,6 +88,18 @@ class Evaluator:
             design=candidate.design,
             needs=bill.needs,
         )
+
+    def best_case(self, candidate: Candidate) -> Scores:
+        """Its cost, its screen's step time and a resilience that it cannot exceed.
+
+        No failure is simulated.
+        """
+        campaign, graph = self.campaign, candidate.wiring.graph
+        screen, cut_off, jobs = self._open(graph)
+        scores = self._scores(screen, jobs, self._scattered_s(screen), [])
+        healthy = min(1.0, self._ideal_s / over_workloads(campaign, (s.packed_s for s in scores)))
+        resilience = -int(cut_off.max()) / graph.gpus if cut_off.any() else healthy
+        return candidate.bill.cost, mean_step_s(campaign, scores), resilience
 
     def explain(self, candidate: Candidate) -> Explanation:
         """The breakdown of the candidate's screen scores."""

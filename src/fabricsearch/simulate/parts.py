@@ -10,7 +10,8 @@ Outcome = TypeVar("Outcome")
 class Spread(Protocol):
     """Does what `map` does, but may run parts ahead of time in forked copies of the process.
 
-    So a part must return plain data, and nothing may rely on what else it changes.
+    So a part must return plain data, and nothing may rely on what else it changes. A lone part
+    always runs in the caller's process, and only shows that the score is getting on.
     """
 
     def __call__(

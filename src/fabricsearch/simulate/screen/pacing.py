@@ -66,7 +66,7 @@ class Pacer:
                     keep(batch, found)
                 break
             batch, left = left[:size], left[size:]
-            keep(batch, fail(batch))
+            keep(batch, *self._spread(fail, [batch]))
             done_s = sum(screen.work_s.values()) - before_s
             self._spent_s = earlier_s + done_s
             each_s = max(done_s, _NO_WORK_S) / (len(nodes) - len(left))
