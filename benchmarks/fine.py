@@ -1,28 +1,39 @@
-"""Time the fine stage on one core, with all its seeds and failures.
+"""Time re-checks on one core each, on frozen wirings, so that two commits meet the same ones.
 
-python -m benchmarks.fine examples/16k.yaml                  # its textbook designs
-python -m benchmarks.fine examples/16k.yaml --run FOLDER     # what a run re-checked
-python -m benchmarks.fine examples/16k.yaml --scale 8        # 131,072 GPUs
+python -m benchmarks.fine --processes 4                            # all ten teams, and 16k.yaml
+python -m benchmarks.fine benchmarks/teams/05-tenants.yaml --skip 20 --most 5
+python -m benchmarks.fine examples/16k.yaml --textbook --scale 8   # 131,072 GPUs
 
-Run it twice for the memory figure: a process that compiles the kernels is larger.
+A campaign's wirings were drawn at random from the screen's front of a real search, which is what a
+campaign re-checks. --record draws them again, from a file of that front's results. The digest
+covers every bit of every result. Run it twice for the memory figure: compiling kernels takes more.
 """
 
 import argparse
+import gzip
+import hashlib
 import random
 import resource
 import statistics
 import time
+from functools import partial
+from multiprocessing import Pool
 from pathlib import Path
 
 import msgspec
 from ruamel.yaml import YAML
 
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.proof import prove
-from validation.fine.cases import rechecked
+from fabricsearch.simulate.proof import proof_digest
+from fabricsearch.simulate.result import Result
+
+HERE = Path(__file__).parent
+CAMPAIGNS = [*sorted(HERE.glob("teams/*.yaml")), HERE.parent / "examples" / "16k.yaml"]
+KEPT = 60
 
 
 def scaled_campaign(path, scale):
@@ -34,40 +45,76 @@ def scaled_campaign(path, scale):
     return parse_campaign(msgspec.json.encode(document))
 
 
-def designs(campaign, run):
-    if not run:
-        return list(dict.fromkeys(build.genome for build in textbook_builds(campaign)))
-    return [result.design for result in rechecked(run)]
+def file_of(path):
+    return HERE / "fronts" / f"{path.stem}.jsonl.gz"
+
+
+def record(path, front):
+    results = msgspec.json.Decoder(Result).decode_lines(front.read_bytes())
+    drawn = random.Random(0).sample(results, min(KEPT, len(results)))
+    lines = msgspec.json.Encoder().encode_lines([result.design for result in drawn])
+    file_of(path).write_bytes(gzip.compress(lines, mtime=0))
+
+
+def frozen_designs(path):
+    return msgspec.json.Decoder(Design).decode_lines(gzip.decompress(file_of(path).read_bytes()))
+
+
+def textbook_designs(campaign):
+    designs = list(dict.fromkeys(build.genome for build in textbook_builds(campaign)))
+    random.Random(0).shuffle(designs)
+    return designs
+
+
+def recheck(options, path):
+    """A line of the table, and the campaign's CPU time and digest."""
+    campaign = scaled_campaign(path, options.scale)
+    designs = textbook_designs(campaign) if options.textbook else frozen_designs(path)
+    evaluator, digest, times_s = Evaluator(campaign), hashlib.sha256(), []
+    for design in designs[options.skip :]:
+        start_s = time.process_time()
+        try:
+            result = evaluator.score(evaluator.prepare(design), "fine")
+        except Unbuildable:
+            continue
+        times_s.append(time.process_time() - start_s)
+        digest.update(msgspec.json.encode(result))
+        peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
+        if options.each:
+            so_far = f"{peak_mb} MB and {digest.hexdigest()[:8]} so far"
+            print(f"{path.stem} {result.key[:8]}: {times_s[-1]:.2f} s, {so_far}", flush=True)
+        if len(times_s) == options.most:
+            break
+    line = (
+        f"{path.stem}: {len(times_s)} wirings, mean {statistics.fmean(times_s):.2f} s, "
+        f"longest {max(times_s):.2f} s, peak {peak_mb} MB, digest {digest.hexdigest()[:8]}"
+    )
+    return line, sum(times_s), digest.digest()
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("campaign", type=Path)
-    parser.add_argument("--run", type=Path)
-    parser.add_argument("--scale", type=int, default=1)
-    parser.add_argument("--most", type=int, default=30, help="wirings to draw")
-    options = parser.parse_args()
-    campaign = scaled_campaign(options.campaign, options.scale)
-    evaluator, waiting = Evaluator(campaign), designs(campaign, options.run)
-    random.Random(0).shuffle(waiting)
-    prove()
-    times_s, errors = [], []
-    while waiting and len(times_s) < options.most:
-        try:
-            candidate = evaluator.prepare(waiting.pop())
-        except Unbuildable:
-            continue
-        start_s = time.process_time()
-        result = evaluator.score(candidate, "fine")
-        times_s.append(time.process_time() - start_s)
-        errors.append(result.step_time_error_s / result.step_time_s)
-        peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
-        print(f"{result.switches} switches: {times_s[-1]:.2f} s, {peak_mb} MB so far", flush=True)
-    print(
-        f"{len(times_s)} wirings: mean {statistics.fmean(times_s):.2f} s, "
-        f"median {statistics.median(times_s):.2f} s, most {max(times_s):.2f} s, peak {peak_mb} MB, "
-        f"largest error {max(errors):.2%}"
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    parser.add_argument("campaigns", type=Path, nargs="*", default=CAMPAIGNS)
+    parser.add_argument("--most", type=int, default=10, help="wirings of each campaign")
+    parser.add_argument("--skip", type=int, default=0, help="wirings to pass over first")
+    parser.add_argument("--textbook", action="store_true", help="its textbook builds instead")
+    parser.add_argument("--scale", type=int, default=1)
+    parser.add_argument("--each", action="store_true", help="print a line for each wiring")
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--record", type=Path, metavar="FRONT.jsonl")
+    options = parser.parse_args()
+    if options.record:
+        (path,) = options.campaigns
+        record(path, options.record)
+        return
+    proof_digest()
+    with Pool(options.processes, maxtasksperchild=1) as pool:
+        rows = pool.map(partial(recheck, options), options.campaigns, 1)
+    lines, times_s, digests = zip(*rows, strict=True)
+    digest = hashlib.sha256(b"".join(digests)).hexdigest()[:8]
+    print(*lines, f"in all: {sum(times_s):.1f} s, digest {digest}", sep="\n")
 
 
 if __name__ == "__main__":
