@@ -6,10 +6,10 @@ import pytest
 
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.fine import loads as loads_module
+from fabricsearch.simulate.fine.contention import Loads, contention_of
 from fabricsearch.simulate.fine.events import simulate
 from fabricsearch.simulate.fine.paths import Bundles, hash_flows, shortest_paths, spray_flows
 from fabricsearch.simulate.fine.plan import ALL_TO_ALL, COMPUTE, SEND_FORWARD, Plan
-from fabricsearch.simulate.fine.sharing import Loads, start_sharing
 from fabricsearch.simulate.fine.timing import CLOSE_STEP
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import distances, switch_network
@@ -61,7 +61,7 @@ def test_rates_change_as_transfers_start_and_end():
 def test_each_transfer_alone_takes_exactly_as_long_as_flow_by_flow(seed):
     case = random_case(seed)[1]
     loads = case.routed.loads(case.seed)
-    alone_s = start_sharing(loads)[0].alone_s
+    alone_s = contention_of(loads).alone_s
     for transfer in np.flatnonzero(alone_s)[seed % 3 :: 3]:
         exact_s = twin_s(case.only(transfer))
         paced_s, replayed_s, _ = case.timing()
@@ -83,7 +83,7 @@ def test_whole_steps_stay_close_to_the_twin():
 def test_sharing_never_beats_the_longest_path_through_lone_transfers(seed):
     case = random_case(seed)[1]
     loads = case.routed.loads(case.seed)
-    by_kind = start_sharing(loads)[0].alone_s.reshape(-1, case.workload.parallel.pp)
+    by_kind = contention_of(loads).alone_s.reshape(-1, case.workload.parallel.pp)
     rounds_s = sum(r.steps * s for r, s in zip(case.job.all_reduce, by_kind[3:], strict=True))
     assert case.fine_s() >= step_time_s(case.job, rounds_s, *by_kind[:3]) * (1 - 1e-9)
 

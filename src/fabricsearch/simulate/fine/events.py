@@ -6,18 +6,16 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.jit import kernel
+from fabricsearch.simulate.fine.contention import Contention, Loads, contention_of, peak_loads
 from fabricsearch.simulate.fine.plan import COMPUTE, START, Plan
 from fabricsearch.simulate.fine.sharing import (
     EXACT,
-    Contention,
-    Loads,
     Memory,
+    empty_memory,
     is_known,
     learn,
     make_exact,
-    peak_loads,
     slot_of,
-    start_sharing,
     toggled,
 )
 from fabricsearch.simulate.workload.costs import Floats
@@ -42,15 +40,17 @@ class Scouted(NamedTuple):
 
 def simulate(plan: Plan, loads: Loads, least_s: float, checking: float = CHECKING) -> float:
     """The time at which the last task ends. `least_s` is the step's time with no fabric."""
-    return _run(plan, loads.latency_s, *start_sharing(loads), least_s, checking)[0]
+    contention = contention_of(loads)
+    return _run(plan, loads.latency_s, contention, empty_memory(contention), least_s, checking)[0]
 
 
 def scout(plan: Plan, loads: Loads, least_s: float) -> Scouted:
     """Simulate, and keep what a replay needs to know."""
-    contention, memory = start_sharing(loads)
+    contention = contention_of(loads)
+    memory = empty_memory(contention)
     bound_s = _run(plan, np.zeros_like(loads.latency_s), contention, memory, least_s, 0.0)[0]
     paced_s, crowd = _run(plan, loads.latency_s, contention, memory, least_s, CHECKING)
-    return Scouted(paced_s, bound_s, crowd, peak_loads(loads, contention))
+    return Scouted(paced_s, bound_s, crowd, peak_loads(loads, contention, memory.peak))
 
 
 @kernel
@@ -79,14 +79,14 @@ def _run(
     while timers or sending:
         if key != recalled:
             slot, recalled = slot_of(memory, key), key
-            if not is_known(contention, memory, slot, key):
+            if not is_known(memory, slot, key):
                 learn(contention, memory, active[:sending], key)
         next_s = timers[0][0] if timers else np.inf
         for place in range(sending):
             next_s = min(next_s, now_s + left_s[active[place]] / paces[slot, active[place]])
         earned = checking * (next_s - now_s) / max(least_s, next_s)
         if memory.watched[slot] != EXACT and credit + earned > 0:
-            credit -= make_exact(contention, active[:sending], paces[slot])
+            credit -= make_exact(contention, memory, active[:sending], paces[slot])
             memory.watched[slot] = EXACT
             continue
 

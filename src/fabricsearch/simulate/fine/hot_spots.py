@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.fine.sharing import Loads
+from fabricsearch.simulate.fine.contention import Loads
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.keys import Keys, mix, number_keys

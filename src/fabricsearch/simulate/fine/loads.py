@@ -13,6 +13,7 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Routing
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.fine.blocks import Blocks
+from fabricsearch.simulate.fine.contention import Loads
 from fabricsearch.simulate.fine.ends import HOST_IN, HOST_OUT, PORT_IN, PORT_OUT, EndRouter
 from fabricsearch.simulate.fine.paths import (
     Bundles,
@@ -21,7 +22,6 @@ from fabricsearch.simulate.fine.paths import (
     shortest_paths,
     spray_flows,
 )
-from fabricsearch.simulate.fine.sharing import Loads
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, distances
 from fabricsearch.simulate.routing.ports import Ports, host_gbps

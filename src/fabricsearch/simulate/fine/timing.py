@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.simulate.fine.classes import Flows, hot_flows
+from fabricsearch.simulate.fine.contention import Loads
 from fabricsearch.simulate.fine.events import TOGETHER, Scouted, scout, simulate
 from fabricsearch.simulate.fine.hot_spots import HotSpotFinder
 from fabricsearch.simulate.fine.lengths import Lengths
@@ -14,7 +15,6 @@ from fabricsearch.simulate.fine.loads import RoutedJob
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan
 from fabricsearch.simulate.fine.pools import refined_pools
 from fabricsearch.simulate.fine.replay import replay
-from fabricsearch.simulate.fine.sharing import Loads
 from fabricsearch.simulate.workload.costs import Floats
 
 CLOSE_STEP, CLOSE_EXPOSED = 0.001, 0.01
