@@ -83,7 +83,7 @@ async def test_only_a_candidate_that_itself_fails_is_set_aside_and_it_is_shown(w
     status = await world.finished(campaign)
     failed = [r for r in await checks.all_results(world, campaign) if r["outcome"] == "failed"]
     assert status.failed == len(failed) > 0
-    assert {result["reason"] for result in failed} == {"it killed its evaluator"}
+    assert {result["reason"] for result in failed} == {"it killed its evaluator", "it hung"}
     await checks.check_front(world, campaign, "screen")
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.service.pool import crew
+from fabricsearch.service.pool import crew, evaluator
 from fabricsearch.simulate.result import Result
 
 
@@ -17,12 +17,15 @@ class FaultyEngine:
     def __init__(self, spread):
         self.spread = spread
         crew.ALONE_S = crew.WORK_A_HELPER_S = 0
+        evaluator._SLOW_PROOF_S = 0.2
 
     def prove(self):
         if os.environ.get("FAULTY_PROOF") == "wrong":
             raise ValueError("the digest differs")
         if os.environ.get("FAULTY_PROOF") == "crash":
             os._exit(9)
+        if (later := Path(os.environ.get("FAULTY_LATER", ""))).is_file():
+            act(later.read_text())
 
     def cpu_limit_s(self, job):
         return 0.3 if {"spin", "steady"} & {*job.design.csv.split()} else 60
@@ -31,6 +34,9 @@ class FaultyEngine:
         if job.design.csv == "unbuildable":
             raise Unbuildable("max_cost", "too dear")
         return SimpleNamespace(wiring=SimpleNamespace(key=f"key-{job.task}"), built_by=os.getpid())
+
+    def best_case(self, job, candidate):
+        return 1.0, 2.0, 0.5
 
     def score(self, job, candidate, stage):
         """Each line is a part. The result names the builder, and the process that did each."""

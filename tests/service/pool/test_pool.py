@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored
+from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored, Stalled
 from fabricsearch.service.pool.forker import ProofFailed
 from fabricsearch.service.pool.pool import EvaluatorPool
 from tests.waiting import ended, eventually
@@ -22,9 +22,12 @@ MEMORY_LIMIT_BYTES = 400 * 2**20
 class Driver:
     def __init__(self, processes):
         self.events = asyncio.Queue()
+        self.stalls = []
         self.pool = EvaluatorPool(
             processes,
-            self.events.put_nowait,
+            lambda e: (
+                self.stalls.append(e) if isinstance(e, Stalled) else self.events.put_nowait(e)
+            ),
             engine=ENGINE,
             memory_limit_bytes=MEMORY_LIMIT_BYTES,
             check_interval_s=0.02,
@@ -76,6 +79,18 @@ async def test_a_task_that_breaks_its_evaluator_is_blamed_and_the_pool_goes_on(s
         assert isinstance(event, Crashed), action
         assert reason in event.reason
         assert isinstance(await driver.outcome("fine"), Scored)
+    assert len(driver.stalls) == 2  # The two hangs were suspected first.
+
+
+@pytest.mark.parametrize(("fault", "why"), [("segfault", "SIGSEGV"), ("work 0.3", "too slow")])
+async def test_a_machine_that_has_gone_bad_blames_no_task(start, tmp_path, monkeypatch, fault, why):
+    monkeypatch.setenv("FAULTY_LATER", str(tmp_path / "fault"))
+    driver = await start()
+    (tmp_path / "fault").write_text(fault)
+    await driver.begin("segfault")
+    with pytest.raises(ProofFailed, match=why):
+        await driver.pool.failure()
+    assert driver.events.empty()
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
@@ -96,6 +111,13 @@ async def test_a_task_that_keeps_ending_parts_may_outlast_the_limit(start):
     event = await (await start()).outcome("steady\n" * 6)
     assert isinstance(event, Scored)
     assert len(set(event.result.reason.split())) == 1
+
+
+async def test_helpers_that_stall_end_but_are_trusted_once_such_a_part_has_ended(start):
+    driver = await start(2)
+    built_by, first, *later = (await driver.outcome("steady\n" * 3)).result.reason.split()
+    assert first == built_by and built_by not in later
+    assert len(driver.stalls) == 1
 
 
 async def test_parts_go_to_as_many_helpers_as_cores_and_their_time_is_counted(start):
@@ -169,6 +191,15 @@ async def test_rivals_reach_the_evaluator_which_may_refuse_to_score(start, rival
     driver.pool.score(7, "screen", rivals)
     event = await driver.events.get()
     assert (type(event), event.limit, event.problem) == (Refused, "beaten", repr(rivals))
+
+
+async def test_a_task_that_is_asked_for_its_best_case_is_put_off_with_it(start):
+    driver = await start()
+    driver.pool.key(7, b"{}", CableList(csv="spin"))
+    await driver.events.get()
+    driver.pool.score(7, "best_case", ())
+    event = await driver.events.get()
+    assert (type(event), event.limit, event.best_case) == (Refused, "effort", (1, 2, 0.5))
 
 
 async def test_every_task_ends_once_and_a_dropped_one_is_never_heard_of(start):

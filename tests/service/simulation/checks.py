@@ -3,6 +3,11 @@
 import json
 from collections import Counter
 
+import msgspec
+
+from fabricsearch.fabric.genome import Genome
+from tests.service.simulation.pool import FATAL
+
 
 def naive_front(results):
     scored = [r for r in results if r["outcome"] == "scored"]
@@ -61,7 +66,7 @@ async def check_lookup(world, campaign):
 
 
 async def check_done(world, campaign, exactly):
-    """The budget is met, and the screen's whole front has been re-checked."""
+    """The budget is met, the screen's front is re-checked, and no sound wiring has failed."""
     status = await world.status(campaign)
     assert (status.state, status.stopped_because) == ("done", "budget")
     saved = [r for r in world.store.results[campaign] if r["position"] <= status.final_position]
@@ -71,6 +76,11 @@ async def check_done(world, campaign, exactly):
     rechecked = {result["key"] for result in saved if result["stage"] == "fine"}
     assert {member["key"] for member in naive_front(screens)} <= rechecked
     assert status.spent == spent
+    assert all(row.matched for row in status.search.unscored)
+    for result in saved:
+        if result["outcome"] == "failed" and result["source"] != "user":
+            design = msgspec.convert(result["design"], Genome)
+            assert world.physics.kind_of(world.physics.key_of(design)) in FATAL
     assert status.disagreements == 0
     assert status.saved == Counter(screen=0, fine=0) | Counter(
         result["stage"] for result in world.store.results[campaign]

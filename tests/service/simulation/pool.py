@@ -6,8 +6,11 @@ from collections import Counter, deque
 
 import msgspec
 
-from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored
+from fabricsearch.service.pool.crew import STALL_SHARE
+from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored, Stalled
 from fabricsearch.simulate.result import SIMULATOR, Result
+
+FATAL = "fatal to build", "fatal to score", "hangs in building", "hangs in failures"
 
 
 def _digest(data):
@@ -21,6 +24,8 @@ class Physics:
         self.wirings = wirings
         self.awkward_share = awkward_share
         self.screen_s = screen_s
+        self.limit_s = 30 * screen_s
+        """After this a step has hung. Slow wirings take longer, but keep ending parts."""
         self.computations = Counter()
         self.best_case = lambda design: None
         """Of a design that a search's screen puts off as too slow."""
@@ -31,11 +36,24 @@ class Physics:
 
     def kind_of(self, key):
         kinds = ["unbuildable", "over a limit", "fatal to build", "fatal to score", "slow"]
+        kinds += ["hangs in building", "hangs in failures", "stalls in building", "stalls"]
         index = int(int(key[:4], 16) / 2**16 / self.awkward_share) if self.awkward_share else 9
         return kinds[index] if index < len(kinds) else "plain"
 
     def seconds_for(self, key, stage):
         return self.screen_s * (40 if self.kind_of(key) == "slow" else 3 if stage == "fine" else 1)
+
+    def bound(self, result):
+        """The best case of a screen that stalled."""
+        return result.cost, result.step_time_s, result.resilience + 0.25
+
+    def stall_s(self, key, step):
+        """How long the step gets nowhere, before its usual work."""
+        stalls_s = {
+            None: {"hangs in building": self.limit_s, "stalls in building": self.limit_s / 2},
+            "best_case": {},
+        }.get(step, {"hangs in failures": self.limit_s, "stalls": self.limit_s / 2})
+        return stalls_s.get(self.kind_of(key), 0)
 
     def result(self, key, stage, design, campaign_json):
         """Coarse scores, so that there are ties. Each campaign has its own."""
@@ -94,7 +112,10 @@ class Pool:
             seconds = (
                 self._physics.seconds_for(key, stage) if stage else self._physics.screen_s / 10
             )
-            await asyncio.sleep(seconds)
+            if stall_s := self._physics.stall_s(key, stage):
+                await self._stall(task, held, stall_s)
+            if self._tasks.get(task) is held:
+                await asyncio.sleep(seconds)
             await self.awake.wait()
             self.used_s[held[0]] += seconds
             if self._tasks.get(task) is held:
@@ -103,12 +124,29 @@ class Pool:
                     del self._tasks[task]
                 self._on_event(event)
 
+    async def _stall(self, task, held, seconds):
+        """A step that is dropped meanwhile ends at the watchdog's next look."""
+        look_s = STALL_SHARE * self._physics.limit_s
+        for look in range(round(seconds / look_s)):
+            await asyncio.sleep(look_s)
+            await self.awake.wait()
+            self.used_s[held[0]] += look_s
+            if self._tasks.get(task) is not held:
+                return
+            if look == 0:
+                self._on_event(Stalled(task, look_s))
+
     def _event(self, task, seconds, key, stage, campaign_json, design):
         kind = self._physics.kind_of(key)
         if self._random.random() < self.trouble:
             return Interrupted(task, seconds)
         if best_case := self._put_off.pop(task, None):
             return Refused(task, seconds, "effort", "it is too slow", best_case)
+        if stage == "best_case":
+            result = self._physics.result(key, "screen", design, campaign_json)
+            return Refused(task, seconds, "effort", "it stalled", self._physics.bound(result))
+        if self._physics.stall_s(key, stage) == self._physics.limit_s:
+            return Crashed(task, seconds, "it hung")
         if kind == ("over a limit" if stage else "unbuildable"):
             return Refused(task, seconds, "max_cost", "it costs too much")
         if kind == ("fatal to score" if stage else "fatal to build"):

@@ -1,11 +1,13 @@
 """Run the parts of a long score in forked helpers, and tell slow progress from a hang."""
 
 import contextlib
+import faulthandler
 import fcntl
 import multiprocessing
 import os
 import resource
 import signal
+import socket
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -19,6 +21,8 @@ ALONE_S = 4.0
 """A task gets helpers only after this much processor time. Most end sooner."""
 WORK_A_HELPER_S = 0.1
 """And it earns each fork with this much more, which bounds the waste if its parts are tiny."""
+STALL_SHARE = 1 / 12
+"""A part that has used this share of its limit has stalled. That is a suspicion, not a verdict."""
 
 _FORK = multiprocessing.get_context("fork")
 
@@ -35,17 +39,32 @@ class Crew:
     A process that takes n seats forks n + 1 helpers and waits for them. A seat is a lock on one
     byte of a file, which the kernel frees however its holder ends. Helpers only ever save time:
     whatever becomes of one, its parent does the missing part itself, and meets any error there.
+    A helper ends if it stalls, so that a part that hangs uses up its limit only once.
     """
 
     def __init__(self, cores: int) -> None:
         self._seats = cores - 1
         self._locks = tempfile.TemporaryFile()  # noqa: SIM115
         self._limit_s, self._alone_until_s = 0.0, used_s() + ALONE_S
+        self._has_stalled = False
+
+    def report_stalls(self, connection: socket.socket) -> None:
+        """From now on a stall logs the stack and sends a byte, even from within compiled code."""
+        signal.signal(signal.SIGVTALRM, self._note_stall)
+        faulthandler.register(signal.SIGVTALRM, chain=True)
+        connection.setblocking(False)  # Only for Python's check: one byte never has to wait.
+        signal.set_wakeup_fd(connection.fileno())
+        connection.setblocking(True)
 
     def begin(self, limit_s: float) -> None:
         """Start a task. The process is killed if it computes this long without ending a part."""
         self._limit_s, self._alone_until_s = limit_s, used_s() + ALONE_S
+        self._has_stalled = False
         self._note_progress()
+
+    def end(self) -> None:
+        """Stop the task's timers."""
+        self.begin(0)
 
     def __call__(
         self, work: Callable[[Part], Outcome], parts: Sequence[Part], /
@@ -69,8 +88,12 @@ class Crew:
         return outcome
 
     def _note_progress(self) -> None:
-        # This timer runs only while the process does, and its signal kills even compiled code.
+        # These timers run only while the process does, and their signals reach even compiled code.
         signal.setitimer(signal.ITIMER_PROF, self._limit_s)
+        signal.setitimer(signal.ITIMER_VIRTUAL, STALL_SHARE * self._limit_s)
+
+    def _note_stall(self, *_: object) -> None:
+        self._has_stalled = True
 
     def _forked(self, work: Callable[[Part], Outcome], parts: Sequence[Part]) -> Iterator[Outcome]:
         """The first outcomes: all of them, unless no seat is free or a helper is lost."""
@@ -100,6 +123,10 @@ class Crew:
             with contextlib.suppress(BaseException):
                 ours.close()
                 die_with(parent)
+                # If a part has stalled and yet ended, this task's parts are merely slow.
+                signal.signal(
+                    signal.SIGVTALRM, signal.SIG_IGN if self._has_stalled else signal.SIG_DFL
+                )
                 self._alone_until_s = 0
                 while True:
                     index = theirs.recv()

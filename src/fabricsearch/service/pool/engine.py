@@ -10,9 +10,9 @@ from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.parts import Spread
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import Result, Scores, Stage
 
-_CPU_LIMITS_S: dict[Step, float] = {"key": 120, "screen": 120, "fine": 900}
+_CPU_LIMITS_S: dict[Step, float] = {"key": 120, "best_case": 120, "screen": 120, "fine": 900}
 _USUAL_SIZE = 2 * 16_384
 """The limits above hold up to this many GPUs, summed over workloads, and grow beyond it."""
 _GENOME_KEY_LIMIT_S = 60
@@ -47,6 +47,10 @@ class ScoringEngine:
     def build(self, job: Job) -> Candidate:
         """The job's wiring, with its key and its bill."""
         return self._evaluator(job).prepare(job.design)
+
+    def best_case(self, job: Job, candidate: Candidate) -> Scores:
+        """Scores that the wiring's screen cannot better."""
+        return self._evaluator(job).best_case(candidate)
 
     def score(self, job: Job, candidate: Candidate, stage: Stage) -> Result:
         """The wiring's result."""

@@ -1,4 +1,4 @@
-"""What the pool tells its agent. Each step of a task ends in exactly one of these."""
+"""What the pool tells its agent. Each step ends in exactly one of these, but not in Stalled."""
 
 from msgspec import Struct
 
@@ -15,6 +15,10 @@ class Keyed(_Event, frozen=True):
     """The wiring is built. The task stays in the pool until it is scored or dropped."""
 
     key: str
+
+
+class Stalled(_Event, frozen=True):
+    """The step may have hung, but it goes on. Its last event will count this time again."""
 
 
 class Scored(_Event, frozen=True):
@@ -41,4 +45,4 @@ class Interrupted(_Event, frozen=True):
     """Something else killed or stopped the evaluator. That says nothing about the task."""
 
 
-Event = Keyed | Scored | Refused | Crashed | Interrupted
+Event = Keyed | Stalled | Scored | Refused | Crashed | Interrupted

@@ -21,6 +21,9 @@ _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THR
 class ProofFailed(Exception):
     """This machine does not give known wirings their known scores, so it must take no work."""
 
+    def __init__(self, why: str) -> None:
+        super().__init__(f"This machine failed its proof of known scores: {why}")
+
 
 @dataclass(frozen=True)
 class Child:
@@ -94,7 +97,7 @@ class Forker:
             failure = "the process that ran it died"
         if failure:
             self.close()
-            raise ProofFailed(f"This machine failed its proof of known scores: {failure}")
+            raise ProofFailed(failure)
         return self._template.pid
 
     async def _receive(self, kind: Any) -> Any:

@@ -5,12 +5,16 @@ from typing import TYPE_CHECKING, Literal, Protocol
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.simulate.result import Result, Rivals, Stage
+from fabricsearch.simulate.result import Result, Rivals, Scores, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.fabric.assemble import Candidate
 
-Step = Literal["key"] | Stage
+Scoring = Stage | Literal["best_case"]
+Step = Scoring | Literal["key", "proof"]
+
+EVENT_FOLLOWS = b"\0"
+"""Comes before each of an evaluator's answers. Any other byte says that its step has stalled."""
 
 FORK = 0
 """A request to the template is this, sent with the socket to serve, or a process to end."""
@@ -46,6 +50,9 @@ class Engine(Protocol):
 
     def build(self, job: Job) -> "Candidate":
         """The job's wiring. Raises InputError if there is none."""
+
+    def best_case(self, job: Job, candidate: "Candidate") -> Scores:
+        """Scores that the wiring's screen cannot better."""
 
     def score(self, job: Job, candidate: "Candidate", stage: Stage) -> Result:
         """The wiring's result. Raises InputError if it breaks a limit."""

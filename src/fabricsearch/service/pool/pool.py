@@ -1,17 +1,24 @@
 """The pool: one evaluator process a core and a spare, and the choice of what each does next."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.service.pool.events import Event, Keyed
-from fabricsearch.service.pool.forker import Forker
-from fabricsearch.service.pool.job import Job, Step
+from fabricsearch.service.pool.events import Crashed, Event, Interrupted, Keyed, Stalled
+from fabricsearch.service.pool.forker import Forker, ProofFailed
+from fabricsearch.service.pool.job import Job, Scoring, Step
 from fabricsearch.service.pool.process import EvaluatorProcess
 from fabricsearch.service.system.resources import default_memory_limit_bytes
-from fabricsearch.simulate.result import Rivals, Stage
+from fabricsearch.simulate.result import Rivals
+
+log = logging.getLogger(__name__)
 
 _PATIENCE_S = 0.25
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
@@ -33,8 +40,8 @@ class _Task:
 class EvaluatorPool:
     """Runs tasks in two steps, `key` and then `score` or `drop`, and reports each by `on_event`.
 
-    Any event but `Keyed` takes the task out of the pool. Keep `capacity` tasks in it, so that an
-    evaluator has another wiring to build while the first one's claim is on its way.
+    Any event but `Keyed` and `Stalled` takes the task out of the pool. Keep `capacity` tasks in it,
+    so that an evaluator has another wiring to build while the first one's claim is on its way.
     """
 
     def __init__(
@@ -70,7 +77,7 @@ class EvaluatorPool:
         self._loops.append(asyncio.create_task(self._watch()))
 
     async def failure(self) -> None:
-        """Never return, but raise if the pool breaks, as when a new template fails the proof."""
+        """Never return, but raise if the pool breaks, as when the machine fails a later proof."""
         for loop in (await asyncio.wait(self._loops, return_when=asyncio.FIRST_COMPLETED))[0]:
             loop.result()
 
@@ -83,9 +90,9 @@ class EvaluatorPool:
         self._tasks[task] = _Task(task, campaign_json, design, urgent)
         self._enqueue(self._tasks[task], self._to_key)
 
-    def score(self, task: int, stage: Stage, rivals: Rivals | None = None) -> None:
+    def score(self, task: int, step: Scoring, rivals: Rivals | None = None) -> None:
         """Score a task that has been keyed. Given rivals, a slow one may be refused instead."""
-        self._tasks[task].step, self._tasks[task].rivals = stage, rivals
+        self._tasks[task].step, self._tasks[task].rivals = step, rivals
         self._enqueue(self._tasks[task], self._to_score)
 
     def drop(self, task: int) -> None:
@@ -136,16 +143,31 @@ class EvaluatorPool:
     async def _work(self, slot: int) -> None:
         while True:
             task = await self._next(slot)
-            evaluator = self._evaluators[slot]
             job = Job(task.id, task.step, task.campaign_json, task.design, task.rivals)
-            event = await evaluator.run(job)
+            event = await self._evaluators[slot].run(job, partial(self._stalled, task))
+            if isinstance(event, Crashed):
+                event = await self._prove_machine(slot, job, event)
             if self._tasks.get(task.id) is task:
                 task.home = slot
                 if not isinstance(event, Keyed):
                     del self._tasks[task.id]
                 self._on_event(event)
-            if not evaluator.alive:
+            if not self._evaluators[slot].alive:
                 self._evaluators[slot] = await EvaluatorProcess.start(self._forker)
+
+    def _stalled(self, task: _Task, event: Stalled) -> None:
+        if self._tasks.get(task.id) is task:
+            design = msgspec.json.encode(task.design).decode()
+            log.warning("a %s step has stalled, on %.2000s", task.step, design)
+            self._on_event(event)
+
+    async def _prove_machine(self, slot: int, job: Job, crash: Crashed) -> Event:
+        """A task is blamed only by a machine that still scores the known wirings in good time."""
+        evaluator = self._evaluators[slot] = await EvaluatorProcess.start(self._forker)
+        proof = await evaluator.run(replace(job, step="proof"), lambda _: None)
+        if isinstance(proof, Crashed):
+            raise ProofFailed(f"it {proof.reason}")
+        return crash if isinstance(proof, Keyed) else Interrupted(job.task, crash.cpu_s)
 
     async def _watch(self) -> None:
         while True:

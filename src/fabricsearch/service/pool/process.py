@@ -2,20 +2,21 @@
 
 import asyncio
 import contextlib
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 import msgspec
 import psutil
 
 from fabricsearch.service.pool.blame import own_fault
-from fabricsearch.service.pool.events import Crashed, Event, Interrupted
+from fabricsearch.service.pool.events import Crashed, Event, Interrupted, Stalled
 from fabricsearch.service.pool.forker import Child, Forker
-from fabricsearch.service.pool.job import Job
+from fabricsearch.service.pool.job import EVENT_FOLLOWS, Job
 from fabricsearch.service.system.frames import frame, receive_frame
 
-STALLED_CHECKS = 30
+IDLE_CHECKS = 30
 """Checks in a row that find an evaluator stopped or asleep before it is replaced. Counting checks
 and not seconds means that pausing the whole agent, or changing the clock, costs nothing."""
+_SUSPECT_CHECKS = 10
 
 _IDLE = {psutil.STATUS_SLEEPING, psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
 _DECODER: msgspec.msgpack.Decoder[Event] = msgspec.msgpack.Decoder(Event)
@@ -35,7 +36,8 @@ class EvaluatorProcess:
         self._reader, self._writer = streams
         self._reported_cpu_s = 0.0
         self._task: int | None = None
-        self._stalled_checks = 0
+        self._on_stall: Callable[[Stalled], None] = lambda _: None
+        self._idle_checks = 0
         self._checked_cpu_s = 0.0
         self._deadlocked = False
         self.alive = True
@@ -46,13 +48,15 @@ class EvaluatorProcess:
         child = await forker.fork()
         return cls(forker, child, await asyncio.open_unix_connection(sock=child.connection))
 
-    async def run(self, job: Job) -> Event:
+    async def run(self, job: Job, on_stall: Callable[[Stalled], None]) -> Event:
         """What came of the job."""
-        self._task, self._stalled_checks = job.task, 0
+        self._task, self._on_stall, self._idle_checks = job.task, on_stall, 0
         try:
             if self._writer.is_closing():
                 raise ConnectionResetError
             self._writer.write(frame(job))
+            while await self._reader.readexactly(1) != EVENT_FOLLOWS:
+                self._report_stall(job.task)
             event = _DECODER.decode(await receive_frame(self._reader))
         except (asyncio.IncompleteReadError, ConnectionError):
             return await self._explain_death(job)
@@ -68,8 +72,8 @@ class EvaluatorProcess:
         """Give up on a task that is not wanted, or gets no processor time and waits for none."""
         if self._task is None:
             return
-        self._stalled_checks += 1
-        if self._stalled_checks == 1:  # Most jobs end before a second check.
+        self._idle_checks += 1
+        if self._idle_checks == 1:  # Most jobs end before a second check.
             return
         if self._task not in wanted:
             self.close()
@@ -79,17 +83,24 @@ class EvaluatorProcess:
             if family[0].status() in _IDLE:  # It may be waiting for helpers.
                 family += family[0].children(recursive=True)
             statuses = {process.status() for process in family}
-            cpu_s = sum(sum(process.cpu_times()[:4]) for process in family)
+            cpu_s, is_stopped = sum(map(_cpu_s, family)), psutil.STATUS_STOPPED in statuses
             if not statuses <= _IDLE or cpu_s != self._checked_cpu_s:
-                self._stalled_checks, self._checked_cpu_s = 1, cpu_s
-            elif self._stalled_checks > STALLED_CHECKS:
-                self._deadlocked = psutil.STATUS_STOPPED not in statuses
+                self._idle_checks, self._checked_cpu_s = 1, cpu_s
+            elif self._idle_checks == _SUSPECT_CHECKS and not is_stopped:
+                self._report_stall(self._task)
+            elif self._idle_checks > IDLE_CHECKS:
+                self._deadlocked = not is_stopped
                 self.close()
 
     def close(self) -> None:
         """Hang up."""
         self.alive = False
         self._writer.transport.abort()
+
+    def _report_stall(self, task: int) -> None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            cpu_s = _cpu_s(psutil.Process(self._child.pid)) - self._reported_cpu_s
+            self._on_stall(Stalled(task, max(0, cpu_s)))
 
     async def _explain_death(self, job: Job) -> Event:
         self.close()
@@ -101,3 +112,7 @@ class EvaluatorProcess:
             return Crashed(job.task, cpu_s, "hung: it waited for something that never came")
         reason = own_fault(ending, self._forker.memory_limit_bytes)
         return Crashed(job.task, cpu_s, reason) if reason else Interrupted(job.task, cpu_s)
+
+
+def _cpu_s(process: psutil.Process) -> float:
+    return sum(process.cpu_times()[:4])

@@ -1,7 +1,7 @@
 """One leased task, on its way through a worker."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 import msgspec
@@ -45,7 +45,11 @@ class Job:
     stranded_at: float = math.inf
     """Since when its partition has been out of reach."""
     needed_at: float = -math.inf
+    tries: list[int] = field(default_factory=list)
+    """Its tasks in the pool: one, unless that has stalled."""
     strikes: int = 0
+    is_put_off: bool = False
+    """Whether its screen stalled, so that only its best case is wanted."""
     cpu_s: float = 0
 
     def message(self) -> ToPartition | None:

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
-from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored
+from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored, Stalled
+from fabricsearch.service.pool.job import Scoring
 from fabricsearch.service.wire.protocol import (
     CLOSED,
     USER_LEASE,
@@ -32,7 +33,7 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.job import Job, Phase
-from fabricsearch.simulate.result import SIMULATOR, Rivals, Stage
+from fabricsearch.simulate.result import SIMULATOR, Rivals
 
 STRIKES = 3
 PARK_S = 0.25
@@ -51,7 +52,7 @@ class Pool(Protocol):
     capacity: int
 
     def key(self, task: int, campaign_json: bytes, design: Design, urgent: bool) -> None: ...
-    def score(self, task: int, stage: Stage, rivals: Rivals | None) -> None: ...
+    def score(self, task: int, step: Scoring, rivals: Rivals | None) -> None: ...
     def drop(self, task: int) -> None: ...
 
 
@@ -69,7 +70,8 @@ class Worker:
         self._demand = Demand(pool.processes)
         self._connected: set[str] = set()
         self._jobs: dict[int, Job] = {}
-        self._pooled: set[int] = set()
+        self._pooled: dict[int, Job] = {}
+        """By the number of each try."""
         self._urgent: list[Job] = []
         """Users' jobs and those that hold a claim, which go before any campaign's queue."""
         self._fine_held = 0
@@ -95,12 +97,15 @@ class Worker:
             self._take_answer(job, message, now)
 
     def evaluated(self, event: Event, now: float) -> None:
-        job = self._jobs[event.task]
+        job = self._pooled[event.task]
+        if isinstance(event, Stalled):
+            self._stalled(job, event)
+            return
         job.cpu_s += event.cpu_s
         if isinstance(event, Keyed):
-            self._keyed(job, event.key, now)
+            self._keyed(job, event, now)
             return
-        self._pooled.discard(job.attempt)
+        self._end_try(job, event.task)
         if isinstance(event, Refused):
             refusal = event.limit, event.problem, event.best_case
             self._end(job, Report(job.campaign, job.lease, "", *refusal))
@@ -111,8 +116,9 @@ class Worker:
         elif isinstance(event, Crashed) and job.strikes >= STRIKES:
             job.fail(event.reason)
         else:
-            self._start_again(job)
+            (self._try_side_by_side if job.tries else self._start_again)(job)
             return
+        self._leave_pool(job)
         self._settle_account(job)
         self._tell_partition(job, now)
 
@@ -131,11 +137,8 @@ class Worker:
     def advance(self, now: float) -> None:
         """Fill the pool, and ask for more."""
         while job := self._next_job():
-            text = self._demand.supplies[job.campaign].text
-            assert text is not None
             job.phase = Phase.KEYING
-            self._pooled.add(job.attempt)
-            self._pool.key(job.attempt, text, job.design, self._is_urgent(job))
+            self._begin_try(job, self._is_urgent(job))
         if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
             self.outgoing += self._demand.asks(len(self._pooled), self._fine_held, now)
 
@@ -223,24 +226,54 @@ class Worker:
         if not go:
             self._leave_pool(job)
             job.retry_at = now + _BUSY_AGAIN_S
-        elif job.attempt in self._pooled:
-            self._score(job)
+        elif job.tries:
+            self._score(job, *job.tries)
         else:
             self._start_again(job)
 
-    def _keyed(self, job: Job, key: str, now: float) -> None:
+    def _keyed(self, job: Job, keyed: Keyed, now: float) -> None:
+        if job.phase is Phase.KEYING:
+            self._leave_pool(job, but_for=keyed.task)
         if job.granted:
-            self._score(job)
+            self._score(job, keyed.task)
             return
-        job.key, job.phase = key, Phase.CLAIMING
-        if job.task.key not in (None, key):
+        job.key, job.phase = keyed.key, Phase.CLAIMING
+        if job.task.key not in (None, job.key):
             self._leave_pool(job)
-            job.fail(f"its design was built again with another key, {key}")
+            job.fail(f"its design was built again with another key, {job.key}")
         self._tell_partition(job, now)
 
-    def _score(self, job: Job) -> None:
+    def _score(self, job: Job, number: int) -> None:
         job.phase = Phase.SCORING
-        self._pool.score(job.attempt, job.task.stage, job.task.rivals)
+        self._pool.score(number, "best_case" if job.is_put_off else job.task.stage, job.task.rivals)
+
+    def _stalled(self, job: Job, event: Stalled) -> None:
+        """A search's screen is put off. Any other step goes on, with its further tries beside it.
+
+        So a hang costs little more than one limit, and a slow step keeps what it has done.
+        """
+        if job.phase is Phase.SCORING and job.task.rivals is not None and not job.is_put_off:
+            job.is_put_off = True
+            job.cpu_s += event.cpu_s
+            self._leave_pool(job)
+            self._start_again(job)
+        else:
+            self._try_side_by_side(job)
+
+    def _try_side_by_side(self, job: Job) -> None:
+        while job.strikes + len(job.tries) < STRIKES:
+            self._begin_try(job, urgent=False)
+
+    def _begin_try(self, job: Job, urgent: bool) -> None:
+        text, number = self._demand.supplies[job.campaign].text, next(self._attempts)
+        assert text is not None
+        job.tries.append(number)
+        self._pooled[number] = job
+        self._pool.key(number, text, job.design, urgent)
+
+    def _end_try(self, job: Job, number: int) -> None:
+        job.tries.remove(number)
+        del self._pooled[number]
 
     def _start_again(self, job: Job) -> None:
         job.phase = Phase.WAITING
@@ -264,10 +297,10 @@ class Worker:
     def _is_urgent(self, job: Job) -> bool:
         return job.lease.startswith(USER_LEASE) or self._demand.is_quick(job)
 
-    def _leave_pool(self, job: Job) -> None:
-        if job.attempt in self._pooled:
-            self._pooled.remove(job.attempt)
-            self._pool.drop(job.attempt)
+    def _leave_pool(self, job: Job, but_for: int | None = None) -> None:
+        for number in [number for number in job.tries if number != but_for]:
+            self._end_try(job, number)
+            self._pool.drop(number)
 
     def _settle_account(self, job: Job) -> None:
         """Replace what the job was expected to take by what it took."""

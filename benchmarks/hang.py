@@ -1,0 +1,83 @@
+"""How long one wiring that hangs holds up a real campaign, with the real limits.
+
+python -m benchmarks.hang failures|healthy|key|nowhere [--evaluators 4] [--evaluations 2000]
+
+The first wiring that is built after nine tenths of the budget spins for ever in that place.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import tempfile
+import time
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from benchmarks.service import rig
+from fabricsearch.service.pool.engine import ScoringEngine
+from fabricsearch.service.pool.pool import EvaluatorPool
+from fabricsearch.service.worker.link import work
+
+
+class HangingEngine(ScoringEngine):
+    """Its processes agree on the wiring through a folder."""
+
+    def build(self, job):
+        self._hang(job, "key")
+        return super().build(job)
+
+    def best_case(self, job, candidate):
+        self._hang(job, "healthy")
+        return super().best_case(job, candidate)
+
+    def score(self, job, candidate, stage):
+        self._hang(job, "healthy", "failures")
+        return super().score(job, candidate, stage)
+
+    def _hang(self, job, *places):
+        folder, design = Path(os.environ["HANG_FOLDER"]), msgspec.json.encode(job.design)
+        if os.environ["HANG_IN"] in places and (folder / "armed").exists() and job.step != "fine":
+            with contextlib.suppress(FileExistsError), (folder / "stuck").open("xb") as stuck:
+                stuck.write(design)
+            while (folder / "stuck").read_bytes() == design:
+                sum(range(10**7))
+
+
+async def measure(cluster, folder, options):
+    pool = partial(EvaluatorPool, options.evaluators, engine="benchmarks.hang:HangingEngine")
+    working = asyncio.create_task(work(cluster.worker_config(options.evaluators), pool))
+    async with cluster.api() as api:
+        campaign = await api.submit("hang", options.evaluations, "256")
+        read_status = partial(api.json, "GET", f"/v1/campaigns/{campaign}")
+        while (await read_status())["spent"] < 0.9 * options.evaluations:
+            await asyncio.sleep(0.05)
+        (folder / "armed").touch()
+        armed_at = time.time()
+        status = await api.finished(campaign)
+    working.cancel()
+    await asyncio.wait([working])
+    figures = {name: status[name] for name in ("state", "spent", "failed", "repeated")}
+    return figures | {
+        "named_as_unscored": status["search"]["too_slow"],
+        "last_tenth_s": round(status["finished_at"] - armed_at, 1),
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("place", choices=["failures", "healthy", "key", "nowhere"])
+    parser.add_argument("--evaluators", type=int, default=4)
+    parser.add_argument("--evaluations", type=int, default=2000)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder, rig.local_cluster(1, servers=2) as cluster:
+        os.environ.update(HANG_FOLDER=folder, HANG_IN=options.place)
+        print(json.dumps(uvloop.run(measure(cluster, Path(folder), options))))
+
+
+if __name__ == "__main__":
+    main()
