@@ -14,6 +14,7 @@ from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import front_of
+from fabricsearch.search.handover import Handover
 from tests.search.world import World, scored, small_campaign
 
 UNSEEDED = {"start_from_known": False}
@@ -135,6 +136,38 @@ def test_a_successor_breeds_on_from_the_log_and_repeats_nothing():
     assert not saved & {(task.stage, task.design) for task in asked}
     assert len(world.results("screen")) == 900
     assert successor.stopped_because == "budget"
+
+
+@pytest.mark.parametrize("budget", [600, 610, 900])
+def test_a_successor_works_before_it_is_told_the_log_and_keeps_to_the_budget(budget):
+    world = World(small_campaign(search=UNSEEDED))
+    first = Explorer(world.campaign, 600)
+    world.run(first, workers=20, until=lambda: first.spent == 600)
+    first.ask(fine=False)
+    handover, log = first.hand_over(), list(world.log)
+    successor = Explorer(world.campaign, budget)
+    successor.start_early(handover, spent=600)
+    early = list(iter(successor.ask, None))
+    assert [task for task in early if task.stage == "fine"] == handover.rechecks != []
+    assert sum(task.stage == "screen" for task in early) == min(64, budget - 600)
+    for result in log:
+        successor.tell(result)
+    assert successor.stopped_because is None
+    successor.caught_up()
+    for task in early:
+        world.carry_out(task, successor)
+    assert not set(early) & set(world.run(successor, workers=20))
+    assert successor.stopped_because == "budget"
+    assert len(world.results("screen")) == budget
+    assert keys(front_of(world.results("screen"))) <= keys(world.results("fine"))
+
+
+def test_an_early_start_leaves_room_for_textbook_builds():
+    explorer = Explorer(small_campaign(), 5)
+    explorer.start_early(Handover([scored("parent", 1, 1, 1)], []), spent=1)
+    assert explorer.ask() is None
+    explorer.caught_up()
+    assert explorer.ask().source == "textbook"
 
 
 def test_after_a_long_log_the_first_children_are_bred_from_its_best():

@@ -15,6 +15,7 @@ from fabricsearch.fabric.textbook import Build, textbook_builds
 from fabricsearch.search.deferrals import MOST_WAITING, Deferrals
 from fabricsearch.search.evidence import Trust, Unscored
 from fabricsearch.search.family import family_of
+from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
@@ -65,12 +66,15 @@ class Explorer:
         self._screened: set[Design] = set()
         self._deferrals = Deferrals()
         self._deferrals_due = False
+        self._stopgap: Stopgap | None = None
 
     def ask(self, fine: bool = True) -> Task | None:
         """The next task, or None if there is none for now. With `fine` false, only screens."""
         task = self._rechecks.take() if fine else None
+        if self._stopgap:
+            return task or self._next_stopgap(self._stopgap)
         task = task or self._next_overdue()
-        if task is None and self._has_room():
+        if task is None and self._room(self.spent) > 0:
             # The search may run dry just now, which is the last call for slow wirings.
             task = self._next_screen() or self._next_overdue()
         self._rechecks.review(self._screens_to_come())
@@ -129,6 +133,20 @@ class Explorer:
             self._proposer.exclude(row.design)
             self._deferrals_due = True
 
+    def hand_over(self) -> Handover:
+        """What a successor needs for `start_early`."""
+        return Handover.of(self._trust.members(), self._rechecks.queued())
+
+    def start_early(self, handover: Handover, spent: int) -> None:
+        """Allow `ask` while a log that has spent so much is being told, until `caught_up`."""
+        self._stopgap = Stopgap(handover.parents, spent, self._proposer)
+        for task in handover.rechecks:
+            self._rechecks.request(task)
+
+    def caught_up(self) -> None:
+        """That log has been told."""
+        self._stopgap = None
+
     def lost(self, task: Task) -> None:
         """Nobody is working on the task any more, so hand it out again."""
         if task.stage == "fine":
@@ -155,7 +173,7 @@ class Explorer:
     @property
     def stopped_because(self) -> Literal["budget", "exhausted"] | None:
         """Why there is nothing left to do, once `ask` has found that to be so."""
-        if self._screens_to_come() or not self._rechecks.complete:
+        if self._stopgap or self._screens_to_come() or not self._rechecks.complete:
             return None
         return "budget" if self.spent >= self.budget else "exhausted"
 
@@ -172,11 +190,17 @@ class Explorer:
         """False if the task was not in flight."""
         return self._screening.pop(task.design, None) is not None
 
-    def _has_room(self) -> bool:
-        """A slow wiring keeps its place in the budget until it is matched."""
-        cap = self._max_in_flight or most_in_flight(self.spent, self.budget)
-        unspent = self.budget - self.spent - self._deferrals.waiting
-        return len(self._screening) < min(cap, unspent)
+    def _room(self, spent: int, kept: int = 0) -> int:
+        """For more screens. A slow wiring keeps its place in the budget until it is matched."""
+        cap = self._max_in_flight or most_in_flight(spent, self.budget)
+        unspent = self.budget - spent - self._deferrals.waiting - kept
+        return min(cap, unspent) - len(self._screening)
+
+    def _next_stopgap(self, stopgap: Stopgap) -> Task | None:
+        """Any textbook build may turn out to be still unscreened, so each keeps its place."""
+        room = self._room(max(self.spent, stopgap.spent), kept=len(self._waiting))
+        task = stopgap.next_screen() if room > 0 else None
+        return task and self._start_screen(task)
 
     def _screens_to_come(self) -> int:
         if self.spent >= self.budget or (self._is_dry() and not self._waiting):

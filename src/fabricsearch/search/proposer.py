@@ -53,6 +53,13 @@ class Proposer:
         """How often each limit has stopped a genome before it was proposed."""
         return self._space.dead_ends
 
+    def understudy(self, seed: int) -> "Proposer":
+        """One with no parents yet, which will only breed. Neither repeats what the other saw."""
+        tuning = self._tuning._replace(first_draws=1, draw_share=0, late_after=0)
+        other = Proposer(self._space, seed, tuning)
+        other._seen = self._seen
+        return other
+
     def exclude(self, design: Design) -> None:
         """Never propose this design."""
         self._seen.add(design)

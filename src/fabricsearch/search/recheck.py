@@ -60,6 +60,10 @@ class Rechecks:
         """Whether the last review was of everything, and all that it asked for is saved."""
         return not self._changed and not self._pending
 
+    def queued(self) -> list[Task]:
+        """Those that wait for a worker, in order."""
+        return [task for task in self._queue if task.key in self._pending]
+
     def tell(self, result: Result) -> None:
         """Take in a saved result of either stage."""
         point = point_of(result)

@@ -40,6 +40,10 @@ class TrustTracker:
         """The screen's front so far, by cost."""
         return self._front.points()
 
+    def members(self) -> list[Result]:
+        """The same front's results."""
+        return self._front.members()
+
     def trust(self) -> Trust:
         """The evidence so far."""
         members, now, earlier = self._front.members(), self._front.points(), self._earlier_front

@@ -22,6 +22,7 @@ STORM_S = 10
 def simulate(seed):
     """Raises if a promise is broken. Every fifth seed has no faults. Returns its fingerprint."""
     world = World(seed, partitions=1 + seed % 4)
+    world.replay_s = 0.02 * (seed % 2)
     with _no_errors_logged(), _small_limits() if seed % 2 else contextlib.nullcontext():
         run_virtually(_live_through(world, faulty=seed % 5 != 0))
     return world.fingerprint()
@@ -36,6 +37,7 @@ def _small_limits():
         mock.patch("fabricsearch.service.breeder.machine._LEASES_A_SPARE", 2),
         mock.patch("fabricsearch.service.breeder.keeper.LOOSE_BATCHES", 4),
         mock.patch("fabricsearch.service.breeder.keeper.CHECKPOINT_RESULTS", 20),
+        mock.patch("fabricsearch.service.breeder.shell.BOOKMARKED_RESULTS", 10),
         mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 5),
         mock.patch("fabricsearch.service.log.lane._MOST_BATCHES", 3),
         mock.patch("fabricsearch.service.partition.machine.COMMIT_BYTES", 1500),

@@ -82,6 +82,8 @@ class World:
         """Each Stored that answered a submission: campaign, stage, key and position."""
         self.trouble = 0.0
         self.partitions = partitions
+        self.replay_s = 0.0
+        """What a new breeder takes over each result of its predecessors."""
         self._submitted = {}
         self._runs = itertools.count()
         self._trace = hashlib.sha256()
@@ -180,7 +182,8 @@ class World:
 
         async def step(step):
             nonlocal breeder
-            await asyncio.sleep(self.random.uniform(0, 0.004))
+            replayed = 0 if step.caught_up else len(step.results.splitlines())
+            await asyncio.sleep(self.random.uniform(0, 0.004) + replayed * self.replay_s)
             if not alive:
                 raise BreederKilled
             if breeder is None:

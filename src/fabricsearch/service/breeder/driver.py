@@ -5,7 +5,6 @@ import itertools
 
 from fabricsearch.service.breeder.steps import Outcome, Step, Stepper
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.reader.view import View
 from fabricsearch.service.wire.protocol import Ask, Report, ToBreeder
 
 _PROGRESS_S = 0.5
@@ -15,14 +14,14 @@ _MANY_REPORTS = 32
 class Driver:
     """Takes the breeder through its steps, one at a time."""
 
-    def __init__(self, context: Context, view: View, stepper: Stepper) -> None:
+    def __init__(self, context: Context, budget: int, stepper: Stepper) -> None:
+        self.budget = budget
         self.caught_up = False
         self.wants_results = asyncio.Event()
         """Set if many tasks have ended, or a worker was turned away. Each result frees a task."""
         self.left: list[str] = []
         self.reported = asyncio.Event()
         self._context = context
-        self._view = view
         self._stepper = stepper
         self._messages: list[tuple[str, ToBreeder]] = []
         self._reports = itertools.count(1)
@@ -52,16 +51,20 @@ class Driver:
             await self._asked.wait()
             await self.step()
 
-    async def step(self, results: bytes = b"", *, wants_progress: bool = False) -> Outcome:
+    async def step(
+        self, results: bytes = b"", *, wants_progress: bool = False, wants_handover: bool = False
+    ) -> Outcome:
         async with self._turn:
             self._asked.clear()
             step = Step(
                 now=self._context.clock.now(),
-                budget=self._view.cursor.control.budget,
+                budget=self.budget,
                 results=results,
                 messages=self._messages,
                 left=self.left,
+                caught_up=self.caught_up,
                 wants_progress=wants_progress,
+                wants_handover=wants_handover,
             )
             self._messages, self.left = [], []
             outcome = self._failure or await self._stepper(step)

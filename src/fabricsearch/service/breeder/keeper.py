@@ -63,7 +63,8 @@ class Keeper:
             (layout.named(layout.PROGRESS, self._campaign), encode(progress)),
         ]
         checkpoint, its_blob = await self._last_checkpoint(summary)
-        deletes = [Span(self._fence.key), Span(checkpoint.key), *its_blob]
+        keys = self._fence.key, checkpoint.key, layout.bookmark(self._campaign)
+        deletes = [*map(Span, keys), *its_blob]
         return await landed(self._store, Transaction(guards, puts, deletes))
 
     async def _repack_a_lane(self) -> None:

@@ -7,6 +7,7 @@ import msgspec
 
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
+from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log.records import Progress
@@ -33,6 +34,11 @@ class Breeder:
         self._start = start
         self._explorer = explorer
         explorer.inherit(start.unscored)
+        handover = start.bookmark and unpacked(start.bookmark.handover)
+        if start.bookmark and handover:
+            explorer.start_early(handover, start.bookmark.spent)
+        self._is_open = bool(handover)
+        self._caught_up = False
         self._leases: dict[str, _Lease] = {}
         self._granted = 0
         self._spares: deque[Task] = deque()
@@ -51,6 +57,9 @@ class Breeder:
             explorer.extend(step.budget)
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
+        if step.caught_up and not self._caught_up:
+            self._is_open = self._caught_up = True
+            explorer.caught_up()
         asks = []
         for worker, message in step.messages:
             if isinstance(message, Ask):
@@ -68,6 +77,7 @@ class Breeder:
             answers=answers,
             stopped_because=stopped_because,
             progress=self._progress(step.now) if step.wants_progress or stopped_because else None,
+            handover=packed(explorer.hand_over()) if step.wants_handover else b"",
         )
 
     def breed_ahead(self) -> bool:
@@ -99,7 +109,7 @@ class Breeder:
             self._explorer.too_slow(task, report.best_case)
         elif not report.key:
             self._explorer.unbuildable(task, report.limit)
-        elif report.key in self._saved[task.stage]:
+        elif report.key in self._saved[task.stage] or not (self._caught_up or report.yours):
             self._explorer.duplicate(task, report.key)
         else:
             self._reported.setdefault((task.stage, report.key), []).append(task)
@@ -125,7 +135,7 @@ class Breeder:
 
     def _grant(self, worker: str, ask: Ask, now: float) -> Tasks:
         leases, fine = {}, ask.fine
-        for _ in range(min(ask.count, MOST_TASKS_AN_ASK)):
+        for _ in range(min(ask.count, MOST_TASKS_AN_ASK) if self._is_open else 0):
             if (task := self._next_task(fine > 0)) is None:
                 break
             fine -= task.stage == "fine"

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import logging
+import math
 import time
 from collections import deque
 
 from msgspec.structs import replace
 
+from fabricsearch.service.breeder.bookmark import Bookmark, brought_up_to_date
 from fabricsearch.service.breeder.driver import Driver
 from fabricsearch.service.breeder.keeper import Keeper
 from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
@@ -21,6 +24,11 @@ from fabricsearch.service.reader.view import View, Views, read_header
 from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 
+log = logging.getLogger(__name__)
+
+BOOKMARKED_RESULTS = 2000
+"""A shorter log is read about as soon as a bookmark is."""
+_BOOKMARK_S = 2.0
 _QUIET_S = 0.25
 _FOLLOW_S = 0.1
 _FOLLOW_CLOSELY_S = 0.015
@@ -50,9 +58,10 @@ class BreederShell:
         self._progress = Progress()
         self._inherited = Progress()
         self._driver: Driver | None = None
+        self._bookmarked_at = -math.inf
 
     def receive(self, worker: str, message: ToBreeder) -> None:
-        if self._driver and self._driver.caught_up:
+        if self._driver:
             self._driver.receive(worker, message)
         elif isinstance(message, Ask):
             self._context.workers.send(worker, Tasks(self._campaign, "", message.ask, {}))
@@ -76,26 +85,29 @@ class BreederShell:
             self._views.withdraw(view)
 
     async def _own(self, view: View, keeper: Keeper) -> bool:
-        input_key = layout.campaign_input(self._campaign)
-        keys = (layout.named(layout.CONTROLS, self._campaign), input_key, self._progress_key)
-        controls, inputs, progress = (await self._store.read(*map(Span, keys))).spans
+        campaign = self._campaign
+        keys = [layout.named(layout.CONTROLS, campaign), self._progress_key]
+        keys += [layout.campaign_input(campaign), layout.bookmark(campaign)]
+        controls, progress, inputs, bookmarks = (await self._store.read(*map(Span, keys))).spans
         if not controls:
             return True
         self._progress = decode(progress[0], Progress) if progress else Progress()
         if (control := decode(controls[0], Control)).state == "running":
             run = f"{self._epoch}.{control.version}"  # One epoch may see a campaign resume.
             unscored = self._progress.trust.unscored if self._progress.trust else []
-            start = Start(self._campaign, view.header.team, run, decode(inputs[0], bytes), unscored)
-            await self._breed(view, keeper, start)
+            bookmark = await brought_up_to_date(self._store, campaign, bookmarks)
+            text = decode(inputs[0], bytes)
+            start = Start(campaign, view.header.team, run, text, unscored, bookmark)
+            await self._breed(view, keeper, start, control.budget)
         await view.refresh()
         self._views.share(view)
         return view.control.state != "running" and await keeper.put_away(self._progress)
 
-    async def _breed(self, view: View, keeper: Keeper, start: Start) -> None:
+    async def _breed(self, view: View, keeper: Keeper, start: Start, budget: int) -> None:
         """Returns when the campaign is no longer running."""
         self._inherited, view.untold = self._progress, deque()
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
-            self._driver = driver = Driver(self._context, view, stepper)
+            self._driver = driver = Driver(self._context, budget, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(keeper.tidy())]
             try:
                 while await until_answered(lambda: self._follow(view, keeper, driver)):
@@ -116,22 +128,34 @@ class BreederShell:
         else:
             async for _ in view.follow():
                 await _tell(view, driver)
+            log.info("campaign %s has caught up, at %d screens", self._campaign, view.tally.spent)
         await _tell(view, driver)
         control, guards = view.cursor.control, view.cursor.nothing_newer()
         if control.state != "running":
             return False
         if guards:
             keeper.told_to = [mark.next_sequence for mark in view.tally.marks]
-        driver.caught_up = True
+        driver.caught_up, driver.budget = True, control.budget
         self._views.share(view)
         ending = changed(control, final_position=view.tally.position)
-        outcome = await driver.step(wants_progress=driver.progress_is_due())
+        is_due = driver.progress_is_due()
+        bookmark = self._next_bookmark(view) if is_due and guards else None
+        outcome = await driver.step(wants_progress=is_due, wants_handover=bookmark is not None)
         if outcome.error or outcome.stopped_because:
             return not (guards and await self._finish(view, outcome, ending, guards))
         if outcome.progress:
             with contextlib.suppress(Unavailable):
-                await self._write_progress(view, outcome.progress)
+                bookmark = bookmark and replace(bookmark, handover=outcome.handover)
+                await self._write_notes(view, outcome.progress, bookmark)
         return True
+
+    def _next_bookmark(self, view: View) -> Bookmark | None:
+        now = self._context.clock.now()
+        saved = view.tally.stages["screen"].saved
+        if saved < BOOKMARKED_RESULTS or now < self._bookmarked_at + _BOOKMARK_S:
+            return None
+        self._bookmarked_at = now
+        return Bookmark.at(view.tally)
 
     def _merged(self, view: View, progress: Progress) -> Progress:
         return replace(
@@ -146,11 +170,13 @@ class BreederShell:
             },
         )
 
-    async def _write_progress(self, view: View, progress: Progress) -> None:
+    async def _write_notes(self, view: View, progress: Progress, bookmark: Bookmark | None) -> None:
         progress = self._merged(view, progress)
         if progress != self._progress:
-            put = (self._progress_key, encode(progress))
-            await self._store.commit(Transaction([self._fence], [put]))
+            puts = [(self._progress_key, encode(progress))]
+            if bookmark:
+                puts.append((layout.bookmark(self._campaign), encode(bookmark)))
+            await self._store.commit(Transaction([self._fence], puts))
             self._progress = progress
 
     async def _finish(

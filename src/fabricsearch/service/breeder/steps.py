@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from msgspec import Struct
 
 from fabricsearch.search.evidence import Unscored
+from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.wire.protocol import Tasks, ToBreeder
 
@@ -20,6 +21,8 @@ class Start(Struct, frozen=True):
     campaign_json: bytes
     unscored: list[Unscored] = []
     """As its predecessor last wrote them down."""
+    bookmark: Bookmark | None = None
+    """With one, it gives out work while it catches up."""
 
 
 class Step(Struct, frozen=True, kw_only=True):
@@ -32,7 +35,10 @@ class Step(Struct, frozen=True, kw_only=True):
     messages: list[tuple[str, ToBreeder]]
     left: list[str]
     """Workers whose connections have closed."""
+    caught_up: bool
+    """Whether it has been given all that the log held when it started."""
     wants_progress: bool
+    wants_handover: bool
 
 
 class Outcome(Struct, frozen=True, kw_only=True):
@@ -42,6 +48,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     stopped_because: str | None = None
     """Set if the campaign is done, provided that the log holds nothing newer."""
     progress: Progress | None = None
+    handover: bytes = b""
     error: str | None = None
     """The search has raised an error, so the campaign has failed."""
 

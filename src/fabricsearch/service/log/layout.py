@@ -51,6 +51,10 @@ def checkpoint(campaign: str) -> bytes:
     return data(campaign) + b"k"
 
 
+def bookmark(campaign: str) -> bytes:
+    return data(campaign) + b"m"
+
+
 def blob(campaign: str, sha256: str) -> bytes:
     return data(campaign) + named(b"o/", sha256) + b"/"
 

@@ -1,0 +1,81 @@
+"""A new breeder gives out work long before it has read the log."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.service.breeder.bookmark import Bookmark
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import decode, encode
+from fabricsearch.store.base import Span, Transaction
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks
+from tests.service.simulation.loop import now
+from tests.service.simulation.world import campaign_named
+
+RESULTS, REPLAY_S = 400, 20
+
+
+@pytest.fixture(autouse=True)
+def short_logs_count_as_long():
+    with (
+        mock.patch("fabricsearch.service.breeder.shell.BOOKMARKED_RESULTS", 50),
+        mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 2),
+    ):
+        yield
+
+
+async def _kill_everything_midway(world, budget):
+    campaign = await world.submit(campaign_named("long", budget))
+    await world.until(lambda: len(world.store.results[campaign]) >= RESULTS)
+    for process in [*world.servers.values(), *world.workers]:
+        process.kill()
+    await asyncio.sleep(1)
+    world.replay_s = REPLAY_S / RESULTS
+    return campaign
+
+
+async def _seconds_until_saving(world, campaign):
+    began, saved = now(), len(world.store.results[campaign])
+    for name in list(world.servers):
+        world.start_server(name)
+    world.start_worker()
+    await world.until(lambda: len(world.store.results[campaign]) >= saved + 10)
+    return now() - began
+
+
+@simulated()
+async def test_saving_resumes_at_once_and_ends_at_the_exact_budget(world):
+    campaign = await _kill_everything_midway(world, RESULTS + 40)
+    [entry] = world.store.select(Span(layout.bookmark(campaign)))
+    assert decode(entry, Bookmark).spent < (
+        sum(result["stage"] == "screen" for result in world.store.results[campaign])
+    )
+    assert await _seconds_until_saving(world, campaign) < 5
+    await world.finished(campaign)
+    await checks.check_done(world, campaign, exactly=True)
+    await world.until(lambda: not world.store.select(Span(entry.key)))
+
+
+def _garbled(entry):
+    return entry.value[:-1] + bytes([entry.value[-1] ^ 1])
+
+
+def _of_another_release(entry):
+    return encode(replace(decode(entry, Bookmark), handover=b"unknown"))
+
+
+@pytest.mark.parametrize("spoil", [_garbled, _of_another_release, lambda _: encode("unknown")])
+def test_a_spoilt_bookmark_costs_only_time(spoil):
+    @simulated()
+    async def test(world):
+        campaign = await _kill_everything_midway(world, RESULTS + 40)
+        [entry] = world.store.select(Span(layout.bookmark(campaign)))
+        world.store.apply(Transaction(puts=[(entry.key, spoil(entry))]))
+        assert await _seconds_until_saving(world, campaign) > REPLAY_S
+        await world.finished(campaign)
+        await checks.check_done(world, campaign, exactly=True)
+
+    test()
