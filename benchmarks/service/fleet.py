@@ -17,8 +17,7 @@ from fabricsearch.service.worker.link import work
 
 SPREAD = 40
 KEY_SHARE = 0.1
-SETTLE_S = 30
-"""By then, whoever started first has paid back its lead."""
+SETTLE_S = 10
 
 
 def screen_seconds(random, mean_s):

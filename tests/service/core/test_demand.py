@@ -36,3 +36,13 @@ def busy_share(answer_s, seconds=20):
 @pytest.mark.parametrize("answer_s", [0.005, 0.05, 0.15])
 def test_slow_answers_leave_no_evaluator_idle(answer_s):
     assert busy_share(answer_s) > 0.95
+
+
+def test_a_new_breeder_is_asked_at_once_though_the_last_was_silent():
+    demand = Demand(EVALUATORS)
+    demand.route({"campaign": ("team", "dead")})
+    assert demand.asks(0, 0, 0)
+    demand.tick(0.3)
+    assert not demand.asks(0, 0, 0.3)
+    demand.route({"campaign": ("team", "new")})
+    assert {url for url, _ in demand.asks(0, 0, 0.3)} == {"new"}

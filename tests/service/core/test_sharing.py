@@ -141,3 +141,17 @@ async def test_cancelling_takes_a_campaigns_long_tasks_out_of_the_pool(world):
     await asyncio.sleep(30)
     assert world.workers[0].pool.used_s.total() >= 20
     assert not world.physics.computations
+
+
+@simulated(workers=1, evaluators=8, screen_s=0.1, partitions=1)
+async def test_a_team_that_had_idle_machines_to_itself_is_not_starved_when_others_come(world):
+    await world.submit(campaign_named("first", 5000), "first")
+    await asyncio.sleep(5)
+    for number in range(9):
+        await world.submit(campaign_named(f"later-{number}", 5000), f"later-{number}")
+    await asyncio.sleep(3)
+    used_s = world.workers[0].pool.used_s
+    used_s.clear()
+    await asyncio.sleep(10)
+    first_s = sum(seconds for text, seconds in used_s.items() if b'"name":"first"' in text)
+    assert 0.9 < 10 * first_s / used_s.total() < 1.1

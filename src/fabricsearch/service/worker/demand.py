@@ -70,6 +70,16 @@ class Demand:
             self.supplies[campaign] = Supply(campaign, Account(team))
         return self.supplies[campaign]
 
+    def route(self, breeders: dict[str, tuple[str, str]]) -> None:
+        """Take in the team and the breeder's URL of each campaign that can be asked."""
+        for campaign, (team, _) in breeders.items():
+            self.supply(campaign, team)
+        for campaign, supply in self.supplies.items():
+            _, url = breeders.get(campaign, ("", ""))
+            if url != supply.breeder:
+                supply.breeder, supply.slow_until = url, -math.inf
+        self.shares.divide(self.supplies[campaign].account for campaign in breeders)
+
     def next_job(self, fits: Callable[[Job], bool]) -> Job | None:
         waiting = (each for each in self.supplies.values() if each.queue and each.text is not None)
         ready = [each for each in waiting if fits(each.queue[0])]

@@ -159,11 +159,12 @@ class Worker:
                     self._tell_partition(job, now)
 
     def _find_breeders(self) -> None:
-        for supply in self._demand.supplies.values():
-            supply.breeder = ""
-        for campaign, active in self.routes.campaigns.items():
-            if active.simulators == SIMULATOR and active.breeder.url in self._connected:
-                self._demand.supply(campaign, active.team).breeder = active.breeder.url
+        breeders = {
+            campaign: (active.team, active.breeder.url)
+            for campaign, active in self.routes.campaigns.items()
+            if active.simulators == SIMULATOR and active.breeder.url in self._connected
+        }
+        self._demand.route(breeders)
 
     def _take_tasks(self, url: str, tasks: Tasks, now: float) -> None:
         if tasks.ask is not None:

@@ -1,12 +1,13 @@
 """Share a machine evenly between teams, and then between a team's campaigns."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from fabricsearch.simulate.result import Stage
 
 CREDIT_S = 2.0
-"""For each evaluator, the most that one who was idle may be owed."""
+"""One who was idle is owed at most this long of its own share, so all debts are paid by then."""
 _SAMPLES = 20
 
 
@@ -34,35 +35,55 @@ class Account:
 
 
 @dataclass
+class _Floor:
+    """Nobody counts as having used less. It follows a little behind those who are being served."""
+
+    served_s: float = 0
+    credit_s: float = 0
+
+    def lift(self, used_s: float) -> float:
+        return max(used_s, self.served_s - self.credit_s)
+
+    def serve(self, used_s: float) -> float:
+        self.served_s = max(self.served_s, used_s)
+        return self.lift(used_s)
+
+
+@dataclass
 class _Team:
     used_s: float = 0
-    floor_s: float = 0
+    floor: _Floor = field(default_factory=_Floor)
     """For its campaigns."""
 
 
 class Shares:
     """Fair queueing on processor time: whoever has used the least goes first.
 
-    A task is charged when it is asked for, and corrected when it ends. Nobody counts as having used
-    less than a floor, which follows a little behind those who are being served.
+    A task is charged when it is asked for, and corrected when it ends.
     """
 
     def __init__(self, evaluators: int) -> None:
         self._teams: defaultdict[str, _Team] = defaultdict(_Team)
-        self._floor_s = 0.0
-        self._credit_s = evaluators * CREDIT_S
+        self._floor = _Floor()
+        self._evaluators = evaluators
+
+    def divide(self, accounts: Iterable[Account]) -> None:
+        """Note who shares the machine."""
+        campaigns = Counter(account.team for account in accounts)
+        self._floor.credit_s = CREDIT_S * self._evaluators / max(1, len(campaigns))
+        for team, count in campaigns.items():
+            self._teams[team].floor.credit_s = self._floor.credit_s / count
 
     def rank(self, account: Account) -> tuple[float, float]:
         """Lower goes first."""
         team = self._teams[account.team]
-        return max(team.used_s, self._floor_s), max(account.used_s, team.floor_s)
+        return self._floor.lift(team.used_s), team.floor.lift(account.used_s)
 
     def serve(self, account: Account) -> None:
         """Note that nobody who has used less could be served."""
         team = self._teams[account.team]
-        team.used_s, account.used_s = self.rank(account)
-        self._floor_s = max(self._floor_s, team.used_s - self._credit_s)
-        team.floor_s = max(team.floor_s, account.used_s - self._credit_s)
+        team.used_s = self._floor.serve(team.used_s)
+        account.used_s = team.floor.serve(account.used_s)
 
     def charge(self, account: Account, cpu_s: float) -> None:
         account.used_s += cpu_s
