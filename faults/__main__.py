@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -17,13 +16,15 @@ from faults.checker import PROMISES, no_waste, same_scores, violations
 from faults.clients import Api, Clients, Load
 from faults.figures import summary
 from faults.history import History
-from faults.machines import FAKETIME
-from faults.network import ISOLATED
+from faults.needs import lacking
+from faults.network import isolated
 from faults.record import Json, Recorder, pack, read_record
 from faults.rig import HARNESS, Rig, Shape, StalledError
-from faults.scenarios import SCENARIOS
+from faults.scenarios import GROUPS, SCENARIOS
 from faults.trial import REQUEST_TIMEOUT_S, run_trial, small_campaign
-from faults.worker import Worker
+from faults.worker import SLOTS, Worker
+
+LARGE_RESULTS = 5000
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 Record = Annotated[Path, typer.Option(help="The .jsonl file to append to.")]
@@ -46,29 +47,31 @@ def run(
     budget: Budget = 150,
     teams: int = 10,
     endless: Endless = 0,
+    fill: Annotated[int, typer.Option(help="Results of each endless one before any fault.")] = 0,
     campaign: Path | None = None,
     hold_s: float = 0.0,
     seed: int = 1,
-    isolated: Annotated[bool, typer.Option(hidden=True)] = False,
+    inside: Annotated[bool, typer.Option(hidden=True)] = False,
 ) -> None:
     """Run faults against a cluster on this machine, and check the record."""
     if unknown := set(scenarios) - set(SCENARIOS):
         raise typer.BadParameter(f"no such scenario: {', '.join(unknown)}")
-    clocks = bool({"clocks", "jump_clocks"} & set(scenarios))
-    if clocks and not FAKETIME:
-        raise typer.BadParameter("clocks cannot jump without libfaketime: install faketime")
-    if not isolated:
-        os.execvp(ISOLATED[0], [*ISOLATED, *HARNESS, *sys.argv[1:], "--isolated"])
-    shape = Shape(nodes, servers, workers, real_agents, fake_clocks=clocks, hold_s=hold_s)
-    rig = Rig(out.resolve(), shape, seed)
     steps = [step for name in scenarios for step in SCENARIOS[name]]
+    clocks, power = (not set(steps).isdisjoint(GROUPS[name]) for name in ("clocks", "power"))
+    if not inside:
+        if need := lacking(steps):
+            raise typer.BadParameter(need)
+        os.execvp("unshare", [*isolated(privileged=power), *HARNESS, *sys.argv[1:], "--inside"])
+    large = max(fill, budget) >= LARGE_RESULTS
+    shape = Shape(nodes, servers, workers, real_agents, clocks, power, large, hold_s)
+    rig = Rig(out.resolve(), shape, seed)
     work = Load(
         _text(campaign), budget, teams, seed=seed, endless_teams=endless, reusing=real_agents
     )
     with suppress(StalledError):
-        asyncio.run(run_trial(rig, work, steps))
+        asyncio.run(run_trial(rig, work, steps, fill))
+    asyncio.run(rig.dismantle())
     check(rig.records, real_agents=real_agents, faultless=real_agents and scenarios == ["calm"])
-    shutil.rmtree(rig.cluster, ignore_errors=True)
 
 
 @app.command()
@@ -105,9 +108,9 @@ def relay(folder: Path, relayed_folder: Path, record: Record) -> None:
 
 
 @app.command()
-def worker(folder: Path, record: Record) -> None:
+def worker(folder: Path, record: Record, large: bool = False, slots: int = SLOTS) -> None:
     """Be a recording worker with invented scores. Never point it at a cluster that is in use."""
-    asyncio.run(Worker(Recorder(record)).run(Access.of_worker(folder)))
+    asyncio.run(Worker(Recorder(record), large, slots).run(Access.of_worker(folder)))
 
 
 app.command()(pack)

@@ -251,6 +251,33 @@ def nothing_left_out(history: History) -> Iterator[str]:
                     yield f"{status.campaign} is done, but never screened or matched {wiring}"
 
 
+def baselines(history: History) -> Iterator[str]:
+    """At `done`, each textbook build is screened, and it and each user's design re-checked.
+
+    The builds are those that any campaign saved, since all are of the same hardware.
+    """
+    builds = {
+        row.key: row
+        for log in history.logs.values()
+        for row in log.by_stage["screen"]
+        if row.source == "textbook"
+    }
+    asked = {created.campaign for created in history.all(Created) if created.start_from_known}
+    for status in _last_statuses(history):
+        if status.state != "done":
+            continue
+        rows = history.logs[status.campaign].between(0, status.final_position or 0)
+        saved = {(row.stage, row.key) for row in rows}
+        for row in rows:
+            if row.scores and row.source in ("textbook", "user") and ("fine", row.key) not in saved:
+                yield f"{status.campaign} is done, but {row} was not re-checked"
+        unscored = status.search.unscored if status.search else []
+        for build in builds.values() if status.campaign in asked else ():
+            put_off = build.scores and any(_accounts_for(build.scores, each) for each in unscored)
+            if ("screen", build.key) not in saved and not put_off and status.budget >= len(builds):
+                yield f"{status.campaign} is done, but never screened {build}"
+
+
 def private(history: History) -> Iterator[str]:
     """Another team's token finds no campaign, and a revoked one is refused at once."""
     for read in history.all(Outsider):
@@ -310,8 +337,8 @@ def same_scores(history: History) -> Iterator[str]:
 Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, exact_counts,
-    whole_streams, one_campaign, reuses, stays_removed, complete, nothing_left_out, private,
-    refuses, resumes,
+    whole_streams, one_campaign, reuses, stays_removed, complete, nothing_left_out, baselines,
+    private, refuses, resumes,
 )  # fmt: skip
 
 

@@ -6,7 +6,7 @@ import json
 import random
 import secrets
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -48,6 +48,8 @@ class Api:
     """When the latest request that got a 503 was sent."""
     unsettled: set[str] = field(default_factory=set)
     """Names with a submission that may still arrive, and would be a new one after a deletion."""
+    spent: Counter[str] = field(default_factory=Counter)
+    """The screens of each campaign, by its latest status."""
 
     async def call(
         self, server: str, campaign: str, request: str, missing: bool = False, **options: Any
@@ -81,7 +83,8 @@ class Api:
         if not reply:
             self.unsettled.add(campaign["name"])
             return None
-        created = events.Created(*reply.when[:3], reply.json()["id"], campaign["name"], earlier)
+        request = campaign["name"], earlier, campaign["search"]["start_from_known"]
+        created = events.Created(*reply.when[:3], reply.json()["id"], *request)
         self.record(created)
         return created.campaign
 
@@ -103,6 +106,7 @@ class Api:
         context = dict(zip(events.Exchange.__struct_fields__, when, strict=True))
         status = msgspec.convert(fields | context, events.Status)
         self.record(status)
+        self.spent[status.campaign] = status.spent
         return status
 
     async def extend(self, server: str, campaign: str, budget: int) -> Reply | None:
@@ -179,6 +183,10 @@ class Clients:
         self._dice = random.Random(self.load.seed)
         self._seen: dict[str, deque[Json]] = defaultdict(lambda: deque(maxlen=50))
         self._current: dict[int, str] = {}
+
+    @property
+    def endless(self) -> list[str]:
+        return [name for team, name in self._current.items() if team < self.load.endless_teams]
 
     async def run(self) -> None:
         """Loads the cluster until the last campaign has ended."""

@@ -6,14 +6,18 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import psutil
 
+from faults.disks import Disk
+
 FABRICSEARCH = [sys.executable, "-m", "fabricsearch"]
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+STRACE = shutil.which("strace")
+MEMORY = Path("/dev/shm")
 
 
 def send(processes: Iterable[psutil.Process], number: signal.Signals) -> None:
@@ -62,17 +66,25 @@ class Program:
 
 
 class Node(Program):
-    def __init__(self, host: str, prefix: list[str], folder: Path, log: Path) -> None:
+    def __init__(
+        self, host: str, prefix: list[str], folder: Path, log: Path, own_disk: bool
+    ) -> None:
         super().__init__([*prefix, *FABRICSEARCH, "node", str(folder)], log)
         self.host, self.name = host, folder.name
-        self._data, self._copy = folder / "data", folder / "old-data"
-        self._marks, self._clock = folder / "marks", folder / "clock"
+        self.disk = Disk(folder) if own_disk else None
+        self._data, self._copy = folder / "data", folder.with_suffix(".old")
+        self._marks, self._clock = MEMORY / f"{self.name}-marks", folder.with_suffix(".clock")
         self._seeds = {seed: seed.read_bytes() for seed in folder.glob("seed")}
         self.environment["FABRICSEARCH_MARKS"] = str(self._marks)
 
     async def reboot(self) -> None:
-        """Kills it and clears its memory. Unsynced writes survive, unlike in a power loss."""
+        """Kills it and clears its memory. On a disk of its own, unsynced writes are lost too."""
+        if self.disk:
+            self.signal(signal.SIGSTOP)
+            await asyncio.to_thread(self.disk.cut_power)
         await self.kill()
+        if self.disk:
+            await asyncio.to_thread(self.disk.restore_power)
         shutil.rmtree(self._marks, ignore_errors=True)
 
     def empty_disk(self) -> None:
@@ -80,6 +92,7 @@ class Node(Program):
         shutil.rmtree(self._data, ignore_errors=True)
         for seed, content in self._seeds.items():
             seed.write_bytes(content)
+        self._sync()
 
     async def copy_disk(self) -> None:
         shutil.rmtree(self._copy, ignore_errors=True)
@@ -93,6 +106,7 @@ class Node(Program):
             if path.is_file() and not (self._copy / path.relative_to(self._data)).exists():
                 path.unlink()
         await _copy_over(self._copy, self._data)
+        self._sync()
 
     def fake_clock(self) -> None:
         """From its next start, its Python processes follow `set_clock`. etcd does not."""
@@ -108,6 +122,32 @@ class Node(Program):
         draft = self._clock.with_suffix(".draft")
         draft.write_text(f"{offset_s:+d}\n")
         draft.replace(self._clock)
+
+    def _sync(self) -> None:
+        if self.disk:
+            self.disk.sync()
+
+
+@asynccontextmanager
+async def slow_syncs(processes: list[psutil.Process], delay_s: float) -> AsyncIterator[None]:
+    """Meanwhile each `fsync` of these processes waits before it begins."""
+    calls = "fsync,fdatasync"
+    tracer = await asyncio.create_subprocess_exec(
+        *(str(STRACE), "--follow-forks", "--quiet=all", "--signal=none", f"--trace={calls}"),
+        f"--inject={calls}:delay_enter={delay_s}s",
+        *(f"--attach={process.pid}" for process in processes),
+        stderr=subprocess.PIPE,
+    )
+    assert tracer.stderr
+    while b"DELAYED" not in (line := await tracer.stderr.readline()):
+        assert line, "strace could not delay a sync"
+    draining = asyncio.create_task(tracer.communicate())
+    try:
+        yield
+    finally:
+        with suppress(ProcessLookupError):
+            tracer.kill()
+        await draining
 
 
 async def _copy_over(source: Path, target: Path) -> None:

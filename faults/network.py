@@ -1,7 +1,7 @@
 """A private network on one machine, whose links can be cut.
 
 The harness runs in namespaces of its own, and routes between one network namespace for each host.
-It needs no privileges, and no process outlives it.
+It needs no privileges unless it mounts disks, and no process outlives it.
 """
 
 import shutil
@@ -9,17 +9,23 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
+from faults.lossy import DEVICE, Lossy, Quality
+
 ROUTER = "10.9.0.254"
 IP = shutil.which("ip") or "/sbin/ip"
-ISOLATED = [
-    *("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"),
-    *("sh", "-c", 'mount -t tmpfs shm /dev/shm && "$@"; exit $?', "sh"),
-]
-"""Put before a command. The shell stays, as the process that reaps orphans."""
+
+
+def isolated(privileged: bool = False) -> list[str]:
+    """Put before a command. The shell stays, as the process that reaps orphans."""
+    user = [] if privileged else ["--map-root-user"]
+    return [
+        *("unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child"),
+        *("sh", "-c", 'mount -t tmpfs shm /dev/shm && "$@"; exit $?', "sh"),
+    ]
 
 
 def can_isolate() -> bool:
-    probe = [*ISOLATED, IP, "link", "add", "name", "one", "type", "veth", "peer", "name", "two"]
+    probe = [*isolated(), IP, "link", "add", "name", "one", "type", "veth", "peer", "name", "two"]
     return bool(shutil.which("unshare")) and not subprocess.run(probe, check=False).returncode
 
 
@@ -28,6 +34,7 @@ class Network:
         self.hosts = [f"10.9.0.{number}" for number in range(1, size + 1)]
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: list[str] = []
+        self._lossy: Lossy | None = None
         _ip(["link set lo up", f"address add {ROUTER}/32 dev lo"])
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for number, host in enumerate(self.hosts):
@@ -41,16 +48,37 @@ class Network:
         """Silently drops packets. With `calls`, only those of connections that a source opens."""
         ports = " ipproto tcp dport 7400-7499" if calls else ""
         rules = [f"from {a} to {b}{ports} blackhole" for a in sources for b in targets if a != b]
-        _ip(f"rule add {rule}" for rule in rules)
-        self._rules += rules
+        self._add(rules)
 
     def cut(self, side: list[str], other_side: list[str]) -> None:
         self.drop(side, other_side)
         self.drop(other_side, side)
 
+    def degrade(self, targets: Iterable[str], quality: Quality) -> Lossy:
+        """Delays and loses the packets that anyone sends to these hosts."""
+        if not self._lossy:
+            self._lossy = Lossy(quality)
+            _ip(
+                [
+                    f"link set {DEVICE} up txqueuelen 10000",
+                    f"route add default dev {DEVICE} src {ROUTER} table 1",
+                ]
+            )
+            settings = {"all/rp_filter": 0, f"{DEVICE}/rp_filter": 0, f"{DEVICE}/accept_local": 1}
+            for name, value in settings.items():
+                Path("/proc/sys/net/ipv4/conf", name).write_text(str(value))
+        self._lossy.quality, self._lossy.packets = quality, 0
+        self._add([f"iif {DEVICE} table main priority 1"])
+        self._add([f"to {host} table 1 priority 2" for host in targets])
+        return self._lossy
+
     def heal(self) -> None:
-        _ip(f"rule delete {rule}" for rule in self._rules)
+        _ip(f"rule delete {rule}" for rule in reversed(self._rules))
         self._rules.clear()
+
+    def _add(self, rules: list[str]) -> None:
+        _ip(f"rule add {rule}" for rule in rules)
+        self._rules += rules
 
     def _attach(self, host: str, link: str) -> None:
         wait = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]

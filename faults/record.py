@@ -89,6 +89,7 @@ class Created(Exchange):
     name: str
     earlier: str = ""
     """The campaign whose results it reuses, at the same prices."""
+    start_from_known: bool = False
 
 
 class Unscored(msgspec.Struct, frozen=True):

@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,12 +16,16 @@ from pathlib import Path
 
 from faults.access import NETWORK_ERRORS, Access
 from faults.clients import Api, Clients
+from faults.disks import Disk
 from faults.machines import FABRICSEARCH, Node, Program
 from faults.network import Network
 from faults.record import DECODER, Acknowledged, Fault, Stall
 
 HARNESS = [sys.executable, "-m", "faults"]
 PARTITIONS = 16
+GREEDY_SLOTS = 400
+LAPSE_S = 6
+"""Longer than a lease or a claim lives without renewal."""
 PATIENCE_S = 120
 """How long counts as never. It judges no speed: `figures` does that."""
 
@@ -35,6 +41,9 @@ class Shape:
     workers: int = 2
     real_agents: bool = False
     fake_clocks: bool = False
+    own_disks: bool = False
+    large: bool = False
+    """Campaigns have many thousands of results, which recording workers have to allow for."""
     hold_s: float = 0.0
     """The least time for which a fault stays in force, and for which calm follows."""
 
@@ -52,6 +61,7 @@ class Rig:
         sizes = f"--servers={shape.servers}", f"--partitions={PARTITIONS}"
         self._fabricsearch("init", *sizes, *self.network.hosts)
         self._logs, self._names_used = logs, 0
+        self._disks: list[Disk] = []
         self.nodes = [self._next_node(host) for host in self.network.hosts]
         words = (self.cluster / "client.env").read_text().split()
         token = dict(word.split("=") for word in words if "=" in word)["FABRICSEARCH_TOKEN"]
@@ -62,7 +72,8 @@ class Rig:
         recording = [str(worker), f"--record={self._acks}"]
         self._relay = Program([*HARNESS, "relay", *recording, str(self._relayed)], logs / "relay")
         agent = [*FABRICSEARCH, "worker", str(self._relayed), "--workers=1"]
-        command = agent if shape.real_agents else [*HARNESS, "worker", *recording]
+        self._inventor = [*HARNESS, "worker", *recording, *(["--large"] if shape.large else [])]
+        command = agent if shape.real_agents else self._inventor
         self.workers = [
             Program(command, logs / f"worker{number}.log") for number in range(shape.workers)
         ]
@@ -73,6 +84,13 @@ class Rig:
             self._relay.start()
             await self.until("the relay", (self._relayed / "worker.json").exists)
         await self._mend()
+
+    async def dismantle(self) -> None:
+        """Ends the programs and deletes the cluster's data. The record and the logs stay."""
+        await asyncio.gather(*(each.kill() for each in [*self.workers, self._relay, *self.nodes]))
+        for disk in self._disks:
+            disk.detach()
+        shutil.rmtree(self.cluster, ignore_errors=True)
 
     def others(self, nodes: Iterable[Node]) -> list[Node]:
         return [node for node in self.nodes if node not in nodes]
@@ -113,8 +131,9 @@ class Rig:
         await asyncio.gather(self.saving(), asyncio.sleep(self.shape.hold_s))
 
     async def saving(self, limit_s: float = PATIENCE_S) -> None:
-        """Waits until every partition has saved work that was begun after this call."""
-        since, waiting = time.time(), set(range(PARTITIONS))
+        """Waits until each partition, and large endless campaign, saves work begun after now."""
+        campaigns = self.clients.endless if self.shape.large else ()
+        since, waiting = time.time(), {*range(PARTITIONS), *campaigns}
         async with self.patience("saving", limit_s):
             with self._acks.open("rb") as record:
                 record.seek(0, 2)
@@ -124,7 +143,20 @@ class Rig:
                     *lines, rest = (rest + record.read()).split(b"\n")
                     for event in (DECODER.decode(line) for line in lines if line[:6] == b'{"type'):
                         if isinstance(event, Acknowledged) and event.yours and event.sent > since:
-                            waiting.discard(event.partition)
+                            waiting -= {event.partition, event.campaign}
+
+    async def fill(self, results: int) -> None:
+        """Adds greedy workers until each endless campaign has saved so many results."""
+        command = [*self._inventor, f"--slots={GREEDY_SLOTS}"]
+        count = 0 if self.shape.real_agents else max(2, len(os.sched_getaffinity(0)) // 4)
+        greedy = [Program(command, self._logs / "greedy.log") for _ in range(count)]
+        for worker in greedy:
+            worker.start()
+        for campaign in self.clients.endless:
+            while self.api.spent[campaign] < results:
+                await self.saving()
+        await asyncio.gather(*(worker.kill() for worker in greedy))
+        await asyncio.sleep(LAPSE_S)
 
     async def refusing(self, for_s: float = 0.0) -> None:
         """Waits for a 503 to a request that was sent at least that long after this call."""
@@ -165,7 +197,9 @@ class Rig:
     def _next_node(self, host: str) -> Node:
         self._names_used += 1
         name = f"n{self._names_used}"
-        node = Node(host, self.network.on(host), self.cluster / name, self._logs / f"{name}.log")
+        folder, log = self.cluster / name, self._logs / f"{name}.log"
+        node = Node(host, self.network.on(host), folder, log, self.shape.own_disks)
+        self._disks += filter(None, [node.disk])
         if self.shape.fake_clocks:
             node.fake_clock()
         return node

@@ -11,12 +11,12 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 
 from psutil import Process
 
-from faults.machines import Node, send
+from faults.lossy import Quality
+from faults.machines import Node, send, slow_syncs
 from faults.network import ROUTER
-from faults.rig import Rig
+from faults.rig import LAPSE_S, Rig
 
-LAPSE_S = 6
-"""Longer than a lease or a claim lives without renewal."""
+SLOW_SYNC_S, STALLED_SYNC_S = 0.2, 3.0
 STORM_BLOWS = 20
 STORM_KINDS = (
     "kill", "reboot", "pause", "kill etcd", "pause servers", "kill worker", "cut", "drop",
@@ -187,6 +187,99 @@ async def forgetful_majority(rig: Rig) -> None:
     await rig.endure("an old disk and laggards form a majority", rig.refusing(LAPSE_S), rig.nodes)
 
 
+async def cut_power(rig: Rig, nodes: list[Node]) -> None:
+    """They fall silent first, so that nobody sees their connections close."""
+    rig.network.cut(hosts(nodes), [*hosts(rig.nodes), ROUTER])
+    await asyncio.gather(*(node.reboot() for node in nodes))
+
+
+async def power_follower(rig: Rig) -> None:
+    followers = rig.others([await rig.leader()])
+    await cut_power(rig, [max(followers, key=lambda node: len(node.processes(BREEDER)))])
+    await rig.endure("the follower with most breeders loses power", rig.saving())
+
+
+async def power_minority(rig: Rig) -> None:
+    await cut_power(rig, await rig.minority())
+    await rig.endure("the leader's minority loses power", rig.saving())
+
+
+async def power_and_disk(rig: Rig) -> None:
+    leader = await rig.leader()
+    await cut_power(rig, [leader])
+    leader.empty_disk()
+    await rig.endure("the leader loses power, and gets a new disk", rig.saving())
+
+
+async def power_all(rig: Rig) -> None:
+    await cut_power(rig, rig.nodes)
+    await rig.endure("all lose power", asyncio.sleep(0), rig.nodes)
+
+
+async def power_while_rejoining(rig: Rig) -> None:
+    """A rebooted node's etcd starts only once it has set its data aside to copy the others'."""
+    node = rig.dice.choice(rig.nodes)
+    await cut_power(rig, [node])
+    await rig.saving()
+    rig.network.heal()
+    node.start()
+    await rig.until("a rejoining member", lambda: node.processes(ETCD))
+    await asyncio.sleep(rig.dice.uniform(0, 1))
+    await cut_power(rig, rig.nodes)
+    await rig.endure("all lose power while one rejoins", asyncio.sleep(0), rig.nodes)
+
+
+def members(nodes: list[Node]) -> list[Process]:
+    return [member for node in nodes for member in node.processes(ETCD)]
+
+
+async def power_on_slow_disks(rig: Rig) -> None:
+    """Writes spend most of their time unsynced, so an answer that does not wait would show."""
+    async with slow_syncs(members(rig.nodes), SLOW_SYNC_S):
+        await rig.saving()
+        await cut_power(rig, rig.nodes)
+    await rig.endure("all lose power on slow disks", asyncio.sleep(0), rig.nodes)
+
+
+async def slow_disks(rig: Rig) -> None:
+    await _endure_slow_syncs(rig, "every sync takes 0.2 s", rig.nodes, SLOW_SYNC_S)
+
+
+async def stall_leader_disk(rig: Rig) -> None:
+    leader = await rig.leader()
+    await _endure_slow_syncs(rig, "the leader's syncs take 3 s", [leader], STALLED_SYNC_S)
+
+
+async def _endure_slow_syncs(rig: Rig, name: str, nodes: list[Node], delay_s: float) -> None:
+    async def slowly() -> None:
+        async with slow_syncs(members(nodes), delay_s):
+            await asyncio.sleep(max(LAPSE_S, rig.shape.hold_s))
+            await rig.saving()
+
+    await rig.endure(name, slowly())
+
+
+async def lossy_network(rig: Rig) -> None:
+    name, quality = "packets take 25 ms, and 2% are lost", Quality(0.025, 0.02)
+    await _endure_lossy(rig, name, rig.nodes, quality)
+
+
+async def lossy_minority(rig: Rig) -> None:
+    name, quality = "200 ms and 20% loss to the leader's minority", Quality(0.2, 0.2)
+    await _endure_lossy(rig, name, await rig.minority(), quality)
+
+
+async def _endure_lossy(rig: Rig, name: str, nodes: list[Node], quality: Quality) -> None:
+    lossy = rig.network.degrade(hosts(nodes), quality)
+
+    async def linger() -> None:
+        await asyncio.sleep(LAPSE_S)
+        await rig.saving()
+
+    await rig.endure(name, linger())
+    assert lossy.packets, "a fault that hits nothing proves nothing"
+
+
 async def replace_leader(rig: Rig) -> None:
     """Its machine is gone for good, and a new one is given its address."""
     node = await rig.leader()
@@ -302,6 +395,11 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
     "disks": (empty_disk, old_disk, reboot_all_with_old_disk, forgetful_majority),
     "members": (replace_leader, shrink_and_grow),
     "clocks": (jump_clocks,),
+    "power": (
+        power_follower, power_minority, power_and_disk, power_all, power_while_rejoining,
+        power_on_slow_disks,
+    ),
+    "slow": (slow_disks, stall_leader_disk, lossy_network, lossy_minority),
 }  # fmt: skip
 SCENARIOS = GROUPS | {
     scenario.__name__: (scenario,)

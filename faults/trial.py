@@ -19,7 +19,7 @@ def small_campaign() -> Json:
     return dict(json.loads(Path(__file__).with_name("campaign.json").read_text()))
 
 
-async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario]) -> None:
+async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: int) -> None:
     """After a stall it still reads the final log if it can, so that the record shows any loss."""
     async with rig.access.session(REQUEST_TIMEOUT_S) as session:
         api = Api(session, Recorder(rig.records / "clients.jsonl"))
@@ -28,6 +28,8 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario]) -> None
         running = asyncio.create_task(clients.run())
         try:
             await rig.saving(FIRST_RESULT_S)
+            if fill:
+                await rig.fill(fill)
             for scenario in scenarios:
                 await scenario(rig)
             clients.ending.set()

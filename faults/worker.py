@@ -3,6 +3,9 @@
 It is harder on the service than a real agent. It sends its submissions to every server, so that
 a deposed owner hears them too. For a share of its keys a rival attempt submits other scores at the
 same moment, and an earlier key is claimed again. It puts some wirings off as too slow.
+
+For large campaigns it submits only to a partition's past and present owners, and its scores do not
+tie. Otherwise its own traffic, and fronts that are mostly ties, would outweigh a real load.
 """
 
 import asyncio
@@ -26,19 +29,22 @@ RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
 
 
-def invented_result(key: str, task: Json, simulator: str) -> Json:
-    """Scores on a coarse grid, so that fronts have ties, and too poor for a bound to prune by."""
-    slowness, toughness, waste, luck = bytes.fromhex(key)[:4]
-    slowness, toughness = slowness % 8, toughness % 4
+def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
+    """Scores that are too poor for a bound to prune by. For ties, they lie on a coarse grid."""
+    digits = bytes.fromhex(key)
+    slowness, toughness, waste = (
+        digits[axis] % steps + (0 if ties else digits[5 + axis] / 256)
+        for axis, steps in enumerate((8, 4, 32))
+    )
     result = {name: task.get(name) for name in ("stage", "design", "source", "known_as")}
     result |= {"key": key, "simulator": simulator}
-    if luck < 4:
+    if digits[3] < 4:
         return result | {"outcome": "failed", "reason": "an invented failure"}
     return result | {
         "outcome": "scored",
         "step_time_s": (1 + slowness) * (1000.0 if task["stage"] == "screen" else 1001.0),
         "resilience": toughness / 4,
-        "cost": (8 - slowness + toughness + waste % 32) * 10**9,
+        "cost": round((8 - slowness + toughness + waste) * 10**9),
     }
 
 
@@ -48,8 +54,9 @@ def is_put_off(task: Json, result: Json) -> bool:
 
 
 class Worker:
-    def __init__(self, record: Recorder) -> None:
-        self._witness = Witness(record)
+    def __init__(self, record: Recorder, large: bool, slots: int) -> None:
+        self._witness, self._large, self._slots = Witness(record), large, slots
+        self._past_owners: dict[int, set[str]] = defaultdict(set)
         self._name, self._cluster = secrets.token_hex(8), ""
         self._simulators = {"screen": "unknown", "fine": "unknown"}
         self._routes: Json = {"revision": -1, "partitions": [], "campaigns": {}}
@@ -82,7 +89,7 @@ class Worker:
     async def _converse(self, server: str, socket: aiohttp.ClientWebSocketResponse) -> None:
         """Ends with the connection, or once the routes have shown which simulators to claim."""
         simulators = self._simulators
-        hello = {"version": 1, "worker": self._name, "evaluators": SLOTS}
+        hello = {"version": 1, "worker": self._name, "evaluators": self._slots}
         await socket.send_json(hello | {"simulators": simulators})
         outbox = self._outboxes[server] = asyncio.Queue()
         writer = asyncio.create_task(self._write(outbox, socket))
@@ -119,6 +126,8 @@ class Worker:
         if message["type"] == "routes":
             if message["partitions"] and message["revision"] >= self._routes["revision"]:
                 self._routes = message
+            for partition, owner in enumerate(message["partitions"]):
+                self._past_owners[partition].add(owner["url"])
             for campaign in message["campaigns"].values():
                 self._simulators = campaign["simulators"]
         elif message["type"] == "tasks":
@@ -134,10 +143,10 @@ class Worker:
     def _ask(self) -> None:
         """Asks one campaign for work. One that gives none is left alone for a while."""
         now = asyncio.get_running_loop().time()
-        free = SLOTS - sum(map(len, self._leases.values()))
+        free = self._slots - sum(map(len, self._leases.values()))
         ready = [name for name in self._routes["campaigns"] if self._asked.get(name, 0) < now]
         if free > 0 and ready:
-            name, count = random.choice(ready), min(free, 1 + SLOTS // 4)
+            name, count = random.choice(ready), min(free, 1 + self._slots // 4)
             self._asked[name] = now + 0.3
             ask = {"type": "ask", "ask": next(self._asks), "count": count, "fine": count}
             self._send(self._routes["campaigns"][name]["breeder"]["url"], ask | {"campaign": name})
@@ -151,7 +160,7 @@ class Worker:
 
     async def _do(self, server: str, campaign: str, lease: str, task: Json) -> None:
         key = task.get("key") or digest_of(task["design"])
-        result = invented_result(key, task, self._simulators[task["stage"]])
+        result = invented_result(key, task, self._simulators[task["stage"]], not self._large)
         if is_put_off(task, result):
             best_case = result["cost"], result["step_time_s"], result["resilience"] + 0.25
             outcome = {"limit": "effort", "problem": "invented slowness", "best_case": best_case}
@@ -182,6 +191,14 @@ class Worker:
         for message in [submit | {"result": result}, *again]:
             self._tasks.create_task(self._insist(message, secrets.randbits(63)))
 
+    def _addressees(self, key: str, claiming: bool) -> list[str]:
+        if not (claiming or self._large):
+            return list(self._outboxes)
+        if not (owners := self._routes["partitions"]):
+            return []
+        partition = partition_of(key, len(owners))
+        return [owners[partition]["url"]] if claiming else list(self._past_owners[partition])
+
     async def _insist(self, message: Json, attempt: int) -> str:
         """Repeats a claim or a submission until it is settled, and returns the answer's type."""
         message = message | {"attempt": attempt}
@@ -189,9 +206,7 @@ class Worker:
         settling = {"stored", "closed", "invalid"} | ({"go"} if claiming else set())
         answers = self._answers[attempt] = asyncio.Queue()
         while True:
-            owners = self._routes["partitions"]
-            owner = [owners[partition_of(message["key"], len(owners))]["url"]] if owners else []
-            for server in owner if claiming else list(self._outboxes):
+            for server in self._addressees(message["key"], claiming):
                 self._send(server, message)
             with suppress(TimeoutError):
                 async with asyncio.timeout(REPEAT_S):

@@ -8,14 +8,14 @@ from msgspec.structs import replace
 
 import faults
 from faults import record as r
-from faults.checker import PROMISES, no_waste, same_scores, violations
+from faults.checker import PROMISES, baselines, no_waste, same_scores, violations
 from faults.history import History
 
 CHEAP = r.Row("screen", "a", 5, (2.0, 0.5, 10), "search", "1")
 TIED = r.Row("screen", "b", 5, (2.0, 0.5, 10), "search", "2")
 WORSE = r.Row("screen", "c", 7, (2.0, 0.4, 10), "textbook", "3")
-RECHECKS = [replace(row, stage="fine", position=9) for row in (CHEAP, TIED)]
-COUNTS = {"screen": 3, "fine": 2}, 0, 0, 9, 3, 0
+RECHECKS = [replace(row, stage="fine", position=9) for row in (CHEAP, TIED, WORSE)]
+COUNTS = {"screen": 3, "fine": 3}, 0, 0, 9, 3, 0
 ROWS = [CHEAP, TIED, WORSE, *RECHECKS]
 
 
@@ -72,8 +72,9 @@ def test_the_good_record_passes():
         ("durable", "marked", {"rows": [replace(WORSE, position=6)]}),
         ("exact_counts", "status", {"spent": 2}),
         ("exact_counts", "status", {"failed": 1}),
-        ("exact_counts", "status", {"saved": {"screen": 2, "fine": 2}, "spent": 2}),
+        ("exact_counts", "status", {"saved": {"screen": 2, "fine": 3}, "spent": 2}),
         ("nothing_left_out", "status", {"search": r.Search([r.Unscored(2.0, 0.5, 10, False)])}),
+        ("baselines", "log", {"rows": ROWS[:5]}),
         ("private", "outsider", {"status": 200}),
         ("private", "outsider", {"revoked": True}),
         ("whole_streams", "stream", {"rows": [CHEAP, WORSE]}),
@@ -121,6 +122,18 @@ def test_a_wiring_that_was_put_off_must_not_be_forgotten(best_case, broken):
     record, search = good_record(), r.Search([r.Unscored(*best_case, matched=False)])
     earlier = replace(record["status"], sent=20, answered=20, state="running", search=search)
     assert list(violations(History([*record.values(), earlier]))) == broken
+
+
+@pytest.mark.parametrize(
+    ("asked", "unscored", "broken"),
+    [(True, [], ["baselines"]), (False, [], []), (True, [r.Unscored(3.0, 0.5, 20, True)], [])],
+)
+def test_a_textbook_build_must_not_be_forgotten(asked, unscored, broken):
+    record = good_record()
+    record["created"].start_from_known, record["status"].search = asked, r.Search(unscored)
+    build = r.Row("screen", "d", 5, (3.0, 0.4, 20), "textbook", "4")
+    events = [*record.values(), r.FinalLog(*at(31)[:3], "other", [build])]
+    assert list(violations(History(events), [baselines])) == broken
 
 
 def test_real_agents_must_agree_across_campaigns():

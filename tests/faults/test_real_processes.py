@@ -1,6 +1,7 @@
 """Real clusters under load and faults. Only correctness is asserted, and never a time."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -8,10 +9,11 @@ import pytest
 
 from faults.checker import violations
 from faults.history import History
-from faults.machines import FAKETIME
+from faults.needs import lacking
 from faults.network import can_isolate
 from faults.record import FinalLog, Listing, Stall, read_record
 from faults.rig import HARNESS
+from faults.scenarios import SCENARIOS
 
 HERE = Path(__file__).parent
 pytestmark = [
@@ -21,6 +23,8 @@ pytestmark = [
 
 
 def run(arguments, folder, **environment):
+    if need := lacking(step for word in arguments.split() for step in SCENARIOS.get(word, ())):
+        pytest.skip(need)
     return subprocess.run(
         [*HARNESS, "run", *arguments.split(), f"--out={folder}"],
         cwd=HERE.parents[1],
@@ -39,13 +43,12 @@ RUNS = {
     "five disks": "empty_disk forgetful_majority reboot_all_with_old_disk --nodes=5 --seed=6",
     "five members": "members --nodes=5 --seed=9",
     "clocks": "clocks --seed=7",
+    "power": "power_and_disk power_while_rejoining power_on_slow_disks lossy_network --seed=8",
 }
 
 
 @pytest.mark.parametrize("arguments", RUNS.values(), ids=RUNS.keys())
 def test_promises_are_kept(arguments, tmp_path):
-    if "clocks" in arguments and not FAKETIME:
-        pytest.skip("needs libfaketime")
     outcome = run(arguments, tmp_path)
     assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {tmp_path}"
 
@@ -62,8 +65,22 @@ def test_promises_are_kept(arguments, tmp_path):
 def test_a_planted_bug_is_caught(bug, promise, tmp_path):
     path = os.pathsep.join(filter(None, [str(HERE / "planted"), os.environ.get("PYTHONPATH")]))
     outcome = run("split --endless=10", tmp_path, PLANTED_BUG=bug, PYTHONPATH=path)
+    assert_broken(promise, outcome, tmp_path)
+
+
+def test_a_store_that_syncs_only_as_it_starts_is_caught(tmp_path):
+    """So a cut of the power does lose what was not synced. With no sync at all, etcd is ruined."""
+    folder, careless = tmp_path / "run", tmp_path / "etcd"
+    etcd = f'{shutil.which("etcd")} "$@" --unsafe-no-fsync'
+    careless.write_text(f"#!/bin/sh\nsync --file-system {folder}/cluster/n?\nexec {etcd}\n")
+    careless.chmod(0o755)
+    path = f"{tmp_path}{os.pathsep}{os.environ['PATH']}"
+    assert_broken("durable", run("kill_all power_all --endless=10", folder, PATH=path), folder)
+
+
+def assert_broken(promise, outcome, folder):
     assert outcome.returncode == 1, outcome.stdout + outcome.stderr
-    history = History(read_record(tmp_path / "record"))
+    history = History(read_record(folder / "record"))
     broken = violations(history)
     assert promise in broken, outcome.stdout + outcome.stderr
     # The bug may also stall the service, but the evidence must rest on complete, final logs.
