@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from fabricsearch.fabric.graph import Graph
+from fabricsearch.simulate.fine import fixed
 from fabricsearch.simulate.fine import loads as loads_module
 from fabricsearch.simulate.fine.contention import Loads, contention_of
 from fabricsearch.simulate.fine.events import simulate
@@ -131,7 +132,7 @@ def test_stand_in_flows_keep_the_mean_and_the_spread(monkeypatch):
 def test_flows_routed_again_to_save_memory_give_the_same_bits(monkeypatch):
     kept_s = all_to_all("dragonfly").fine_s()
     monkeypatch.setattr(loads_module, "_KEPT_BUNDLES", 0)
-    monkeypatch.setattr(loads_module, "_PLAIN_USES", 0)
+    monkeypatch.setattr(fixed, "_PLAIN_USES", 0)
     assert all_to_all("dragonfly").fine_s() == kept_s
 
 

@@ -4,13 +4,15 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.fine.flows import Classes, Hashing, Map, Room, no_routes, sort_flows
+from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.simulate.fine.flows import Classes, Hashing, Map, sort_flows
 from fabricsearch.simulate.fine.hot_spots import HotSpots
+from fabricsearch.simulate.fine.legs import Messages
 from fabricsearch.simulate.fine.loads import RoutedJob
-from fabricsearch.simulate.fine.paths import Bundles, Paths, spray_flows, spray_keys
+from fabricsearch.simulate.fine.paths import Paths, Spray, hold, no_spray, spray_inward, spray_keys
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
@@ -49,15 +51,12 @@ def hot_flows(
         stride = (
             _stride(senders.size, members, where.servers.ports.gpus_per_server) if sampled else 1
         )
-        hashing = Hashing(routed.flows_per_pair[index], seed, index)
-        flows = senders.size * members * where.servers.ports.leaf.shape[1] ** 2
-        room = _room(flows * max(1, hashing.flows_per_pair), most, routed.bundles[index])
-        count = sort_flows(senders, receivers, stride, where, hashing, room)
-        if count == NONE:
-            return None
+        hashing = Hashing(routed.flows_per_pair[index], seed, index, routed.bundles[index])
         appetite = spots.appetite[index] * used[index]
-        uses, class_links = _uses(room.classes, count, where, appetite, most)
-        if len(uses.usage) > most:
+        *uses, class_links, fits = _classes(
+            Messages(senders, receivers, stride), where, hashing, appetite, most
+        )
+        if not fits:
             return None
         found[index] = *uses, class_links
     first, resource, usage, links = zip(*(found[index] for index in sorted(found)), strict=True)
@@ -78,56 +77,46 @@ def _stride(senders: int, members: int, gpus_per_server: int) -> int:
 
 def _map(routed: RoutedJob, spots: HotSpots) -> Map:
     fabric, of_resource = routed.fabric, spots.of_resource
-    of_link = np.full((2, fabric.links), NONE, np.int32)
-    of_link[0] = of_resource[: fabric.links]
-    of_link[:, fabric.forwarded[:, 0]] = of_resource[fabric.forwarded[:, 1:].T]
+    of_link = of_resource[None, : fabric.links]
+    if len(fabric.forwarded):
+        of_link = np.vstack([of_link, np.full_like(of_link, NONE)])
+        of_link[:, fabric.forwarded[:, 0]] = of_resource[fabric.forwarded[:, 1:].T]
     keys = np.empty((0, 0), np.int32)
     if 0 in routed.flows_per_pair and of_link.max(initial=NONE) != NONE:
         keys = spray_keys(fabric.paths, of_link)
-    of_gpu = of_resource[fabric.links :].reshape(fabric.gpus, -1)
-    return Map(
-        routed.servers,
-        fabric.paths,
-        of_gpu,
-        of_link,
-        keys,
-        no_routes(routed.servers.ports.leaf.shape[1]),
-    )
+    of_own = np.append(np.int32(NONE), of_resource[fabric.links :])
+    return Map(routed.servers, fabric.paths, of_own, of_link, keys, routed.routes)
 
 
-def _room(flows: int, most_uses: int, bundles: int) -> Room:
-    most = min(flows, most_uses)
-    source, target, links = np.zeros((3, most), np.int32)
-    first = np.zeros(most + 1, np.int32)
-    spot = np.empty(most_uses + 2, np.int32)
-    slots, names = 2 << most.bit_length(), 2 << bundles.bit_length()
-    return Room(
-        Classes(first, spot, source, target, np.zeros(most), links),
-        np.zeros(slots, np.int64),
-        np.zeros(slots, np.int32),
-        np.zeros(names, np.int64),
-        np.zeros(names, np.int32),
-    )
+@kernel
+def _classes(
+    messages: Messages,
+    where: Map,
+    hashing: Hashing,
+    appetite: Floats,
+    most: int,
+) -> tuple[Indices, Indices, Floats, Indices, bool]:
+    """One transfer's uses, each class's longest path, and whether they are within `most` uses."""
+    classes, count = sort_flows(messages, where, hashing, most)
+    uses, links = _uses(classes, count, where.paths, where.of_link, appetite, most)
+    return uses.first, uses.resource, uses.usage, links, count != NONE and len(uses.usage) <= most
 
 
 @kernel
 def _uses(
-    classes: Classes, count: int, where: Map, appetite: Floats, most: int
+    classes: Classes, count: int, paths: Paths, of_link: Indices, appetite: Floats, most: int
 ) -> tuple[Uses, Indices]:
     """Share out the transfer's `appetite` for each spot. Stops once past `most` uses.
 
     A spot that no sampled flow met gets a class of its own. Each class comes with its longest path.
     """
     first, spots, usages, links = [0], [0][:0], [0.0][:0], [0][:0]
-    part, total = np.zeros(len(appetite) + 1), np.zeros(len(appetite))
-    met = np.arange(len(appetite), dtype=np.int32)
+    part, total = np.zeros(len(appetite)), np.zeros(len(appetite))
+    met = np.empty(len(appetite), np.int32)
+    marks, spray = np.zeros(len(appetite) // 64 + 1, np.int64), no_spray(paths)
     for one in range(count):
-        own = classes.spot[classes.first[one] : classes.first[one + 1]]
-        for spot in own:
-            part[spot] += 1
-        if classes.source[one] != NONE:
-            _spray(where.paths, where.of_link, classes.source[one], classes.target[one], part)
-        for spot in own if classes.source[one] == NONE else met:
+        for place in range(_meet(classes, one, paths, of_link, spray, marks, part, met)):
+            spot = met[place]
             if part[spot] and appetite[spot]:
                 spots.append(spot)
                 usages.append(part[spot] * classes.messages[one])
@@ -151,11 +140,43 @@ def _uses(
     return Uses(np.array(first, np.int32), resource, usage), np.array(links, np.int32)
 
 
-@kernel
-def _spray(paths: Paths, of_link: Indices, source: int, target: int, part: Floats) -> None:
-    """What is no spot goes to the last place of `part`."""
-    bundle = Bundles(
-        np.full(1, source, np.int32), np.full(1, target, np.int32), np.ones(1, np.int32), np.ones(1)
-    )
-    for side in range(2):
-        spray_flows(paths, bundle, part, of_link[side])
+@inner_kernel
+def _meet(
+    classes: Classes,
+    one: int,
+    paths: Paths,
+    of_link: Indices,
+    spray: Spray,
+    marks: NDArray[np.int64],
+    part: Floats,
+    met: Indices,
+) -> int:
+    """Add to `part` what a flow of the class puts on each spot. Lists those spots in `met`.
+
+    A sprayed class's are listed in ascending order, from `marks`, which has a bit for each.
+    """
+    source, target, count = classes.source[one], classes.target[one], 0
+    for place in range(classes.first[one], classes.first[one + 1]):
+        spot = classes.spot[place]
+        if not part[spot]:
+            met[count] = spot
+            count += 1
+        part[spot] += 1
+    if source == NONE:
+        return count
+    for place in range(count):
+        marks[met[place] >> 6] |= 1 << (met[place] & 63)
+    steps = spray_inward(paths, spray, target, hold(paths, spray, source, target, 1.0))
+    for side in range(len(of_link)):
+        for step in range(steps):
+            spot = of_link[side, np.uint32(spray.link[step])]
+            if spot != NONE:
+                part[np.uint32(spot)] += spray.amount[step]
+                marks[np.uint32(spot >> 6)] |= 1 << (spot & 63)
+    count = 0
+    for word in range(len(marks)):
+        bits, marks[word] = marks[word], 0
+        while bits:
+            met[count] = 64 * word + trailing_zeros(bits)
+            count, bits = count + 1, bits ^ 1 << trailing_zeros(bits)
+    return count

@@ -21,7 +21,7 @@ from fabricsearch.simulate.routing.ports import (
     pair_ports,
     turns_of,
 )
-from fabricsearch.simulate.screen.keys import number_keys, row_keys
+from fabricsearch.simulate.screen.keys import Keys, number_keys, row_keys
 from fabricsearch.simulate.workload.costs import Floats
 
 # A GPU's own resources. Port p has PORT_OUT + 2 p and PORT_IN + 2 p.
@@ -32,8 +32,11 @@ _REMEMBERED_PAIRS = 1 << 16
 class Routed(NamedTuple):
     """A transfer as far as the leaves."""
 
-    gpu_messages: Floats
-    """Messages through each GPU's own resources."""
+    row: Indices
+    """For each server, its row of `messages`, or NONE if it takes no part."""
+    messages: Floats
+    """Through the own resources of each GPU of a server. No two rows are equal."""
+    sending_ports: int
     bundles: Bundles
     longest: int
     """Fabric links on the longest path."""
@@ -66,11 +69,6 @@ class _Kinds(NamedTuple):
     longest: int
 
 
-def resources_of_a_gpu(ports: Ports) -> int:
-    """Scale-up, host and each port, both ways."""
-    return int(PORT_OUT + 2 * ports.leaf.shape[1])
-
-
 class EndRouter:
     """Routes transfers on one fabric, in one state of repair."""
 
@@ -90,41 +88,40 @@ class EndRouter:
         row = number_keys(row_keys(np.hstack([self._leaf, gbps])))[0]
         known = np.zeros((_REMEMBERED_PAIRS, 2), np.uint64)
         self._servers = Servers(ports, self._leaf, gbps, factor, row, known, *turns)
+        self._spraying = self._servers._replace(turn=np.full_like(self._servers.turn, NONE))
         self._bundle_between = np.zeros(len(distance) ** 2, np.int32)
 
     def servers(self, hashed: bool) -> Servers:
         """As hashed or as sprayed messages see them."""
-        turn = self._servers.turn
-        return self._servers._replace(turn=turn if hashed else np.full_like(turn, NONE))
+        return self._servers if hashed else self._spraying
 
     def route(self, blocks: Blocks, hashed: bool) -> Routed:
         """Flows that stay on one leaf are left out of the bundles."""
-        servers, leaves = self.servers(hashed), len(self._distance)
-        ports = servers.ports
-        signatures = _signatures(blocks, servers, self._distance)
-        _, example, kind = np.unique(signatures, return_index=True, return_inverse=True)
-        gpu_messages = np.zeros((len(example), 2, ports.gpus_per_server, resources_of_a_gpu(ports)))
-        kinds = _route_kinds(blocks, example, servers, self._distance, gpu_messages)
-        most = int(np.diff(kinds.first_flow)[kind].sum())
-        most = min(most, leaves**2 * len(np.unique(kinds.flows.share)))
-        source, target, flows = np.empty((3, most), np.int32)
-        bundles = Bundles(source, target, flows, np.empty(most))
-        count = _gather_flows(
-            blocks, kind, kinds, self._leaf, leaves, self._bundle_between, bundles
-        )
-        order = group_by(target[:count], leaves).members
-        return Routed(
-            _gather_messages(
-                blocks,
-                kind,
-                gpu_messages.reshape(
-                    len(example), 2, gpu_messages.shape[2] * gpu_messages.shape[3]
-                ),
-                len(self._leaf),
-            ),
-            Bundles(source[order], target[order], flows[order], bundles.share[order]),
-            kinds.longest,
-        )
+        return _route(blocks, self.servers(hashed), self._distance, self._bundle_between)
+
+
+@kernel
+def _route(blocks: Blocks, servers: Servers, distance: Distances, between: Indices) -> Routed:
+    kind, example = number_keys(_signatures(blocks, servers, distance))
+    kinds, leaves = _route_kinds(blocks, example, servers, distance), len(distance)
+    most, shares = 0, number_keys(kinds.flows.share.view(np.int64))[1]
+    for block in range(len(kind)):
+        most += kinds.first_flow[kind[block] + 1] - kinds.first_flow[kind[block]]
+    found = _no_bundles(min(most, leaves * leaves * len(shares)))
+    earlier = np.empty(len(found.flows), np.int32)
+    count = _gather_flows(blocks, kind, kinds, servers.leaf, leaves, between, earlier, found)
+    bundles = _no_bundles(count)
+    for place, bundle in enumerate(group_by(found.target[:count], leaves).members):
+        bundles.source[place], bundles.target[place] = found.source[bundle], found.target[bundle]
+        bundles.flows[place], bundles.share[place] = found.flows[bundle], found.share[bundle]
+    row, messages, sending_ports = _gather_messages(blocks, kind, kinds, len(servers.leaf))
+    return Routed(row, messages, sending_ports, bundles, kinds.longest)
+
+
+@kernel
+def _no_bundles(room: int) -> Bundles:
+    table = np.empty((3, room), np.int32)
+    return Bundles(table[0], table[1], table[2], np.empty(room))
 
 
 @inner_kernel
@@ -133,10 +130,10 @@ def signature(servers: Servers, distance: Distances, source: int, target: int) -
     if source == target:
         return np.uint64(0)
     rows = servers.row[source] * len(servers.row) + servers.row[target] + 1
-    known = servers.known[mix(np.uint64(0), rows) & np.uint64(_REMEMBERED_PAIRS - 1)]
-    if known[0] != rows:
-        known[0], known[1] = rows, _port_signature(servers, distance, source, target)
-    return mix(known[1], servers.turn[source] + 1)
+    known, slot = servers.known, mix(np.uint64(0), rows) & np.uint64(_REMEMBERED_PAIRS - 1)
+    if known[slot, 0] != np.uint64(rows):
+        known[slot, 0], known[slot, 1] = rows, _port_signature(servers, distance, source, target)
+    return mix(known[slot, 1], servers.turn[source] + 1)
 
 
 @inner_kernel
@@ -173,8 +170,8 @@ def route_message(
 
 
 @kernel
-def _signatures(blocks: Blocks, servers: Servers, distance: Distances) -> NDArray[np.uint64]:
-    signatures = np.empty(len(blocks.source), np.uint64)
+def _signatures(blocks: Blocks, servers: Servers, distance: Distances) -> Keys:
+    signatures = np.empty(len(blocks.source), np.int64)
     for block, source in enumerate(blocks.source):
         teams = blocks.senders[block] * len(blocks.first_member) + blocks.receivers[block]
         signatures[block] = mix(signature(servers, distance, source, blocks.target[block]), teams)
@@ -182,17 +179,12 @@ def _signatures(blocks: Blocks, servers: Servers, distance: Distances) -> NDArra
 
 
 @kernel
-def _route_kinds(
-    blocks: Blocks,
-    example: NDArray[np.intp],
-    servers: Servers,
-    distance: Distances,
-    messages: Floats,
-) -> _Kinds:
+def _route_kinds(blocks: Blocks, example: Indices, servers: Servers, distance: Distances) -> _Kinds:
     """Route each message of one example block of each kind."""
     ports = servers.ports
     size, width = ports.gpus_per_server, ports.leaf.shape[1]
     shares = np.empty((width, width))
+    messages = np.zeros((len(example), 2, size, PORT_OUT + 2 * width))
     flows = [(0, 0, 0, 0.0)]  # numba learns the type from this entry, which carries nothing.
     flow_between = np.zeros((size * width, size * width), np.int64)
     first_flow, longest = np.ones(len(example) + 1, np.int32), 0
@@ -245,7 +237,7 @@ def _messages(blocks: Blocks, block: int) -> list[tuple[int, int]]:
     return pairs
 
 
-@kernel
+@inner_kernel
 def _hop_within_server(messages: Floats, sender: int, receiver: int) -> None:
     if sender != receiver:
         messages[sender, SCALE_UP_OUT] += 1
@@ -254,24 +246,66 @@ def _hop_within_server(messages: Floats, sender: int, receiver: int) -> None:
 
 @kernel
 def _gather_messages(
-    blocks: Blocks, kind: NDArray[np.intp], of_kind: Floats, servers: int
-) -> Floats:
-    messages = np.zeros((servers, of_kind.shape[2]))
+    blocks: Blocks, kind: Indices, kinds: _Kinds, servers: int
+) -> tuple[Indices, Floats, int]:
+    """The first three fields of `Routed`."""
+    _, _, size, each = kinds.gpu_messages.shape
+    of_kind = kinds.gpu_messages.reshape((len(kinds.gpu_messages), 2, size * each))
+    row, count = np.full(servers, NONE, np.int32), 0
+    for ends in (blocks.source, blocks.target):
+        for server in ends:
+            if row[server] == NONE:
+                row[server], count = count, count + 1
+    messages, keys = np.zeros((count, size * each)), np.zeros(count, np.uint64)
+    _add_blocks(blocks, kind, of_kind, row, messages, keys)
+    number, example = number_keys(keys.view(np.int64))
+    distinct, ports = np.empty((len(example), size * each)), np.zeros(len(example), np.int64)
+    for one in range(len(example)):
+        for resource in range(size * each):
+            distinct[one, resource] = messages[example[one], resource]
+        for gpu in range(size):
+            for port in range(PORT_OUT, each, 2):
+                ports[one] += distinct[one, gpu * each + port] != 0
+    sending_ports = 0
+    for server in range(servers):
+        if row[server] != NONE:
+            row[server] = number[row[server]]
+            sending_ports += ports[row[server]]
+    return row, distinct, sending_ports
+
+
+@inner_kernel
+def _add_blocks(
+    blocks: Blocks,
+    kind: Indices,
+    of_kind: Floats,
+    row: Indices,
+    messages: Floats,
+    keys: NDArray[np.uint64],
+) -> None:
+    """Add up each server's row of `messages`, and hash it."""
     for block in range(len(kind)):
         for side, server in enumerate((blocks.source[block], blocks.target[block])):
-            for resource in range(of_kind.shape[2]):
-                messages[server, resource] += of_kind[kind[block], side, resource]
-    return messages
+            own, like = np.uint32(row[server]), np.uint32(kind[block])
+            for resource in range(messages.shape[1]):
+                messages[own, resource] += of_kind[like, side, resource]
+    for one in range(len(keys)):
+        key = np.uint64(0)
+        for resource in range(messages.shape[1]):
+            bits = np.float64(messages[one, resource]).view(np.uint64)
+            key += mix(mix(bits, 0), resource)
+        keys[one] = key
 
 
-@kernel
+@inner_kernel
 def _gather_flows(
     blocks: Blocks,
-    kind: NDArray[np.intp],
+    kind: Indices,
     kinds: _Kinds,
     leaf: Indices,
     leaves: int,
     bundle_between: Indices,
+    earlier: Indices,
     out: Bundles,
 ) -> int:
     """Merge flows with the same leaves and share. `bundle_between` is all 0 before and after.
@@ -279,21 +313,23 @@ def _gather_flows(
     It holds 1 + the latest bundle between two leaves, and `earlier` chains those of other shares.
     """
     port_out, port_in, flows, shares = kinds.flows
-    earlier, count = np.empty(len(out.flows), np.int32), 0
+    count = 0
     for block in range(len(kind)):
-        source, target = blocks.source[block], blocks.target[block]
-        for flow in range(kinds.first_flow[kind[block]], kinds.first_flow[kind[block] + 1]):
-            start, end = leaf[source, port_out[flow]], leaf[target, port_in[flow]]
-            bundle = bundle_between[start * leaves + end] - 1
-            while bundle != NONE and out.share[bundle] != shares[flow]:
+        source, target = np.uint32(blocks.source[block]), np.uint32(blocks.target[block])
+        for index in range(kinds.first_flow[kind[block]], kinds.first_flow[kind[block] + 1]):
+            flow = np.uint32(index)
+            start = leaf[source, np.uint32(port_out[flow])]
+            end = leaf[target, np.uint32(port_in[flow])]
+            between = np.uint64(start * leaves + end)
+            bundle = bundle_between[between] - 1
+            while bundle != NONE and out.share[np.uint32(bundle)] != shares[flow]:
                 bundle = earlier[bundle]
             if bundle == NONE:
                 bundle, count = count, count + 1
-                earlier[bundle] = bundle_between[start * leaves + end] - 1
-                bundle_between[start * leaves + end] = count
+                earlier[bundle], bundle_between[between] = bundle_between[between] - 1, count
                 out.source[bundle], out.target[bundle] = start, end
                 out.flows[bundle], out.share[bundle] = 0, shares[flow]
-            out.flows[bundle] += flows[flow]
+            out.flows[np.uint32(bundle)] += flows[flow]
     for bundle in range(count):
         bundle_between[out.source[bundle] * leaves + out.target[bundle]] = 0
     return count

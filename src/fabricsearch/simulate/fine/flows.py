@@ -9,42 +9,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.fine.ends import (
-    HOST_IN,
-    HOST_OUT,
-    PORT_IN,
-    PORT_OUT,
-    SCALE_UP_IN,
-    SCALE_UP_OUT,
-    Servers,
-    route_message,
-    signature,
+from fabricsearch.simulate.fine.ends import Servers
+from fabricsearch.simulate.fine.legs import (
+    OWN_RESOURCES,
+    Legs,
+    Messages,
+    Routes,
+    messages_a_sender,
+    room_for_legs,
+    spell_legs,
 )
-from fabricsearch.simulate.fine.paths import Paths, flow_name, next_link
+from fabricsearch.simulate.fine.paths import NEXT_FLOW, Paths, flow_name, next_link
 from fabricsearch.simulate.routing.network import NONE, Indices
-from fabricsearch.simulate.routing.ports import gpu_distances
-from fabricsearch.simulate.screen.keys import Keys, mix
+from fabricsearch.simulate.screen.keys import Keys, empty_table
 from fabricsearch.simulate.workload.costs import Floats
-from fabricsearch.simulate.workload.traffic import Gpus
 
-_REMEMBERED_ROUTES = 1 << 12
-
-
-class Routes(NamedTuple):
-    """How recent kinds of message route, each in the slot given by its key."""
-
-    key: Keys
-    relays: Indices
-    shares: Floats
-
-
-def no_routes(width: int) -> Routes:
-    """For GPUs with so many ports."""
-    keys, relays = (
-        np.zeros(_REMEMBERED_ROUTES, np.int64),
-        np.empty((_REMEMBERED_ROUTES, 2), np.int32),
-    )
-    return Routes(keys, relays, np.empty((_REMEMBERED_ROUTES, width, width)))
+_MESSAGES_AT_ONCE = 512
+_ODD = 0x5851F42D4C957F2D
 
 
 class Map(NamedTuple):
@@ -52,10 +33,10 @@ class Map(NamedTuple):
 
     servers: Servers
     paths: Paths
-    of_gpu: Indices
-    """Indexed by GPU and its own resource."""
+    of_own: Indices
+    """Indexed as `Legs.own` counts the GPUs' resources."""
     of_link: Indices
-    """Two for each link, in two rows: a forwarding GPU's link takes a port and a host link."""
+    """A row, or two if GPUs forward: such a GPU's link takes a port and a host link."""
     spray_keys: NDArray[np.int32]
     """Indexed by target and source leaf. Sprayed flows with equal keys load the spots alike."""
     routes: Routes
@@ -67,6 +48,7 @@ class Hashing(NamedTuple):
     flows_per_pair: int
     seed: int
     salt: int
+    bundles: int
 
 
 class Classes(NamedTuple):
@@ -81,167 +63,140 @@ class Classes(NamedTuple):
     """On its longest path."""
 
 
-class Room(NamedTuple):
-    """Tables that `sort_flows` fills, with one more class than the most allowed."""
+class _Tables(NamedTuple):
+    """Two open tables, whose sizes are powers of two."""
 
-    classes: Classes
-    class_keys: Keys
     class_at: Indices
+    """1 + a class, or 0."""
+    class_key: NDArray[np.uint64]
+    """Of each class."""
     names: Keys
-    named: Indices
-    """How many flows have each name so far."""
+    """Rows of: a bundle's key, and the name of its next flow."""
 
 
 @kernel
 def sort_flows(
-    senders: Gpus, receivers: Gpus, stride: int, where: Map, hashing: Hashing, room: Room
-) -> int:
-    """Returns the number of classes, or NONE if they do not fit.
-
-    Each sender starts with the receiver after itself, which fixes the numbers of hashed flows.
-    """
-    servers, distance = where.servers, where.paths.distance
-    size, routes = servers.ports.gpus_per_server, where.routes
-    signed_from, signed = np.full(len(servers.leaf), NONE), np.empty(len(servers.leaf), np.int64)
-    measured, pair = (0, 0), gpu_distances(servers.ports, distance, 0, 0)
-    count, members = 0, senders.shape[1]
-    server_of = (np.arange(len(where.of_gpu)) // size).astype(np.int32)
-    for row in range(len(senders)):
-        for place in range(members):
-            sender = int(np.int64(senders[row, place]))
-            source = int(np.int64(server_of[sender]))
-            for ahead in range(place + (members > 1), place + members, stride):
-                receiver = int(np.int64(receivers[row, ahead - members * (ahead >= members)]))
-                target = int(np.int64(server_of[receiver]))
-                if source == target:
-                    end = _hop(where, sender, receiver, room.classes, room.classes.first[count])
-                    count = _join(room, count, end, 0, NONE, NONE, 1.0, 0)
-                else:
-                    if signed_from[target] != source:
-                        signed_from[target] = source
-                        signed[target] = np.int64(signature(servers, distance, source, target))
-                    one, other = sender - source * size, receiver - target * size
-                    key = mix(signed[target], one * size + other)
-                    slot = key & (_REMEMBERED_ROUTES - 1)
-                    if routes.key[slot] != key:
-                        if measured != (source, target):
-                            measured = source, target
-                            pair = gpu_distances(servers.ports, distance, source, target)
-                        routes.key[slot] = key
-                        routes.relays[slot] = route_message(
-                            servers, distance, pair, measured, (one, other), routes.shares[slot]
-                        )
-                    out = source * size + routes.relays[slot, 0]
-                    into = target * size + routes.relays[slot, 1]
-                    gpus = sender, out, into, receiver
-                    count = _add_message(where, hashing, gpus, routes.shares, slot, room, count)
-                if count == NONE:
-                    return NONE
-    return count
+    messages: Messages, where: Map, hashing: Hashing, most_uses: int
+) -> tuple[Classes, int]:
+    """The classes and their number, which is NONE if they would have over `most_uses` spots."""
+    paths, width = where.paths, where.servers.ports.leaf.shape[1]
+    sent = messages.senders.size * messages_a_sender(messages)
+    legs_each = width * width if where.servers.turn[0] == NONE else width
+    most = min(sent * legs_each * max(1, hashing.flows_per_pair), most_uses)
+    longest = OWN_RESOURCES + 2 * paths.distance.shape[1]
+    classes = Classes(
+        np.empty(most + 1, np.int32),
+        np.empty(min(most_uses, most * longest) + 1 + longest, np.int32),
+        np.empty(most, np.int32),
+        np.empty(most, np.int32),
+        np.empty(most),
+        np.empty(most, np.int32),
+    )
+    classes.first[0] = 0
+    names = np.zeros((len(empty_table(hashing.bundles)), 2), np.int64)
+    tables = _Tables(empty_table(most), np.empty(most, np.uint64), names)
+    legs, count = room_for_legs(_MESSAGES_AT_ONCE * legs_each), 0
+    for start in range(0, sent, _MESSAGES_AT_ONCE):
+        end = min(start + _MESSAGES_AT_ONCE, sent)
+        spelled = spell_legs(
+            messages, start, end, where.servers, paths.distance, where.routes, legs
+        )
+        count = _sort_legs(legs, spelled, where, hashing, classes, tables, count, most_uses + 1)
+        if count == NONE:
+            break
+    return classes, count
 
 
 @inner_kernel
-def _add_message(
+def _sort_legs(
+    legs: Legs,
+    spelled: int,
     where: Map,
     hashing: Hashing,
-    gpus: tuple[int, int, int, int],
-    shares: Floats,
-    slot: int,
-    room: Room,
+    classes: Classes,
+    tables: _Tables,
     count: int,
+    full: int,
 ) -> int:
-    """Sort the flows of a message that leaves its server by one GPU and enters by another."""
-    (sender, out, into, receiver), classes, leaf = gpus, room.classes, where.servers.ports.leaf
-    flows = max(1, hashing.flows_per_pair)
-    for i in range(leaf.shape[1]):
-        for j in range(leaf.shape[1]):
-            share, source, target = shares[slot, i, j] / flows, leaf[out, i], leaf[into, j]
-            for _ in range(flows if share else 0):
-                end = _hop(where, sender, out, classes, classes.first[count])
-                end = _hop(where, into, receiver, classes, end)
-                end = _note(where.of_gpu[out, HOST_OUT], classes, end)
-                end = _note(where.of_gpu[into, HOST_IN], classes, end)
-                end = _note(where.of_gpu[out, PORT_OUT + 2 * i], classes, end)
-                end = _note(where.of_gpu[into, PORT_IN + 2 * j], classes, end)
-                key = 0
-                if not hashing.flows_per_pair:
-                    key = where.spray_keys[target, source] if len(where.spray_keys) else 0
-                elif source != target:
-                    end = _hash(where, hashing, source, target, share, room, end)
-                links = where.paths.distance[target, source] + 2
-                count = _join(room, count, end, key, source, target, share, links)
-                if count == NONE:
+    """Returns the number of classes. A flow's spots are noted after those of the last class.
+
+    Those past the place `full` are dropped, and a new class that reaches it does not fit.
+    """
+    paths, spots, flows = where.paths, classes.spot, max(1, hashing.flows_per_pair)
+    for leg in range(spelled):
+        source, target, share = legs.source[leg], legs.target[leg], legs.share[leg]
+        within = source == NONE
+        if flows > 1 and not within:
+            share /= flows
+        links = 0 if within else paths.distance[np.uint32(target), np.uint32(source)] + 2
+        spray_key = 0
+        if len(where.spray_keys) and not (within or hashing.flows_per_pair):
+            spray_key = where.spray_keys[np.uint32(target), np.uint32(source)]
+        for _ in range(1 if within else flows):
+            start = end = classes.first[np.uint32(count)] + 0
+            for place in range(OWN_RESOURCES):
+                end = _note(where.of_own[np.uint32(legs.own[leg, place])], spots, end)
+            if hashing.flows_per_pair and source != target:
+                name, node = _next_name(tables.names, hashing, source, target, share), source
+                while node != target:
+                    link = next_link(paths, node, target, name)
+                    end = _note(where.of_link[0, link], spots, end)
+                    if len(where.of_link) > 1:
+                        end = _note(where.of_link[1, link], spots, end)
+                    node = paths.links.head[link]
+            end = min(end, full)
+            if end == start and not spray_key:
+                continue
+            key = _folded(np.uint64(0), spray_key + (1 << 32))
+            for place in range(start, end):
+                key = _folded(key, spots[np.uint32(place)])
+            slot = _slot(tables, key)
+            if not tables.class_at[slot]:
+                if end == full or count == len(classes.messages):
                     return NONE
+                classes.source[count], classes.target[count] = source if spray_key else NONE, target
+                classes.messages[count], classes.links[count], tables.class_key[count] = 0, 0, key
+                count += 1
+                tables.class_at[slot], classes.first[count] = count, end
+            joined = np.uint32(tables.class_at[slot] - 1)
+            classes.messages[joined] += share
+            classes.links[joined] = max(classes.links[joined], links)
     return count
 
 
 @inner_kernel
-def _hash(
-    where: Map, hashing: Hashing, node: int, target: int, share: float, room: Room, end: int
-) -> int:
-    name = flow_name(hashing.seed, hashing.salt, node, target, share)
-    slot = _slot(room.names, int(np.int64(name)))
-    name += np.uint64(room.named[slot]) << np.uint64(32)
-    room.named[slot] += 1
-    while node != target:
-        link = next_link(where.paths, node, target, name)
-        end = _note(where.of_link[0, link], room.classes, end)
-        end = _note(where.of_link[1, link], room.classes, end)
-        node = where.paths.links.head[link]
-    return end
+def _note(spot: int, spots: Indices, end: int) -> int:
+    spots[np.uint64(end)] = spot
+    return end + (spot != NONE)
 
 
 @inner_kernel
-def _hop(where: Map, sender: int, receiver: int, classes: Classes, end: int) -> int:
-    if sender == receiver:
-        return end
-    end = _note(where.of_gpu[sender, SCALE_UP_OUT], classes, end)
-    return _note(where.of_gpu[receiver, SCALE_UP_IN], classes, end)
+def _folded(key: np.uint64, value: int) -> np.uint64:
+    """A hash with one multiplication, which is enough for a few small numbers."""
+    product = (key + np.uint64(value)) * np.uint64(_ODD)
+    return product ^ product >> np.uint64(32)
 
 
 @inner_kernel
-def _note(spot: int, classes: Classes, end: int) -> int:
-    """A full table keeps writing to its last place, which `_join` sees."""
-    classes.spot[np.uint64(end)] = spot
-    return min(end + (spot != NONE), len(classes.spot) - 1)
-
-
-@inner_kernel
-def _join(
-    room: Room,
-    count: int,
-    end: int,
-    spray_key: int,
-    source: int,
-    target: int,
-    share: float,
-    links: int,
-) -> int:
-    """Add the flow whose spots follow those of the last class. Returns the number of classes."""
-    classes = room.classes
-    if end == classes.first[count] and not spray_key:
-        return count
-    key = mix(0, spray_key)
-    for place in range(classes.first[count], end):
-        key = mix(key, classes.spot[place])
-    slot = _slot(room.class_keys, key)
-    if not room.class_at[slot]:
-        if end + 1 == len(classes.spot) or count == len(classes.messages):
-            return NONE
-        classes.source[count], classes.target[count] = source if spray_key else NONE, target
-        count += 1
-        room.class_at[slot], classes.first[count] = count, end
-    joined = room.class_at[slot] - 1
-    classes.messages[joined] += share
-    classes.links[joined] = max(classes.links[joined], links)
-    return count
-
-
-@inner_kernel
-def _slot(keys: Keys, key: int) -> int:
-    """Find or place a key in an open table, whose size is a power of two."""
-    slot = key & (len(keys) - 1)
-    while keys[slot] and keys[slot] != key:
-        slot = (slot + 1) & (len(keys) - 1)
-    keys[slot] = key
+def _slot(tables: _Tables, key: np.uint64) -> np.uint64:
+    """Where the class with this key is, or would go."""
+    at, mask = tables.class_at, np.uint64(len(tables.class_at) - 1)
+    slot = key & mask
+    while at[slot] and tables.class_key[np.uint32(at[slot] - 1)] != key:
+        slot = (slot + np.uint64(1)) & mask
     return slot
+
+
+@inner_kernel
+def _next_name(names: Keys, hashing: Hashing, source: int, target: int, share: float) -> np.uint64:
+    key = np.int64(_folded(_folded(np.uint64(1), target << 32 | source), int(share * 2**40)))
+    slot = np.uint32(key & (len(names) - 1))
+    while names[slot, 0] != key:
+        if not names[slot, 0]:
+            names[slot, 0] = key
+            names[slot, 1] = flow_name(hashing.seed, hashing.salt, source, target, share)
+            break
+        slot = np.uint32((slot + 1) & (len(names) - 1))
+    name = np.uint64(names[slot, 1])
+    names[slot, 1] = name + np.uint64(NEXT_FLOW)
+    return name

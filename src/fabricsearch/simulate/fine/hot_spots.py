@@ -31,22 +31,25 @@ class HotSpotFinder:
     """`loads` and `peak` know of resource r only as `alike[r]`."""
 
     def __init__(self, loads: Loads, peak: Floats, alike: Indices) -> None:
-        self._loads, self._alike, self._peak = loads, alike, peak[alike]
-        self._key = _load_keys(loads.busy_s, loads.resources)[alike]
+        self._loads, self._alike, self._peak = loads, alike, peak
+        self._key = _load_keys(loads.busy_s, loads.resources)
 
     def find(
         self, least_peak: float, pooled: bool, most_uses: int, most_spots: int = _MOST_SPOTS
     ) -> HotSpots | None:
         """None if there are so many that some transfer must have over `most_uses` of them."""
-        loads, hot = self._loads, np.flatnonzero(self._peak >= least_peak)
+        loads, is_hot = self._loads, self._peak >= least_peak
+        hot = np.flatnonzero(is_hot if pooled else is_hot.take(self._alike))
         spot, example = number_keys(self._key[hot]) if pooled else (np.arange(len(hot)),) * 2
         if len(example) > min(most_spots, most_uses * len(loads.sender_bytes)):
             return None
-        of_resource = np.full(len(self._peak), NONE, np.int32)
-        of_resource[hot] = spot
-        busy_s = _columns(loads.busy_s, loads.resources, self._alike[hot[example]])
+        wanted = hot[example].astype(np.int32) if pooled else self._alike[hot]
+        busy_s = _columns(loads.busy_s, loads.resources, wanted)
         if np.count_nonzero(busy_s, axis=1).max() > most_uses:
             return None
+        spot_of = np.full(len(self._peak if pooled else self._alike), NONE, np.int32)
+        spot_of[hot] = spot
+        of_resource = spot_of.take(self._alike) if pooled else spot_of
         return HotSpots(of_resource, busy_s / loads.sender_bytes[:, None])
 
 
@@ -55,7 +58,8 @@ def _load_keys(busy_s: Uses, resources: int) -> Keys:
     keys = np.zeros(resources, np.int64)
     for transfer in range(len(busy_s.first) - 1):
         for use in range(busy_s.first[transfer], busy_s.first[transfer + 1]):
-            resource, bits = busy_s.resource[use], np.float32(busy_s.usage[use]).view(np.int32)
+            resource = np.uint32(busy_s.resource[use])
+            bits = np.float32(busy_s.usage[use]).view(np.int32)
             keys[resource] = mix(keys[resource], transfer << 32 | int(bits))
     return keys
 

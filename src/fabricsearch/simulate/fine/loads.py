@@ -4,39 +4,44 @@ Resources are the physical links between switches, and after them each GPU's own
 """
 
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Routing
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.blocks import Blocks
 from fabricsearch.simulate.fine.contention import Loads
-from fabricsearch.simulate.fine.ends import HOST_IN, HOST_OUT, PORT_IN, PORT_OUT, EndRouter
+from fabricsearch.simulate.fine.ends import HOST_IN, HOST_OUT, PORT_IN, PORT_OUT, EndRouter, Routed
+from fabricsearch.simulate.fine.fixed import Fixed, FixedLoads
+from fabricsearch.simulate.fine.legs import no_routes
 from fabricsearch.simulate.fine.paths import (
     Bundles,
+    Paths,
     hash_flows,
-    mix,
     shortest_paths,
     spray_flows,
 )
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, distances
 from fabricsearch.simulate.routing.ports import Ports, host_gbps
-from fabricsearch.simulate.screen.keys import number_keys
 from fabricsearch.simulate.workload.costs import BYTES_PER_S_PER_GBPS, Floats
 
 HASHED_FLOWS_PER_PORT = 256
 """Beyond this many flows from a port in one transfer, fewer flows stand in for them."""
 _KEPT_BUNDLES = 4_000_000
-_PLAIN_USES = 3_000_000
+_BATCH_BUNDLES = 200_000
+_SCANNED_AT_ONCE = 16
 
 
-class _Sparse(NamedTuple):
-    resource: Indices
-    amount: Floats
+class _Batch(NamedTuple):
+    """Transfer `start` + i hashes the bundles from first[i] to first[i + 1] - 1."""
+
+    start: int
+    first: Indices
+    bundles: Bundles
 
 
 class RoutedFabric:
@@ -86,71 +91,72 @@ class RoutedJob:
         self.fabric, self.transfers, self._flows_per_pair = fabric, transfers, flows_per_pair
         self._sender_bytes = np.array([b.message_bytes * b.messages_per_sender for b in transfers])
         self._latency_s = np.zeros(len(transfers))
-        fixed = _FixedLoads(fabric.bytes_per_s)
-        self._hashed: list[Bundles | None] = []
+        self._message_bytes = np.array([blocks.message_bytes for blocks in transfers])
+        self._batches: list[_Batch] = []
         self.hashed_flows = 0
         """Flows that a seed must hash. With none, every seed gives the same loads."""
         self.servers = fabric.ends.servers(routing == "ecmp")
+        self.routes = no_routes(self.servers)
         self.bundles: list[int] = []
         """How many each transfer hashes."""
         self.flows_per_pair: list[int] = []
         """For each transfer. It is 0 if any part of its messages is sprayed."""
         self.scanned_resources = len(transfers) * fabric.varying
+        fixed = FixedLoads(fabric.bytes_per_s, fabric.links, len(self.servers.leaf))
+        waiting: list[Bundles] = []
         for index, blocks in enumerate(transfers):
-            gpu_messages, bundles, longest = fabric.ends.route(blocks, routing == "ecmp")
-            hashed, sprayed = self._split(gpu_messages, bundles, routing)
-            messages = np.append(np.zeros(fabric.links), gpu_messages)
-            spray_flows(fabric.paths, sprayed, messages)
-            fixed.add(messages)
-            self._latency_s[index] = longest * fabric.hop_latency_s
+            routed = fabric.ends.route(blocks, routing == "ecmp")
+            hashed, sprayed = self._split(routed, routing)
+            on_links = np.zeros(fabric.links if len(sprayed.flows) else 0)
+            if len(sprayed.flows):
+                spray_flows(fabric.paths, sprayed, on_links)
+            fixed.add(on_links, routed.row, routed.messages)
+            self._latency_s[index] = routed.longest * fabric.hop_latency_s
             self.hashed_flows += int(hashed.flows.sum())
             self.bundles.append(len(hashed.flows))
             self.flows_per_pair.append(0 if len(sprayed.flows) else flows_per_pair)
             fabric.bundles += len(hashed.flows)
-            self._hashed.append(hashed if fabric.bundles <= _KEPT_BUNDLES else None)
-        varying = fabric.varying if self.hashed_flows or len(fabric.forwarded) else 0
-        self.alike = fixed.first_alike(varying)
-        """For each resource, the one that stands for it in the loads."""
-        self._fixed = fixed.of(self.alike == np.arange(len(self.alike)))
+            if fabric.bundles <= _KEPT_BUNDLES:
+                waiting.append(hashed)
+            if sum(self.bundles[self._kept :]) > _BATCH_BUNDLES or index + 1 == len(transfers):
+                self._batches += [_batch(self._kept, waiting)] if waiting else []
+                waiting = []
+        self._varying = fabric.varying if self.hashed_flows or len(fabric.forwarded) else 0
+        self._fixed = fixed.merged(self._varying)
+        self.alike = self._fixed.alike
+        """For each resource, its number in the loads."""
 
     def loads(self, seed: int) -> Loads:
         """Hash every flow."""
-        fabric = self.fabric
-        most = sum(len(fixed.resource) + fabric.varying for fixed in self._fixed)
-        first = np.zeros(len(self._fixed) + 1, np.int32)
-        busy_s = Uses(first, np.empty(most, np.int32), np.empty(most))
-        messages = np.zeros(fabric.varying)
-        for index, hashed in enumerate(self._hashed):
-            if hashed is None:
-                hashed = self._split(*fabric.ends.route(self.transfers[index], True)[:2], "ecmp")[0]
-            hash_flows(fabric.paths, hashed, seed, index, messages)
-            first[index + 1] = _append_uses(
-                messages,
-                self._fixed[index],
-                fabric.forwarded,
-                fabric.bytes_per_s,
-                self.transfers[index].message_bytes,
-                busy_s,
-                first[index],
-            )
-        return Loads(busy_s, len(fabric.bytes_per_s), self._sender_bytes, self._latency_s)
+        fabric, fixed, transfers = self.fabric, self._fixed, len(self.transfers)
+        most = len(fixed.messages.resource) + transfers * self._varying + _SCANNED_AT_ONCE
+        busy_s = Uses(np.zeros(transfers + 1, np.int32), np.empty(most, np.int32), np.empty(most))
+        for batch in chain(self._batches, map(self._routed_again, range(self._kept, transfers))):
+            on_fabric = fabric.paths, fabric.forwarded, self._varying
+            _load(*on_fabric, batch, seed, fixed, self._message_bytes, busy_s)
+        return Loads(busy_s, len(fixed.bytes_per_s), self._sender_bytes, self._latency_s)
 
-    def _split(
-        self, gpu_messages: Floats, bundles: Bundles, routing: Routing
-    ) -> tuple[Bundles, Bundles]:
+    @property
+    def _kept(self) -> int:
+        """How many transfers have their bundles in a batch."""
+        return self._batches[-1].start + len(self._batches[-1].first) - 1 if self._batches else 0
+
+    def _routed_again(self, index: int) -> _Batch:
+        routed = self.fabric.ends.route(self.transfers[index], True)
+        return _batch(index, [self._split(routed, "ecmp")[0]])
+
+    def _split(self, routed: Routed, routing: Routing) -> tuple[Bundles, Bundles]:
         """The bundles to hash, and those to spray.
 
         If m flows stand in for n, they carry sqrt(m / n) of the bytes and the rest is sprayed.
         Every link's load then has the mean and the variance that it would with all n hashed.
         """
-        source, target, legs, share = bundles
+        source, target, legs, share = bundles = routed.bundles
         nothing = Bundles(source[:0], target[:0], legs[:0], share[:0])
         if routing == "spray" or not len(legs):
             return nothing, bundles
         flows = legs * self._flows_per_pair
-        by_gpu = gpu_messages.reshape(self.fabric.gpus, -1)
-        most = HASHED_FLOWS_PER_PORT * np.count_nonzero(by_gpu[:, PORT_OUT::2])
-        thinning = int(flows.sum()) // most
+        thinning = int(flows.sum()) // (HASHED_FLOWS_PER_PORT * routed.sending_ports)
         if thinning < 2:
             return Bundles(source, target, flows, share / self._flows_per_pair), nothing
         fewer = -(-flows // thinning)
@@ -161,75 +167,75 @@ class RoutedJob:
         )
 
 
-class _FixedLoads:
-    """Each transfer's messages that no seed moves, until it is known which resources are alike."""
-
-    def __init__(self, bytes_per_s: Floats) -> None:
-        self._bytes_per_s, self._signature = bytes_per_s, np.zeros(len(bytes_per_s), np.uint64)
-        self._transfers: list[tuple[Indices, Floats, Indices | None]] = []
-        self._uses = 0
-
-    def add(self, messages: Floats) -> None:
-        """Past a limit, each distinct amount is kept once, and each use has only its number."""
-        resource, number = np.flatnonzero(messages != 0).astype(np.int32), None
-        amount = messages[resource]
-        bits = (amount / self._bytes_per_s[resource]).view(np.int64)
-        _sign(self._signature, resource, bits, len(self._transfers))
-        self._uses += len(resource)
-        if self._uses > _PLAIN_USES:
-            number, example = number_keys(amount.view(np.int64))
-            amount, number = amount[example], number.astype(np.min_scalar_type(len(example)))
-        self._transfers.append((resource, amount, number))
-
-    def first_alike(self, varying: int) -> Indices:
-        """For each resource from `varying` on, the first that every transfer loads as it does."""
-        kind, example = number_keys(self._signature[varying:].view(np.int64))
-        return np.append(np.arange(varying, dtype=np.int32), varying + example[kind])
-
-    def of(self, kept: NDArray[np.bool_]) -> list[_Sparse]:
-        """For each transfer, the amounts on the resources that are kept."""
-        loads = []
-        for resource, amount, number in self._transfers:
-            uses = kept[resource]
-            loads.append(_Sparse(resource[uses], amount[uses if number is None else number[uses]]))
-        return loads
+def _batch(start: int, transfers: list[Bundles]) -> _Batch:
+    first = np.cumsum([0, *(len(bundles.flows) for bundles in transfers)], dtype=np.int32)
+    return _Batch(start, first, Bundles(*map(np.concatenate, zip(*transfers, strict=True))))
 
 
 @kernel
-def _sign(signature: np.ndarray, resource: Indices, bits: np.ndarray, index: int) -> None:
-    for use in range(len(resource)):
-        signature[resource[use]] = mix(mix(signature[resource[use]], index), bits[use] >> 16)
+def _load(
+    paths: Paths,
+    forwarded: Indices,
+    varying: int,
+    batch: _Batch,
+    seed: int,
+    fixed: Fixed,
+    message_bytes: Floats,
+    busy_s: Uses,
+) -> None:
+    """Write the batch's transfers to `busy_s`, which has those before them."""
+    messages = np.zeros(-(-varying // _SCANNED_AT_ONCE) * _SCANNED_AT_ONCE)
+    sources, targets, flows, shares = batch.bundles
+    for place in range(len(batch.first) - 1):
+        transfer, own = batch.start + place, slice(batch.first[place], batch.first[place + 1])
+        bundles = Bundles(sources[own], targets[own], flows[own], shares[own])
+        hash_flows(paths, bundles, seed, transfer, messages)
+        _append_uses(messages, varying, forwarded, fixed, transfer, message_bytes[transfer], busy_s)
 
 
-@kernel
+@inner_kernel
 def _append_uses(
     messages: Floats,
-    fixed: _Sparse,
+    varying: int,
     forwarded: Indices,
-    bytes_per_s: Floats,
+    fixed: Fixed,
+    transfer: int,
     message_bytes: float,
     out: Uses,
-    end: int,
-) -> int:
-    """Write the hashed and the fixed messages to `out` from `end` on, and clear `messages`."""
-    resource, usage = out.resource, out.usage
-    start, use = end, 0
-    while use < len(fixed.resource) and fixed.resource[use] < len(messages):
-        messages[fixed.resource[use]] += fixed.amount[use]
+) -> None:
+    """Write a transfer's hashed and fixed messages to `out`, and clear `messages`."""
+    (first, resources, amounts), start = fixed.messages, out.first[transfer]
+    use = first[transfer] + 0
+    while use < first[transfer + 1] and resources[use] < varying:
+        messages[resources[use]] += amounts[use]
         use += 1
     for row in range(len(forwarded)):
-        link = forwarded[row, 0]
-        messages[forwarded[row, 1]] += messages[link]
-        messages[forwarded[row, 2]] += messages[link]
+        link = np.uint32(forwarded[row, 0])
+        messages[np.uint32(forwarded[row, 1])] += messages[link]
+        messages[np.uint32(forwarded[row, 2])] += messages[link]
         messages[link] = 0
-    for index in range(len(messages)):  # A branch here would be mispredicted half the time.
-        resource[np.uint32(end)], usage[np.uint32(end)] = index, messages[index]
-        end += messages[index] != 0
-    messages.fill(0)
-    for rest in range(use, len(fixed.resource)):
-        resource[end], usage[end] = fixed.resource[rest], fixed.amount[rest]
+    end = _take_nonzero(messages, out, start)
+    for rest in range(use, first[transfer + 1]):
+        out.resource[end], out.usage[end] = resources[rest], amounts[rest]
         end += 1
-    resource, usage = resource[start:end], usage[start:end]
-    for written in range(len(usage)):
-        usage[written] *= message_bytes / bytes_per_s[np.uint32(resource[written])]
-    return end
+    for written in range(start, end):
+        bytes_per_s = fixed.bytes_per_s[np.uint32(out.resource[np.uint32(written)])]
+        out.usage[np.uint32(written)] *= message_bytes / bytes_per_s
+    out.first[transfer + 1] = end
+
+
+@inner_kernel
+def _take_nonzero(messages: Floats, out: Uses, start: int) -> int:
+    """A packed job leaves long runs of links idle. Within a run, branches would be mispredicted."""
+    end = np.uint64(start)
+    for run in range(len(messages) // _SCANNED_AT_ONCE):
+        first, bits = np.uint64(run * _SCANNED_AT_ONCE), np.int64(0)
+        for place in range(_SCANNED_AT_ONCE):
+            bits |= np.float64(messages[first + np.uint64(place)]).view(np.int64)
+        if bits:
+            for place in range(_SCANNED_AT_ONCE):
+                index = first + np.uint64(place)
+                amount, messages[index] = messages[index], 0
+                out.resource[end], out.usage[end] = index, amount
+                end += np.uint64(np.float64(amount).view(np.int64) != 0)
+    return int(np.int64(end))

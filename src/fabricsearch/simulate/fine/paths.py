@@ -18,6 +18,8 @@ from fabricsearch.simulate.routing.network import (
 from fabricsearch.simulate.screen.keys import number_keys
 from fabricsearch.simulate.workload.costs import Floats
 
+NEXT_FLOW = 1 << 32
+"""What each flow of a bundle adds to the name of the one before."""
 _WAVE = 512
 # A set of links in the pool starts with its size, its total speed, and its fastest link's
 # speed (0 if all are alike).
@@ -40,6 +42,8 @@ class Paths(NamedTuple):
     onward: Indices
     """Indexed by leaf and node: where that set of links starts in `pool`."""
     pool: Indices
+    even: bool
+    """Are the links of each set all of one speed?"""
 
 
 class Bundles(NamedTuple):
@@ -51,13 +55,35 @@ class Bundles(NamedTuple):
     share: Floats
 
 
+class Wave(NamedTuple):
+    """Hashed flows that are under way."""
+
+    node: Indices
+    leaf: Indices
+    name: NDArray[np.uint64]
+    share: Floats
+    bits: NDArray[np.uint64]
+    """The hash of the name at the node."""
+
+
+class Spray(NamedTuple):
+    """What is on its way to one leaf. Nodes that hold some are chained by their distance."""
+
+    held: Floats
+    next_alike: Indices
+    first_at_length: Indices
+    link: Indices
+    amount: Floats
+    """What `spray_inward` last sent down each of `link`."""
+
+
 def shortest_paths(network: Network, distance: Distances) -> Paths:
     """Each of an edge's parallel links counts on its own, since ECMP tells them apart."""
     before = np.concatenate([np.zeros(1, np.int32), np.cumsum(network.links, dtype=np.int32)])
     head, gbps = np.repeat(network.head, network.links), np.repeat(network.gbps, network.links)
     links = Links(before[network.first], head, gbps)
     onward = np.empty(distance.shape, np.int32)
-    return Paths(links, distance, onward, _onward_sets(links, distance.T.copy(), onward))
+    return Paths(links, distance, onward, *_onward_sets(links, distance.T.copy(), onward))
 
 
 _splitmix = inner_kernel(splitmix)
@@ -71,7 +97,7 @@ def mix(state: np.uint64, value: int) -> np.uint64:
 
 @inner_kernel
 def flow_name(seed: int, salt: int, source: int, target: int, share: float) -> np.uint64:
-    """What switches hash, for the first flow of a bundle. Flow i's name is i << 32 more."""
+    """What switches hash, for the first flow of a bundle."""
     salted = mix(mix(np.uint64(0), seed), salt)
     return mix(mix(salted, target << 32 | source), int(share * 2**40))
 
@@ -79,15 +105,24 @@ def flow_name(seed: int, salt: int, source: int, target: int, share: float) -> n
 @inner_kernel
 def next_link(paths: Paths, node: int, leaf: int, name: np.uint64) -> np.uint32:
     """The link that a node hashes a flow to. Unsigned indices spare numba a test for negatives."""
-    pool, at = paths.pool, paths.onward[np.uint32(leaf), np.uint32(node)]
-    bits, choices = mix(name, node), pool[np.uint64(at + _SIZE)]
-    top_gbps = pool[np.uint64(at + _TOP_GBPS)]
+    return _weighed_link(paths, paths.onward[np.uint32(leaf), np.uint32(node)], mix(name, node))
+
+
+@inner_kernel
+def _weighed_link(paths: Paths, at: int, bits: np.uint64) -> np.uint32:
+    """A slower link turns down some of the flows that draw it, and they draw again."""
+    top_gbps = paths.pool[np.uint64(at + _TOP_GBPS)]
     while True:
-        choice = np.int64(bits >> np.uint64(32)) * choices >> 32
-        link = np.uint32(pool[np.uint64(at + _HEADER + choice)])
+        link = _drawn_link(paths.pool, at, bits)
         if not top_gbps or (np.int64(bits) & 0xFFFFFFFF) * top_gbps >> 32 < paths.links.gbps[link]:
             return link
         bits = mix(bits, 0)
+
+
+@inner_kernel
+def _drawn_link(pool: Indices, at: int, bits: np.uint64) -> np.uint32:
+    choice = np.int64(bits >> np.uint64(32)) * pool[np.uint64(at + _SIZE)] >> 32
+    return np.uint32(pool[np.uint64(at + _HEADER + choice)])
 
 
 @kernel
@@ -97,89 +132,137 @@ def hash_flows(paths: Paths, bundles: Bundles, seed: int, salt: int, messages: F
     Each switch hashes on its own, so a failure moves only flows whose choices it changes.
     """
     sources, targets, flows, shares = bundles
-    nodes, leaves = np.empty(_WAVE, np.int32), np.empty(_WAVE, np.int32)
-    names, sizes = np.empty(_WAVE, np.uint64), np.empty(_WAVE)
-    count = 0
+    names = np.empty(len(flows), np.uint64)
     for bundle in range(len(flows)):
-        source, target, share = sources[bundle], targets[bundle], shares[bundle]
-        ends = flow_name(seed, salt, source, target, share)
-        for flow in range(flows[bundle]):
-            nodes[count], leaves[count], sizes[count] = source, target, share
-            names[count] = ends + np.uint64(flow << 32)
-            count += 1
-            while count == _WAVE:
-                count = _hop(paths, nodes, leaves, names, sizes, count, messages)
-    while count:
-        count = _hop(paths, nodes, leaves, names, sizes, count, messages)
+        names[bundle] = flow_name(seed, salt, sources[bundle], targets[bundle], shares[bundle])
+    nodes, hashes = np.empty((2, _WAVE), np.int32), np.empty((2, _WAVE), np.uint64)
+    wave = Wave(nodes[0], nodes[1], hashes[0], np.empty(_WAVE), hashes[1])
+    _send_waves(paths, bundles, names, wave, messages)
 
 
-@kernel
-def _hop(
-    paths: Paths,
-    nodes: Indices,
-    leaves: Indices,
-    names: NDArray[np.uint64],
-    sizes: Floats,
-    count: int,
-    messages: Floats,
-) -> int:
-    """Move the first `count` flows one link on, and keep those that have yet to reach their leaf.
-
-    Many flows at a time let the processor overlap their look-ups.
-    """
-    head, kept = paths.links.head, 0
-    for flow in range(count):
-        leaf, name, size = leaves[flow], names[flow], sizes[flow]
-        link = next_link(paths, nodes[flow], leaf, name)
-        messages[link] += size
-        nodes[kept], leaves[kept], names[kept], sizes[kept] = head[link], leaf, name, size
-        kept += head[link] != leaf
-    return kept
-
-
-@kernel
-def spray_flows(
-    paths: Paths, bundles: Bundles, messages: Floats, place: Indices | None = None
+@inner_kernel
+def _send_waves(
+    paths: Paths, bundles: Bundles, names: NDArray[np.uint64], wave: Wave, messages: Floats
 ) -> None:
+    """New flows take the places of those that arrive. That fixes the order of each link's sum."""
+    bundle = sent = count = 0
+    while count or bundle < len(names):
+        while count < _WAVE and bundle < len(names):
+            own = np.uint64(bundle)
+            source, target, share = bundles.source[own], bundles.target[own], bundles.share[own]
+            name, joining = names[own], min(bundles.flows[own] - sent, _WAVE - count)
+            for flow in range(joining):
+                place = np.uint64(count + flow)
+                wave.node[place], wave.leaf[place], wave.share[place] = source, target, share
+                wave.name[place] = name + np.uint64((sent + flow) * NEXT_FLOW)
+            count, sent = count + joining, sent + joining
+            if sent == bundles.flows[own]:
+                bundle, sent = bundle + 1, 0
+        _hop(paths, wave, count, messages)
+        count = _drop_arrived(wave, count)
+
+
+@inner_kernel
+def _hop(paths: Paths, wave: Wave, count: int, messages: Floats) -> None:
+    """Move the first `count` flows one link on.
+
+    With a loop for each step the hashing compiles to vector code, and the look-ups overlap.
+    """
+    at, leaves, names, shares, bits = wave
+    for flow in range(count):
+        bits[flow] = mix(names[flow], at[flow])
+    for flow in range(count):
+        at[flow] = paths.onward[np.uint32(leaves[flow]), np.uint32(at[flow])]
+    for flow in range(count * paths.even):
+        at[flow] = _drawn_link(paths.pool, at[flow], bits[flow])
+    for flow in range(count * (not paths.even)):
+        at[flow] = _weighed_link(paths, at[flow], bits[flow])
+    for flow in range(count):
+        link = np.uint32(at[flow])
+        messages[link] += shares[flow]
+        at[flow] = paths.links.head[link]
+
+
+@inner_kernel
+def _drop_arrived(wave: Wave, count: int) -> int:
+    nodes, leaves, names, shares, _ = wave
+    going = kept = 0
+    for flow in range(count):
+        going += nodes[flow] != leaves[flow]
+    for flow in range(count if 0 < going < count else 0):
+        place, node, leaf = np.uint64(kept), nodes[flow], leaves[flow]
+        nodes[place], leaves[place] = node, leaf
+        names[place], shares[place] = names[flow], shares[flow]
+        kept += node != leaf
+    return going
+
+
+@kernel
+def spray_flows(paths: Paths, bundles: Bundles, messages: Floats) -> None:
     """Spread each bundle over all its shortest paths, and add to `messages` on each link.
 
-    All that is bound for one leaf moves together, from the farthest nodes inward. If `place` is
-    given, it says where in `messages` each link is counted.
+    All that is bound for one leaf moves together.
     """
-    head, gbps, pool = paths.links.head, paths.links.gbps, paths.pool
+    _spray_bundles(paths, bundles, no_spray(paths), messages)
+
+
+@inner_kernel
+def _spray_bundles(paths: Paths, bundles: Bundles, spray: Spray, messages: Floats) -> None:
     sources, targets, flows, shares = bundles
-    nodes = paths.distance.shape[1]
-    held, next_alike = np.zeros(nodes), np.empty(nodes, np.int32)
-    first_at_length = np.full(nodes, NONE, np.int32)
     farthest = 0
     for bundle in range(len(flows)):
-        source, target = sources[bundle], targets[bundle]
-        length = paths.distance[target, source]
-        if held[source] == 0 and shares[bundle] > 0:
-            next_alike[source], first_at_length[length] = first_at_length[length], source
-        held[source] += flows[bundle] * shares[bundle]
-        farthest = max(farthest, length)
-        if bundle + 1 < len(flows) and targets[bundle + 1] == target:
-            continue
-        for length in range(farthest, 0, -1):
-            node, nearer = first_at_length[length], first_at_length[length - 1]
-            while node != NONE:
-                at = paths.onward[target, node]
-                each_gbps = held[node] / pool[at + _TOTAL_GBPS]
-                choices = pool[at + _HEADER : at + _HEADER + pool[at + _SIZE]]
-                for choice in range(len(choices)):
-                    link = np.uint32(choices[choice])
-                    beyond, amount = np.uint32(head[link]), each_gbps * gbps[link]
+        target, amount = targets[bundle], flows[bundle] * shares[bundle]
+        farthest = max(farthest, hold(paths, spray, sources[bundle], target, amount))
+        if bundle + 1 == len(flows) or targets[bundle + 1] != target:
+            for step in range(spray_inward(paths, spray, target, farthest)):
+                messages[np.uint32(spray.link[step])] += spray.amount[step]
+            farthest = 0
+
+
+@kernel
+def no_spray(paths: Paths) -> Spray:
+    """Nothing is on its way, as is so again after each `spray_inward`."""
+    nodes, links = paths.distance.shape[1], len(paths.links.head)
+    chains = np.empty(nodes, np.int32), np.full(nodes, NONE, np.int32)
+    return Spray(np.zeros(nodes), chains[0], chains[1], np.empty(links, np.int32), np.empty(links))
+
+
+@inner_kernel
+def hold(paths: Paths, spray: Spray, source: int, target: int, amount: float) -> int:
+    """Put an amount on its way, and return the length of its paths."""
+    node = np.uint32(source)
+    length = paths.distance[np.uint32(target), node] + 0
+    if spray.held[node] == 0 and amount > 0:
+        spray.next_alike[node] = spray.first_at_length[length]
+        spray.first_at_length[length] = source
+    spray.held[node] += amount
+    return int(length)
+
+
+@inner_kernel
+def spray_inward(paths: Paths, spray: Spray, target: int, farthest: int) -> int:
+    """Move all that is held to its leaf, from the farthest nodes inward. Counts the links taken."""
+    head, gbps, pool = paths.links.head, paths.links.gbps, paths.pool
+    held, next_alike, first_at_length, taken, amounts = spray
+    count = 0
+    for length in range(farthest, 0, -1):
+        node, nearer = first_at_length[length], first_at_length[length - 1]
+        while node != NONE:
+            at = paths.onward[np.uint32(target), np.uint32(node)]
+            each_gbps = held[np.uint32(node)] / pool[np.uint64(at + _TOTAL_GBPS)]
+            for choice in range(at + _HEADER, at + _HEADER + pool[np.uint64(at + _SIZE)]):
+                link = np.uint32(pool[np.uint64(choice)])
+                beyond, amount = np.uint32(head[link]), each_gbps * gbps[link]
+                if length > 1:
                     if held[beyond] == 0:
                         next_alike[beyond], nearer = nearer, head[link]
                     held[beyond] += amount
-                    if place is None:
-                        messages[link] += amount
-                    else:
-                        messages[place[link]] += amount
-                held[node], node = 0, next_alike[node]
-            first_at_length[length], first_at_length[length - 1] = NONE, nearer
-        held[target], first_at_length[0], farthest = 0, NONE, 0
+                taken[np.uint64(count)], amounts[np.uint64(count)] = link, amount
+                count += 1
+            held[np.uint32(node)], node = 0, next_alike[np.uint32(node)]
+        first_at_length[length], first_at_length[length - 1] = NONE, nearer
+    held[target], first_at_length[0] = 0, NONE
+    return count
 
 
 @kernel
@@ -188,7 +271,7 @@ def spray_keys(paths: Paths, labels: Indices) -> Indices:
 
     Each row of `labels` gives every link a label, or NONE. The key is 0 if it meets no label.
     """
-    (_, head, gbps), distance, onward, pool = paths
+    (_, head, gbps), distance, onward, pool, _ = paths
     mark = np.zeros(len(head), np.uint64)
     for row in labels:
         for index, label in enumerate(row):
@@ -212,13 +295,14 @@ def spray_keys(paths: Paths, labels: Indices) -> Indices:
 
 
 @kernel
-def _onward_sets(links: Links, length: Distances, onward: Indices) -> Indices:
-    """Fill `onward` and return its pool. `length` is indexed by node and leaf.
+def _onward_sets(links: Links, length: Distances, onward: Indices) -> tuple[Indices, bool]:
+    """Fill `onward`, and return `pool` and `even`. `length` is indexed by node and leaf.
 
     From one node most leaves lie the same way, and a hash of the way finds those that do.
     """
     first, head, gbps = links
     pool, way = [np.int32(0)], np.empty(length.shape[1], np.uint64)
+    even = True
     for node in range(len(length)):
         nearer = length[node] - np.int16(1)
         way.fill(0)
@@ -241,6 +325,7 @@ def _onward_sets(links: Links, length: Distances, onward: Indices) -> Indices:
             pool[start[index] + _SIZE] = np.int32(size)
             pool[start[index] + _TOTAL_GBPS] = np.int32(total_gbps)
             pool[start[index] + _TOP_GBPS] = np.int32(top_gbps * (total_gbps != size * top_gbps))
+            even &= total_gbps == size * top_gbps
         for leaf in range(len(way)):
             onward[leaf, node] = start[number[leaf]]
-    return np.array(pool)
+    return np.array(pool), even
