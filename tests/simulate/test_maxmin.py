@@ -4,9 +4,10 @@ from random import Random
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.maxmin import Uses, max_min_rates
+from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.workload.job import place_job
 from validation.fine.cases import small_campaign, textbook
+from validation.fine.max_min import max_min_rates
 from validation.screen import maxmin as reference
 from validation.screen.naive import NaiveFabric
 

@@ -2,8 +2,9 @@ import numba
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.maxmin import Uses, max_min_rates
+from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.shares import idle_shares, settle, start, stop
+from validation.fine.max_min import max_min_rates
 
 
 @numba.njit
@@ -26,9 +27,9 @@ def test_a_stop_speeds_up_a_neighbour_and_so_slows_the_next():
     # a + b + c <= 1 and c + d <= 1. Without a, c rises from 1/3 to 1/2 at the cost of d.
     shares = idle_shares(uses_of(np.array([[1.0, 0], [1, 0], [1, 1], [0, 1]])), 2)
     toggle(shares, np.arange(4))
-    assert shares.rate == pytest.approx([1 / 3, 1 / 3, 1 / 3, 2 / 3])
+    assert shares.rate[:4] == pytest.approx([1 / 3, 1 / 3, 1 / 3, 2 / 3])
     toggle(shares, np.array([0]))
-    assert shares.rate == pytest.approx([0, 1 / 2, 1 / 2, 1 / 2])
+    assert shares.rate[:4] == pytest.approx([0, 1 / 2, 1 / 2, 1 / 2])
 
 
 @pytest.mark.parametrize("usages", [[1], [1, 2], [1, 0.25, 7, 0.3], [1e-11, 3e-9, 1e-12]])
@@ -45,4 +46,5 @@ def test_after_any_starts_and_stops_the_rates_are_those_solved_afresh(usages):
             variables = random.integers(len(table), size=count)
             running = (running + np.bincount(variables, minlength=len(table))) % 2
             toggle(shares, variables)
-            np.testing.assert_allclose(shares.rate, max_min_rates(uses, running, capacity), 1e-9)
+            expected = max_min_rates(uses, running, capacity)
+            np.testing.assert_allclose(shares.rate[: len(table)], expected, 1e-9)

@@ -10,8 +10,9 @@ from collections import defaultdict
 import numpy as np
 
 from fabricsearch.simulate.fine.plan import COMPUTE, START
-from fabricsearch.simulate.maxmin import Uses, max_min_rates
+from fabricsearch.simulate.maxmin import Uses
 from validation.fine.flows import flows_of_transfers
+from validation.fine.max_min import max_min_rates
 
 
 def twin_s(case, by_transfer=None):

@@ -6,56 +6,63 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.workload.costs import Floats
 
 
 class Agenda(NamedTuple):
     """Places count from 1. `item[0]` is how many there are, and `item[1]` has the least key."""
 
-    item: NDArray[np.int32]
-    key: Floats
-    """Of the item in each place."""
-    place: NDArray[np.int32]
+    item: NDArray[np.uint32]
+    key: NDArray[np.int64]
+    """Of the item in each place, as bits: those of floats from 0 up sort alike, and sooner."""
+    place: NDArray[np.uint32]
     """Of each item, or 0."""
 
 
 @kernel
 def empty_agenda(items: int) -> Agenda:
     """Room for the items from 0 to `items` - 1."""
-    key = np.full(items + 1, -np.inf)
-    return Agenda(np.zeros(items + 1, np.int32), key, np.zeros(items, np.int32))
+    key = np.full(items + 1, np.iinfo(np.int64).min)
+    return Agenda(np.zeros(items + 1, np.uint32), key, np.zeros(items, np.uint32))
 
 
 @inner_kernel
-def put(agenda: Agenda, item: int, key: float) -> None:
+def put(agenda: Agenda, item: np.uint32, value: float) -> None:
     """Add the item, or lower its key. A lower key that it has already stays."""
-    place = int(np.int64(agenda.place[item]))
+    place, key = agenda.place[item], np.float64(value).view(np.int64)
     if not place:
-        agenda.item[0] += 1
-        place = int(np.int64(agenda.item[0]))
+        place = agenda.item[0] = np.uint32(agenda.item[0] + 1)
     elif key >= agenda.key[place]:
         return
     while key < agenda.key[place >> 1]:
-        _seat(agenda, place, agenda.item[place >> 1], agenda.key[place >> 1])
-        place >>= 1
+        parent = np.uint32(place >> 1)
+        _seat(agenda, place, agenda.item[parent], agenda.key[parent])
+        place = parent
     _seat(agenda, place, item, key)
 
 
 @inner_kernel
-def take(agenda: Agenda) -> int:
+def least_key(agenda: Agenda) -> float:
+    """Of the item that is next to be taken."""
+    return float(np.int64(agenda.key[1]).view(np.float64))
+
+
+@inner_kernel
+def take(agenda: Agenda) -> np.uint32:
     """Remove the item with the least key."""
     first, last = agenda.item[1], agenda.item[0]
-    item, key, place = agenda.item[last], agenda.key[last], 1
+    item, key, place = agenda.item[last], agenda.key[last], np.uint32(1)
     agenda.item[0] = last - 1
     while 2 * place < last:
-        child = 2 * place + (agenda.key[2 * place + 1] < agenda.key[2 * place])
-        if agenda.key[child] >= key:
+        left, right = agenda.key[2 * place], agenda.key[2 * place + 1]
+        child = np.uint32(2 * place + (right < left))
+        lesser = min(left, right)
+        if lesser >= key:
             break
-        _seat(agenda, place, agenda.item[child], agenda.key[child])
+        _seat(agenda, place, agenda.item[child], lesser)
         place = child
     _seat(agenda, place, item, key)
     agenda.place[first] = 0
-    return int(np.int64(first))
+    return np.uint32(first)
 
 
 @inner_kernel
@@ -67,5 +74,5 @@ def clear(agenda: Agenda) -> None:
 
 
 @inner_kernel
-def _seat(agenda: Agenda, place: int, item: int, key: float) -> None:
+def _seat(agenda: Agenda, place: np.uint32, item: np.uint32, key: np.int64) -> None:
     agenda.item[place], agenda.key[place], agenda.place[item] = item, key, place

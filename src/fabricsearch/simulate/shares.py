@@ -7,59 +7,58 @@ levels below its own, so the work is that of the rates that really change. Where
 most do, filling afresh is cheaper, and that is done instead.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.agenda import Agenda, clear, empty_agenda, put, take
+from fabricsearch.simulate.agenda import Agenda, clear, empty_agenda, least_key, put, take
+from fabricsearch.simulate.lanes import DOUBLES
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.workload.costs import Floats
 
 TOLERANCE = 1e-11
 """Levels that differ by less than this share are equal."""
-_NO_RESOURCE = -1
 _LONGEST_REST = 64
 _RUNNING_USES, _REST, _RESTING, _FILLS = range(4)
 
 
-class _Claims(NamedTuple):
-    """The running variables of resource r are variable[first[r]:end[r]]."""
-
-    first: NDArray[np.int32]
-    end: NDArray[np.int32]
-    variable: NDArray[np.int32]
-    usage: Floats
-    use: NDArray[np.int32]
-    """Each claim's place in `Uses`."""
-    of_use: NDArray[np.int32]
-    appetite: Floats
-    """The sum of each resource's usages."""
+def _record(floats: str, indices: str) -> np.dtype[np.void]:
+    """What is read together lies together. Unsigned indices spare numba a test for negatives."""
+    fields = [(name, "f8") for name in floats.split()] + [(name, "u4") for name in indices.split()]
+    return np.dtype(fields, align=True)
 
 
-class _Rising(NamedTuple):
-    """Room for a fill: the count and appetite of each resource's variables that still rise."""
+_VARIABLE = _record("alone_rate", "first end holder heaviest")
+"""Its uses are first to end - 1. Alone, it would be held by the resource `heaviest`."""
+_USE = _record("usage", "resource claim")
+_RESOURCE = _record("spare level appetite", "first end")
+"""Its running variables have the claims first to end - 1, and `appetite` sums their usages.
 
-    variables: NDArray[np.int32]
-    appetite: Floats
-    stopped_in: NDArray[np.int64]
-    """The last fill in which each variable stopped rising."""
+`level` is at most the rate of any variable that it holds.
+"""
+_CLAIM = _record("usage", "variable use")
+_RISING = _record("appetite", "variables")
+"""In a fill: of the variables of a resource that still rise."""
 
 
 class Shares(NamedTuple):
     """Every capacity is 1, and so is every weight: count a variable in units of its weight."""
 
-    uses: Uses
     rate: Floats
-    """0 for a variable that is not running. The others are right after `settle`."""
-    holder: NDArray[np.int32]
-    claims: _Claims
-    spare: Floats
-    level: Floats
-    """At most the rate of any variable that the resource holds."""
+    """0 for a variable that is not running, and for a vector's length past the last.
+
+    The others are right after `settle`.
+    """
+    variables: NDArray[Any]
+    uses: NDArray[Any]
+    resources: NDArray[Any]
+    claims: NDArray[Any]
     suspects: Agenda
-    rising: _Rising
+    rising: NDArray[Any]
+    stopped_in: NDArray[np.int64]
+    """The last fill in which each variable stopped rising."""
     counts: NDArray[np.int64]
 
 
@@ -67,60 +66,76 @@ class Shares(NamedTuple):
 def idle_shares(uses: Uses, resources: int) -> Shares:
     """Nothing runs yet. Every variable that is to run must use some resource."""
     variables, count = len(uses.first) - 1, uses.first[-1]
-    first = np.zeros(resources + 1, np.int32)
-    for use in range(count):
-        first[uses.resource[use] + 1] += 1
-    for resource in range(resources):
-        first[resource + 1] += first[resource]
-    room = np.empty(count, np.int32)
-    end, appetite = first[:-1].copy(), np.zeros(resources)
-    return Shares(
-        uses,
-        np.zeros(variables),
-        np.empty(variables, np.int32),
-        _Claims(first, end, room, np.empty(count), room.copy(), room.copy(), appetite),
-        np.ones(resources),
-        np.full(resources, np.inf),
+    shares = Shares(
+        np.zeros(variables + DOUBLES),
+        np.zeros(variables, _VARIABLE),
+        np.empty(count, _USE),
+        np.zeros(resources, _RESOURCE),
+        np.empty(count, _CLAIM),
         empty_agenda(resources),
-        _Rising(end.copy(), appetite.copy(), np.zeros(variables, np.int64)),
+        np.empty(resources, _RISING),
+        np.zeros(variables, np.int64),
         np.zeros(_FILLS + 1, np.int64),
     )
+    for index in range(variables):
+        variable, heaviest = shares.variables[index], 0.0
+        variable.first, variable.end = uses.first[index], uses.first[index + 1]
+        for place in range(variable.first, variable.end):
+            use = shares.uses[place]
+            use.usage, use.resource = uses.usage[place], uses.resource[place]
+            shares.resources[use.resource].end += 1
+            if use.usage > heaviest:
+                heaviest, variable.heaviest = use.usage, use.resource
+        variable.alone_rate = 1 / heaviest
+    first = 0
+    for resource in shares.resources:
+        resource.first, first = first, first + resource.end
+        resource.end, resource.spare, resource.level = resource.first, 1.0, np.inf
+    return shares
 
 
 @inner_kernel
-def start(shares: Shares, variable: int) -> None:
+def start(shares: Shares, started: int) -> None:
     """Start an idle variable, at the rate that it would have alone."""
-    uses, claims = shares.uses, shares.claims
-    heaviest = int(np.uint32(uses.first[variable]))
-    for use in _uses_of(uses, variable):
-        resource = np.uint32(uses.resource[use])
-        claim = np.uint32(claims.end[resource])
-        claims.end[resource] += 1
-        claims.variable[claim], claims.usage[claim] = variable, uses.usage[use]
-        claims.use[claim], claims.of_use[use] = use, claim
-        claims.appetite[resource] += uses.usage[use]
-        if uses.usage[use] > uses.usage[heaviest]:
-            heaviest = use
-    shares.counts[_RUNNING_USES] += uses.first[variable + 1] - uses.first[variable]
-    holder, rate = uses.resource[heaviest], 1 / uses.usage[heaviest]
-    shares.holder[variable], shares.level[holder] = holder, min(shares.level[holder], rate)
-    _set_rate(shares, variable, rate, _NO_RESOURCE, 0.0)
+    index = np.uint32(started)
+    variable = shares.variables[index]
+    rate, holder = variable.alone_rate, shares.resources[variable.heaviest]
+    variable.holder, holder.level = variable.heaviest, min(holder.level, rate)
+    shares.rate[index], watching = rate, _is_watching(shares)
+    shares.counts[_RUNNING_USES] += variable.end - variable.first
+    for place in range(variable.first, variable.end):
+        use = shares.uses[place]
+        usage, used = use.usage, use.resource
+        resource = shares.resources[used]
+        use.claim = end = resource.end
+        claim = shares.claims[end]
+        claim.usage, claim.variable, claim.use = usage, index, place
+        resource.end, resource.appetite = end + 1, resource.appetite + usage
+        if watching:
+            resource.spare = spare = resource.spare - rate * usage
+            if spare < -TOLERANCE:
+                put(shares.suspects, used, 0.0)
 
 
 @inner_kernel
-def stop(shares: Shares, variable: int) -> None:
+def stop(shares: Shares, stopped: int | np.uint32) -> None:
     """Stop a running variable."""
-    uses, claims = shares.uses, shares.claims
-    _set_rate(shares, variable, 0.0, _NO_RESOURCE, 0.0)
-    for use in _uses_of(uses, variable):
-        resource = np.uint32(uses.resource[use])
-        claim, last = claims.of_use[use], claims.end[resource] - 1
-        claims.end[resource] = last
-        appetite = claims.appetite[resource] - uses.usage[use]
-        claims.appetite[resource] = appetite if last > claims.first[resource] else 0.0
-        claims.variable[claim], claims.usage[claim] = claims.variable[last], claims.usage[last]
-        claims.use[claim], claims.of_use[claims.use[last]] = claims.use[last], claim
-    shares.counts[_RUNNING_USES] -= uses.first[variable + 1] - uses.first[variable]
+    index = np.uint32(stopped)
+    variable, rate = shares.variables[index], shares.rate[index]
+    shares.rate[index], watching = 0.0, _is_watching(shares)
+    shares.counts[_RUNNING_USES] -= variable.end - variable.first
+    for place in range(variable.first, variable.end):
+        use = shares.uses[place]
+        usage, used, freed = use.usage, use.resource, use.claim
+        resource = shares.resources[used]
+        resource.end = last = np.uint32(resource.end - 1)
+        resource.appetite = (resource.appetite - usage) * (last > resource.first)
+        shares.uses[shares.claims[last].use].claim = freed
+        shares.claims[freed] = shares.claims[last]
+        if watching:
+            resource.spare += rate * usage
+            if resource.level < np.inf:
+                put(shares.suspects, used, resource.level)
 
 
 @inner_kernel
@@ -135,7 +150,7 @@ def settle(shares: Shares) -> None:
         return
     if counts[_RESTING]:
         counts[_RESTING] -= 1
-    elif _mend(shares, counts[_RUNNING_USES] + len(shares.level)):
+    elif _mend(shares, counts[_RUNNING_USES] + len(shares.resources)):
         counts[_REST] = 0
         return
     else:
@@ -144,24 +159,30 @@ def settle(shares: Shares) -> None:
 
 
 @inner_kernel
+def _is_watching(shares: Shares) -> bool:
+    """Suspects are of no use once it is certain that a fill comes next."""
+    return not (shares.counts[_RESTING] and shares.suspects.item[0])
+
+
+@inner_kernel
 def _fill(shares: Shares) -> None:
     """All rates rise from 0 together, and each stops when one of its resources is full."""
-    claims, rising, agenda = shares.claims, shares.rising, shares.suspects
+    agenda = shares.suspects
     clear(agenda)
     shares.counts[_FILLS] += 1
-    for resource in range(len(shares.level)):
-        shares.spare[resource], shares.level[resource] = 1.0, np.inf
-        rising.variables[resource] = claims.end[resource] - claims.first[resource]
-        rising.appetite[resource] = claims.appetite[resource]
-        if rising.variables[resource]:
-            put(agenda, resource, 1 / claims.appetite[resource])
+    for index in range(len(shares.resources)):
+        resource, rising = shares.resources[index], shares.rising[index]
+        resource.spare, resource.level = 1.0, np.inf
+        rising.variables, rising.appetite = resource.end - resource.first, resource.appetite
+        if rising.variables:
+            put(agenda, np.uint32(index), 1 / resource.appetite)
     unsettled = shares.counts[_RUNNING_USES]
     while unsettled:
-        level = agenda.key[1]
+        level = least_key(agenda)
         full = take(agenda)
-        spare, appetite = shares.spare[full], rising.appetite[full]
-        if not rising.variables[full]:
+        if not shares.rising[full].variables:
             continue
+        spare, appetite = shares.resources[full].spare, shares.rising[full].appetite
         if appetite > 0 and spare > level * appetite * (1 + TOLERANCE):
             put(agenda, full, spare / appetite)
         else:
@@ -170,21 +191,21 @@ def _fill(shares: Shares) -> None:
 
 
 @inner_kernel
-def _stop_rising(shares: Shares, full: int, level: float) -> int:
+def _stop_rising(shares: Shares, full: np.uint32, level: float) -> int:
     """Hold the resource's variables that still rise, and count their uses."""
-    uses, claims, rising, fill = shares.uses, shares.claims, shares.rising, shares.counts[_FILLS]
-    shares.level[full], count = level, 0
-    for claim in _claims_of(claims, full):
-        variable = np.uint32(claims.variable[claim])
-        if rising.stopped_in[variable] == fill:
+    resource, fill, count = shares.resources[full], shares.counts[_FILLS], 0
+    resource.level = level
+    for claim in range(resource.first, resource.end):
+        index = shares.claims[claim].variable
+        if shares.stopped_in[index] == fill:
             continue
-        rising.stopped_in[variable] = fill
-        shares.rate[variable], shares.holder[variable] = level, full
-        for use in _uses_of(uses, variable):
-            resource = np.uint32(uses.resource[use])
-            shares.spare[resource] -= level * uses.usage[use]
-            rising.appetite[resource] -= uses.usage[use]
-            rising.variables[resource] -= 1
+        variable = shares.variables[index]
+        shares.stopped_in[index], shares.rate[index], variable.holder = fill, level, full
+        for place in range(variable.first, variable.end):
+            usage, used = shares.uses[place].usage, shares.uses[place].resource
+            shares.resources[used].spare -= level * usage
+            shares.rising[used].appetite -= usage
+            shares.rising[used].variables -= 1
             count += 1
     return count
 
@@ -192,106 +213,98 @@ def _stop_rising(shares: Shares, full: int, level: float) -> int:
 @inner_kernel
 def _mend(shares: Shares, most_claims: int) -> bool:
     """Returns False if it would have to read more claims than allowed."""
-    suspects, claims = shares.suspects, shares.claims
+    suspects = shares.suspects
     while suspects.item[0]:
-        reached = suspects.key[1] * (1 + TOLERANCE)
-        resource = take(suspects)
-        most_claims -= claims.end[resource] - claims.first[resource]
+        reached = least_key(suspects) * (1 + TOLERANCE)
+        suspect = take(suspects)
+        resource = shares.resources[suspect]
+        if resource.end == resource.first:
+            resource.spare, resource.level = 1.0, np.inf
+            continue
+        most_claims -= int(np.int64(resource.end - resource.first))
         if most_claims < 0:
             return False
-        level = _full_level(shares, resource)
-        due = min(level, shares.level[resource])
+        level = _full_level(shares, suspect)
+        due = min(level, resource.level)
         if due <= reached:
-            _hold(shares, resource, level, due)
+            _hold(shares, suspect, level, due)
         elif due < np.inf:
-            put(suspects, resource, due)
+            put(suspects, suspect, due)
     return True
 
 
 @inner_kernel
-def _hold(shares: Shares, resource: int, level: float, reached: float) -> None:
+def _hold(shares: Shares, mended: np.uint32, level: float, reached: float) -> None:
     """Move the resource's own variables to its level, and take over any faster ones.
 
     Those may yet be slowed elsewhere, so they wait until the mending has reached that level.
     """
-    claims = shares.claims
-    shares.level[resource] = level
-    for claim in _claims_of(claims, resource):
-        variable = np.uint32(claims.variable[claim])
-        gap = shares.rate[variable] / level - 1
-        if gap > TOLERANCE and shares.holder[variable] != resource:
+    resource = shares.resources[mended]
+    resource.level = level
+    for claim in range(resource.first, resource.end):
+        index = shares.claims[claim].variable
+        variable, gap = shares.variables[index], shares.rate[index] / level - 1
+        if gap > TOLERANCE and variable.holder != mended:
             if level > reached * (1 + TOLERANCE):
-                put(shares.suspects, resource, level)
+                put(shares.suspects, mended, level)
                 continue
-            shares.holder[variable] = resource
-        if abs(gap) > TOLERANCE and shares.holder[variable] == resource:
-            _set_rate(shares, variable, level, resource, reached)
+            variable.holder = mended
+        if abs(gap) > TOLERANCE and variable.holder == mended:
+            _set_rate(shares, index, level, mended, reached)
 
 
 @inner_kernel
-def _full_level(shares: Shares, resource: int) -> float:
+def _full_level(shares: Shares, index: np.uint32) -> float:
     """The level that fills the resource, if the variables held elsewhere go no faster than now.
 
     Newton's method finds it from below, as the load is concave and piecewise linear in the level.
     """
-    claims = shares.claims
-    own = _claims_of(claims, resource)
+    resource = shares.resources[index]
+    own = range(resource.first, resource.end)
     held = held_load = other_load = fastest = 0.0
-    for claim in own:
-        variable, usage = np.uint32(claims.variable[claim]), claims.usage[claim]
+    for place in own:
+        variable, usage = shares.claims[place].variable, shares.claims[place].usage
         rate = shares.rate[variable]
-        if shares.holder[variable] == resource:
+        if shares.variables[variable].holder == index:
             held, held_load = held + usage, held_load + usage * rate
         else:
-            other_load, fastest = other_load + usage * rate, max(fastest, rate)
-    shares.spare[resource] = 1 - other_load - held_load
+            other_load, fastest = other_load + usage * rate, rate if rate > fastest else fastest
+    resource.spare = 1 - other_load - held_load
     if not held:
-        shares.level[resource] = np.inf
+        resource.level = np.inf
         if other_load <= 1 + TOLERANCE:
             return np.inf
     level = (1 - other_load) / held if held else 0.0
     next_rate = np.inf if level * (1 + TOLERANCE) >= fastest else -np.inf
     while level > next_rate:
         left, appetite, next_rate = 1.0, 0.0, np.inf
-        for claim in own:
-            variable, usage = np.uint32(claims.variable[claim]), claims.usage[claim]
+        for place in own:
+            variable, usage = shares.claims[place].variable, shares.claims[place].usage
             rate = shares.rate[variable]
-            if shares.holder[variable] == resource:
+            if shares.variables[variable].holder == index:
                 appetite += usage
             elif rate > level:
-                appetite, next_rate = appetite + usage, min(next_rate, rate)
+                appetite, next_rate = appetite + usage, rate if rate < next_rate else next_rate
             else:
                 left -= usage * rate
         level = max(level, left / appetite) if appetite else level
-    return level
+    return float(level)
 
 
 @inner_kernel
 def _set_rate(
-    shares: Shares, variable: int | np.uint32, rate: float, mended: int, reached: float
+    shares: Shares, index: np.uint32, rate: float, mended: np.uint32, reached: float
 ) -> None:
     """Suspect each other resource that this overloads, or that now has room for what it holds."""
-    uses, gain = shares.uses, rate - shares.rate[variable]
-    shares.rate[variable] = rate
-    if shares.counts[_RESTING] and shares.suspects.item[0]:
-        return
-    for use in _uses_of(uses, variable):
-        resource = np.uint32(uses.resource[use])
-        shares.spare[resource] -= gain * uses.usage[use]
-        if resource == mended:
+    variable, gain = shares.variables[index], rate - shares.rate[index]
+    shares.rate[index] = rate
+    for place in range(variable.first, variable.end):
+        used = shares.uses[place].resource
+        resource = shares.resources[used]
+        resource.spare -= gain * shares.uses[place].usage
+        if used == mended:
             continue
-        if gain < 0 and shares.level[resource] < np.inf:
-            put(shares.suspects, int(resource), shares.level[resource])
-        elif gain > 0 and shares.spare[resource] < -TOLERANCE:
-            put(shares.suspects, int(resource), reached)
-
-
-@inner_kernel
-def _uses_of(uses: Uses, variable: int | np.uint32) -> range:
-    """Unsigned, since numba then makes no test for an index that counts from the end."""
-    return range(np.uint32(uses.first[variable]), np.uint32(uses.first[variable + 1]))
-
-
-@inner_kernel
-def _claims_of(claims: _Claims, resource: int) -> range:
-    return range(np.uint32(claims.first[resource]), np.uint32(claims.end[resource]))
+        if gain < 0 and resource.level < np.inf:
+            put(shares.suspects, used, resource.level)
+        elif gain > 0 and resource.spare < -TOLERANCE:
+            put(shares.suspects, used, reached)

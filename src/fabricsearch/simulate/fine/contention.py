@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import kernel
+from fabricsearch.simulate.lanes import SINGLES
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
@@ -34,7 +35,7 @@ class Contention(NamedTuple):
     weight: Floats
     """Every sender weighs the same, so this is the pace at which each sends a byte a second."""
     usage: NDArray[np.float32]
-    """At pace 1, indexed by transfer and contended resource."""
+    """At pace 1, indexed by transfer and contended resource. Rows are padded to whole vectors."""
     span: Indices
     """For each transfer, a range of columns outside which its usage is 0."""
     resource: NDArray[np.intp]
@@ -54,7 +55,7 @@ def contention_of(loads: Loads) -> Contention:
     contention = Contention(
         alone_s,
         alone_s / loads.sender_bytes,
-        np.zeros((transfers, len(contended)), np.float32),
+        np.zeros((transfers, -(-len(contended) // SINGLES) * SINGLES), np.float32),
         np.empty((transfers, 2), np.int32),
         contended,
     )

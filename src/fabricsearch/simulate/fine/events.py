@@ -1,23 +1,15 @@
 """The event loop: run a plan's tasks while the transfers share the fabric."""
 
-import heapq
 from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.contention import Contention, Loads, contention_of, peak_loads
-from fabricsearch.simulate.fine.plan import COMPUTE, START, Plan
-from fabricsearch.simulate.fine.sharing import (
-    EXACT,
-    Memory,
-    empty_memory,
-    is_known,
-    learn,
-    make_exact,
-    slot_of,
-    toggled,
-)
+from fabricsearch.simulate.fine.overloads import Singles
+from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.sharing import EXACT, make_exact, recall, start_sharing, toggled
+from fabricsearch.simulate.fine.timers import add_timer, first_timer, soonest
 from fabricsearch.simulate.workload.costs import Floats
 
 TOGETHER = 1e-10
@@ -38,19 +30,19 @@ class Scouted(NamedTuple):
     """Each resource's greatest load."""
 
 
-def simulate(plan: Plan, loads: Loads, least_s: float, checking: float = CHECKING) -> float:
+def simulate(plan: Plan, loads: Loads, least_s: float) -> float:
     """The time at which the last task ends. `least_s` is the step's time with no fabric."""
-    contention = contention_of(loads)
-    return _run(plan, loads.latency_s, contention, empty_memory(contention), least_s, checking)[0]
+    no_peaks = np.empty(0, np.float32)
+    return _run(plan, loads.latency_s, contention_of(loads), least_s, CHECKING, no_peaks)[0]
 
 
 def scout(plan: Plan, loads: Loads, least_s: float) -> Scouted:
     """Simulate, and keep what a replay needs to know."""
     contention = contention_of(loads)
-    memory = empty_memory(contention)
-    bound_s = _run(plan, np.zeros_like(loads.latency_s), contention, memory, least_s, 0.0)[0]
-    paced_s, crowd = _run(plan, loads.latency_s, contention, memory, least_s, CHECKING)
-    return Scouted(paced_s, bound_s, crowd, peak_loads(loads, contention, memory.peak))
+    peak = np.zeros(contention.usage.shape[1], np.float32)
+    bound_s = _run(plan, np.zeros_like(loads.latency_s), contention, least_s, 0.0, peak)[0]
+    paced_s, crowd = _run(plan, loads.latency_s, contention, least_s, CHECKING, peak)
+    return Scouted(paced_s, bound_s, crowd, peak_loads(loads, contention, peak))
 
 
 @kernel
@@ -58,9 +50,9 @@ def _run(
     plan: Plan,
     latency_s: Floats,
     contention: Contention,
-    memory: Memory,
     least_s: float,
     checking: float,
+    peak: Singles,
 ) -> tuple[float, float]:
     """Paces are found again whenever a transfer starts or ends.
 
@@ -68,56 +60,60 @@ def _run(
     moment, and then all their latencies. `timers` holds the end of every task that is not sending.
     Time earns the credit for checking paces, so paces that will last long are always checked.
     """
-    transfer_of, size, steps, first_follower, followers = plan
-    active, sending = np.empty(len(latency_s), np.int32), 0
-    task_of, left_s = np.empty(len(active), np.int64), np.empty(len(active))
-    half_ready, paces = np.zeros(len(size), np.bool_), memory.paces
-    timers = [(0.0, START)]
+    transfer_of, size, steps = plan.transfer, plan.size, plan.steps
+    sharing = start_sharing(contention, peak)
+    active, sending = np.empty(len(latency_s), np.uint32), 0
+    task_of, left_s = np.empty(len(active), np.uint32), np.empty(len(active))
+    half_ready, timers, timed = np.zeros(len(size), np.bool_), first_timer(len(size)), 1
     key = recalled = np.uint64(0)
-    now_s, credit, slot = 0.0, checking, 0
+    now_s, credit, row, slot = 0.0, checking, np.uint32(0), np.uint32(0)
     starts = company = 1
-    while timers or sending:
+    while timed or sending:
         if key != recalled:
-            slot, recalled = slot_of(memory, key), key
-            if not is_known(memory, slot, key):
-                learn(contention, memory, active[:sending], key)
-        next_s = timers[0][0] if timers else np.inf
+            slot, recalled = recall(sharing, active[:sending], key), key
+            row = sharing.slots[slot].row
+        next_s, paces = soonest(timers, timed)[0], sharing.paces[row]
         for place in range(sending):
-            next_s = min(next_s, now_s + left_s[active[place]] / paces[slot, active[place]])
+            end_s = now_s + left_s[place] / paces[active[place]]
+            next_s = end_s if end_s < next_s else next_s
         earned = checking * (next_s - now_s) / max(least_s, next_s)
-        if memory.watched[slot] != EXACT and credit + earned > 0:
-            credit -= make_exact(contention, memory, active[:sending], paces[slot])
-            memory.watched[slot] = EXACT
+        if sending > 1 and sharing.slots[slot].watched != EXACT and credit + earned > 0:
+            credit -= make_exact(sharing, active[:sending], paces)
+            sharing.slots[slot].watched = EXACT
             continue
 
         until_s = next_s * (1 + TOGETHER)
-        for place in range(sending - 1, -1, -1):
+        for back in range(sending - 1, -1, -1):
+            place = int(np.uint32(back))
             transfer = active[place]
-            if left_s[transfer] > paces[slot, transfer] * (until_s - now_s):
-                left_s[transfer] -= paces[slot, transfer] * (next_s - now_s)
+            if left_s[place] > paces[transfer] * (until_s - now_s):
+                left_s[place] -= paces[transfer] * (next_s - now_s)
             else:
-                task = task_of[transfer]
+                task, last = task_of[transfer], np.uint32(sending - 1)
                 starts, company = starts + steps[task], company + steps[task] * sending
-                heapq.heappush(timers, (next_s + steps[task] * latency_s[transfer], task))
-                active[place], sending, key = (
-                    active[sending - 1],
-                    sending - 1,
-                    toggled(key, transfer),
-                )
+                timed = add_timer(timers, timed, next_s + steps[task] * latency_s[transfer], task)
+                active[place], left_s[place] = active[last], left_s[last]
+                sending, key = sending - 1, toggled(key, transfer)
         now_s, credit = next_s, credit + earned
 
-        while timers and timers[0][0] <= until_s:
-            ended = heapq.heappop(timers)[1]
-            for follower in range(first_follower[ended], first_follower[ended + 1]):
-                task = int(np.int64(followers[follower]))
+        while timed and soonest(timers, timed)[0] <= until_s:
+            ended, timed = soonest(timers, timed)[1], timed - 1
+            for follower in followers_of(plan, ended):
+                task = np.uint32(plan.followers[follower])
                 if not half_ready[task]:
                     half_ready[task] = True
                 elif transfer_of[task] == COMPUTE:
-                    heapq.heappush(timers, (now_s + size[task], task))
+                    timed = add_timer(timers, timed, now_s + size[task], task)
                 else:
-                    transfer = transfer_of[task]
-                    task_of[transfer] = task
-                    left_s[transfer] = size[task] * steps[task] * contention.alone_s[transfer]
-                    active[sending], sending, key = transfer, sending + 1, toggled(key, transfer)
+                    transfer, place = np.uint32(transfer_of[task]), int(np.uint32(sending))
+                    task_of[transfer], active[place] = task, transfer
+                    left_s[place] = size[task] * steps[task] * contention.alone_s[transfer]
+                    sending, key = sending + 1, toggled(key, transfer)
                     starts, company = starts + steps[task], company + steps[task] * sending
     return now_s, company / starts
+
+
+@inner_kernel
+def followers_of(plan: Plan, task: np.uint32) -> range:
+    """Their places. Unsigned indices spare numba a test for negatives."""
+    return range(np.uint32(plan.first_follower[task]), np.uint32(plan.first_follower[task + 1]))

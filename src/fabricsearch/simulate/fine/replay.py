@@ -4,128 +4,109 @@ A flow's size and its weight are both its share of what its sender sends. So it 
 for every class, the bytes that a sender would have sent at that class's rate.
 """
 
-import heapq
-from typing import NamedTuple
-
 import numpy as np
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.classes import Flows
-from fabricsearch.simulate.fine.events import TOGETHER
-from fabricsearch.simulate.fine.plan import COMPUTE, START, Plan
+from fabricsearch.simulate.fine.events import TOGETHER, followers_of
+from fabricsearch.simulate.fine.packs import (
+    Sending,
+    add_packs,
+    advance,
+    list_ending,
+    next_batch,
+    nothing_sent,
+)
+from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.timers import add_timer, first_timer, soonest
+from fabricsearch.simulate.lanes import DOUBLES, lowest_bit
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.shares import Shares, idle_shares, settle, start, stop
 from fabricsearch.simulate.workload.costs import Floats
 
 
-class _Sending(NamedTuple):
-    """The classes under way, transfer by transfer, and the state of each transfer's step."""
-
-    flow: Indices
-    transfer: Indices
-    left_bytes: Floats
-    need_s: Floats
-    """Of each class under way, at its present rate."""
-    unsent: Indices
-    began_s: Floats
-
-
+@kernel
 def replay(plan: Plan, flows: Flows, sender_bytes: Floats, window: float) -> tuple[float, int]:
     """The time at which the last task ends, and the classes under way at each event, summed.
 
     Classes that end within `window` of a step's length of each other end at their mean time.
+    `timers` holds the end of every step that is not sending.
     """
-    return _run(plan, flows, idle_shares(flows.uses, flows.spots), sender_bytes, window)
-
-
-@kernel
-def _run(
-    plan: Plan, flows: Flows, shares: Shares, sender_bytes: Floats, window: float
-) -> tuple[float, int]:
-    """`timers` holds the end of every step that is not sending."""
-    count, transfers = len(flows.latency_s), len(sender_bytes)
-    flow, transfer = np.empty(count, np.int32), np.empty(count, np.int32)
-    left_bytes, need_s, rate = np.empty(count), np.empty(count), shares.rate
-    task_of, unsent = np.empty(transfers, np.int64), np.zeros(transfers, np.int32)
-    began_s, arrives_s = np.zeros(transfers), np.zeros(transfers)
-    state = _Sending(flow, transfer, left_bytes, need_s, unsent, began_s)
-    waits, steps_left = np.full(len(plan.size), 2, np.int8), plan.steps.copy()
-    timers, ready = [(0.0, START)], [START][:0]
-    now_s, sending, work = 0.0, 0, 0
-    while timers or sending:
+    shares, tasks = idle_shares(flows.uses, flows.spots), len(plan.size)
+    state = nothing_sent(len(flows.latency_s), len(sender_bytes))
+    waits, steps_left = np.full(tasks, 2, np.int8), plan.steps.copy()
+    timers, timed, ready = first_timer(tasks), 1, np.empty(tasks, np.uint32)
+    now_s, packs, sending, work = 0.0, 0, 0, 0
+    while timed or sending:
         settle(shares)
         work += sending
-        timer_s = timers[0][0] - now_s if timers else np.inf
-        span_s, reach_s = _next_batch(state, rate, sending, now_s, timer_s, window)
-        kept = 0
-        for place in range(sending):
-            one, own = flow[place], transfer[place]
-            if need_s[place] > reach_s:
-                flow[kept], transfer[kept] = one, own
-                left_bytes[kept], kept = left_bytes[place] - rate[np.uint32(one)] * span_s, kept + 1
-                continue
-            stop(shares, one)
-            arrives_s[own] = max(arrives_s[own], now_s + need_s[place] + flows.latency_s[one])
-            unsent[own] -= 1
-            if not unsent[own]:
-                heapq.heappush(timers, (arrives_s[own], task_of[own]))
-        sending, now_s = kept, now_s + span_s
+        span_s = soonest(timers, timed)[0] - now_s
+        if sending:
+            batch = next_batch(state, shares.rate, packs, now_s, span_s, window)
+            total_s, before = 0.0, sending
+            for end in range(list_ending(state, packs, batch)):
+                pack = state.ending[end]
+                ended, total_s = _end_classes(state, pack, shares, flows, now_s, total_s)
+                step, sending = state.steps[state.packs[pack].transfer], sending - ended
+                if not step.packs:
+                    timed = add_timer(timers, timed, step.arrives_s, step.task)
+            span_s = total_s / (before - sending) if batch.early else batch.firm_s
+            packs = advance(state, shares.rate, packs, span_s)
+        now_s += span_s
 
-        while timers and timers[0][0] <= now_s * (1 + TOGETHER):
-            _end_step(plan, heapq.heappop(timers)[1], steps_left, waits, ready)
-            while ready:
-                task = ready.pop()
-                own = plan.transfer[task]
-                if own == COMPUTE:
-                    heapq.heappush(timers, (now_s + plan.size[task], task))
+        while timed and soonest(timers, timed)[0] <= now_s * (1 + TOGETHER):
+            freed = _end_step(plan, soonest(timers, timed)[1], steps_left, waits, ready)
+            timed -= 1
+            for place in range(freed - 1, -1, -1):
+                task = ready[np.uint32(place)]
+                if plan.transfer[task] == COMPUTE:
+                    timed = add_timer(timers, timed, now_s + plan.size[task], task)
                     continue
-                task_of[own], began_s[own] = task, now_s
-                unsent[own] = flows.first[own + 1] - flows.first[own]
-                assert unsent[own], "a step with no flows would never end"
-                for started in range(flows.first[own], flows.first[own + 1]):
+                own = np.uint32(plan.transfer[task])
+                first, last = flows.first[own], flows.first[own + 1]
+                assert first < last, "a step with no flows would never end"
+                state.steps[own].task, state.steps[own].began_s = task, now_s
+                for started in range(first, last):
                     start(shares, started)
-                    flow[sending], transfer[sending] = started, own
-                    left_bytes[sending], sending = plan.size[task] * sender_bytes[own], sending + 1
+                size_bytes = plan.size[task] * sender_bytes[own]
+                packs = add_packs(state, packs, own, first, last, size_bytes)
+                sending += last - first
     return now_s, work
 
 
-@kernel
-def _end_step(
-    plan: Plan, task: int, steps_left: Indices, waits: np.ndarray, ready: list[int]
-) -> None:
-    """Add to `ready` the task itself if it has steps left, or else those that it sets free."""
-    steps_left[task] -= 1
-    if steps_left[task]:
-        ready.append(task)
-        return
-    for place in range(plan.first_follower[task], plan.first_follower[task + 1]):
-        follower = int(np.int64(plan.followers[place]))
-        waits[follower] -= 1
-        if not waits[follower]:
-            ready.append(follower)
+@inner_kernel
+def _end_classes(
+    state: Sending, place: np.uint32, shares: Shares, flows: Flows, now_s: float, total_s: float
+) -> tuple[int, float]:
+    """Stop a pack's classes that end now. Returns their number, and adds their times to a total."""
+    pack, ended = state.packs[place], 0
+    step, lanes = state.steps[pack.transfer], np.int64(pack.ending)
+    arrives_s = step.arrives_s
+    while lanes:
+        lane = lowest_bit(lanes)
+        one, need_s = np.uint32(pack.first + lane), state.need_s[place * DOUBLES + lane]
+        stop(shares, one)
+        at_s = now_s + need_s + flows.latency_s[one]
+        arrives_s = at_s if at_s > arrives_s else arrives_s
+        total_s, ended, lanes = total_s + need_s, ended + 1, lanes & (lanes - 1)
+    pack.unsent ^= pack.ending
+    step.arrives_s, step.packs = arrives_s, step.packs - (not pack.unsent)
+    return ended, total_s
 
 
 @inner_kernel
-def _next_batch(
-    state: _Sending, rate: Floats, sending: int, now_s: float, timer_s: float, window: float
-) -> tuple[float, float]:
-    """How far to advance, and how far ahead a class may end and still count as ended.
-
-    Timers, and the last class of a step, are met exactly.
-    """
-    need_s = state.need_s
-    soon_s, firm_s, shortest_s, end = np.inf, timer_s, np.inf, 0
-    while end < sending:
-        own, longest_s = state.transfer[end], 0.0
-        for place in range(end, end + state.unsent[own]):
-            need_s[place] = state.left_bytes[place] / rate[np.uint32(state.flow[place])]
-            soon_s, longest_s = min(soon_s, need_s[place]), max(longest_s, need_s[place])
-        firm_s, end = min(firm_s, longest_s), end + state.unsent[own]
-        shortest_s = min(shortest_s, now_s - state.began_s[own] + longest_s)
-    hair_s = TOGETHER * (now_s + firm_s)
-    reach_s = min(soon_s + window * shortest_s + hair_s, firm_s - hair_s)
-    total_s, ending = 0.0, 0
-    for place in range(sending if soon_s < reach_s else 0):
-        total_s += need_s[place] * (need_s[place] <= reach_s)
-        ending += need_s[place] <= reach_s
-    return (total_s / ending, reach_s) if ending else (firm_s, firm_s + hair_s)
+def _end_step(
+    plan: Plan, task: np.uint32, steps_left: Indices, waits: np.ndarray, ready: np.ndarray
+) -> int:
+    """List in `ready` the task itself if it has steps left, or else those that it sets free."""
+    steps_left[task] -= 1
+    if steps_left[task]:
+        ready[0] = task
+        return 1
+    freed = 0
+    for place in followers_of(plan, task):
+        follower = np.uint32(plan.followers[place])
+        ready[np.uint32(freed)] = follower
+        waits[follower] -= 1
+        freed += not waits[follower]
+    return freed
