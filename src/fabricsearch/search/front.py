@@ -14,6 +14,7 @@ Point = tuple[float, float, float]
 """Cost, step time and minus resilience, so that lower is better in each."""
 Points = NDArray[np.float64]
 """One point a row."""
+_MOST_QUEUED = 8192
 _ORDER = attrgetter("cost", "step_time_s", "key")
 
 
@@ -55,8 +56,8 @@ def front_of(results: Iterable[Result]) -> list[Result]:
 class LiveFront:
     """The front of a growing set of results of one stage.
 
-    Adding only queues a result. Reading merges the queue into the front, in time that depends on
-    the sizes of those two alone.
+    Adding queues a result. Reading, or a full queue, merges the queue into the front, in time that
+    depends on the sizes of those two alone.
     """
 
     def __init__(self) -> None:
@@ -67,6 +68,8 @@ class LiveFront:
     def add(self, result: Result) -> None:
         """Take in a result. One without finite scores never reaches the front."""
         self._queued.append(result)
+        if len(self._queued) >= _MOST_QUEUED:
+            self._merge()
 
     def members(self) -> list[Result]:
         """The front, by cost, then step time, then key. Later additions leave this list alone."""

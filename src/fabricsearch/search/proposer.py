@@ -21,6 +21,7 @@ _FREE_BULK = 1.25
 _BULK_STEP = 1.5
 """Sprawling wirings are slow to score and seldom good, so they must be reached in steps."""
 _WHOLE_LOG = 2000
+_SIFT_EVERY = 16_384
 _CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
@@ -75,6 +76,8 @@ class Proposer:
         ):
             self._scored += 1
             self._arrivals.append((design, point))
+            if not self._scored % _SIFT_EVERY:
+                self._sift()
 
     def propose(self) -> Genome | None:
         """A new genome, or None if none is left, or none has turned up in a long hunt."""
@@ -86,13 +89,16 @@ class Proposer:
         self.exhausted = True
         return None
 
-    def _file_arrivals(self) -> None:
+    def _sift(self) -> None:
         """Of a whole log, archive the front at once and the rest bit by bit, so as not to stall."""
-        arrivals, self._arrivals = self._arrivals, []
-        if len(arrivals) > _WHOLE_LOG:
+        if len(arrivals := self._arrivals) > _WHOLE_LOG:
             leading = non_dominated(as_points(point for _, point in arrivals))
             self._backlog += compress(arrivals, ~leading)
-            arrivals = list(compress(arrivals, leading))
+            self._arrivals = list(compress(arrivals, leading))
+
+    def _file_arrivals(self) -> None:
+        self._sift()
+        arrivals, self._arrivals = self._arrivals, []
         for genome, point in arrivals + self._backlog[-_CATCH_UP:]:
             self._archive.add(genome, point)
         del self._backlog[-_CATCH_UP:]

@@ -35,7 +35,10 @@ ROUND_S = 0.25
 _MOST_COUNTED_S = 0.75
 """Of the time between two rounds. If we could not write a heartbeat, nor may others have."""
 _OVERDUE_S = 0.7
-"""Then anyone takes a campaign. Its planned owner may be too new to know that it is vacant."""
+"""Then anyone takes a campaign. Its planned owner may be too new to know that it is vacant.
+
+Each takes one a round, or the quickest would get them all.
+"""
 _FORGET_S = 300.0
 _ROUTES_AGAIN_ROUNDS = 12
 
@@ -138,10 +141,13 @@ class Steward:
         }
         plan = plan_campaigns({c: post.assignment.owner for c, post in posts.items()}, able, owners)
         self._vacant_since = {c: self._vacant_since.get(c, self._watched_s) for c in plan}
-        room = CAMPAIGNS_A_SERVER - len(self.campaigns.shells)
-        for campaign in [c for c in plan if me in able[c]][: max(0, room)]:
-            if self._watched_s > self._vacant_since[campaign] + _OVERDUE_S:
-                plan[campaign] = me
+        overdue = [
+            campaign
+            for campaign, since in self._vacant_since.items()
+            if me in able[campaign] and self._watched_s > since + _OVERDUE_S
+        ]
+        if overdue and len(self.campaigns.shells) < CAMPAIGNS_A_SERVER:
+            plan[min(overdue, key=lambda campaign: spread(me + campaign))] = me
         for campaign, post in posts.items():
             if plan.get(campaign) == me or self.campaigns.has_ended(campaign):
                 takeovers.append(self._take(post, directory.revision))
