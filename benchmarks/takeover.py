@@ -23,6 +23,7 @@ from collections import Counter, defaultdict
 from datetime import UTC, datetime
 from itertools import islice
 from pathlib import Path
+from types import SimpleNamespace
 
 import uvloop
 
@@ -39,7 +40,7 @@ from fabricsearch.service.log.batch import Batch, row_and_line
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.node.disk import MARKS_VARIABLE
-from fabricsearch.service.wire.protocol import Routes, Stored, Tasks
+from fabricsearch.service.wire.protocol import Claim, Routes, Stored, Tasks
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.service.worker.link import Links
 from fabricsearch.simulate.result import SIMULATOR
@@ -87,16 +88,18 @@ class Witness(Agent):
     """Adds to `seen`, by stage and by partition or team, when something began and ended."""
 
     def __init__(self, cluster, options, seen):
-        self._waiting = WaitingPool(options.evaluators, self.evaluated, options, Counter())
-        self._score, self._waiting.score = self._waiting.score, self._note_score
-        super().__init__(self._waiting, cluster.servers, secrets.randbits(62))
+        pool = WaitingPool(options.evaluators, self.evaluated, options, Counter())
+        super().__init__(pool, cluster.servers, secrets.randbits(62))
         self._seen, self._partitions, self._epochs, self._begun = seen, cluster.partitions, {}, {}
 
-    def _note_score(self, task, stage, rivals):
-        job = self._worker._jobs[task]
-        partition = layout.partition_of(job.key, self._partitions)
-        self._begun[task] = time.time(), partition, job.campaign
-        self._score(task, stage, rivals)
+    def connected(self, url, outbox):
+        def put(message):
+            if isinstance(message, Claim):
+                partition = layout.partition_of(message.key, self._partitions)
+                self._begun.setdefault(message.attempt, (time.time(), partition, message.campaign))
+            outbox.put(message)
+
+        return super().connected(url, SimpleNamespace(put=put))
 
     def receive(self, url, frame):
         now = time.time()
@@ -108,7 +111,7 @@ class Witness(Agent):
                         self._seen["campaign taken over"][campaign].append((now, now))
             elif isinstance(message, Tasks) and message.leases:
                 self._seen["campaign gives work"][message.campaign].append((now, now))
-            elif isinstance(message, Stored) and message.attempt in self._begun:
+            elif isinstance(message, Stored) and message.yours and message.attempt in self._begun:
                 began, partition, campaign = self._begun.pop(message.attempt)
                 self._seen["partition saves"][partition].append((began, now))
                 self._seen["campaign saves"][campaign].append((began, now))
@@ -129,6 +132,18 @@ def stages_s(seen, since, window_s):
             max((_steady_from_s(t, patience_s) for t in times), default=math.nan), 1
         )
     return stages
+
+
+async def kill_a_breeding_node(cluster):
+    """The one with the most campaigns."""
+    async with cluster.api() as api:
+        owned = {
+            url: await api.metric(url, "fabricsearch_campaigns_owned") for url in cluster.servers
+        }
+    node = max(
+        local.Running.load(cluster.folder).nodes, key=lambda n: sum(map(owned.get, n.servers))
+    )
+    os.killpg(node.pid, signal.SIGKILL)
 
 
 def kill_all(cluster):
@@ -162,8 +177,8 @@ async def measure(cluster, options):
     await asyncio.sleep(options.settle_s)
     for _ in range(options.repeats):
         await report("no fault", time.time())
-        await asyncio.to_thread(rig.kill_leader, cluster.folder)
-        await report("the leader's node dies", time.time())
+        await kill_a_breeding_node(cluster)
+        await report("a node dies", time.time())
         await asyncio.to_thread(kill_all, cluster)
         since = time.time()
         await asyncio.to_thread(rig.start, cluster.folder)
@@ -178,6 +193,7 @@ def main():
     parser.add_argument("--results", type=int, default=100_000, help="in each campaign at first")
     parser.add_argument("--campaigns", type=int, default=10)
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--servers", type=int, default=7, help="on each node")
     parser.add_argument("--agents", type=int, default=13)
     parser.add_argument("--evaluators", type=int, default=8, help="under each agent")
     parser.add_argument("--screen-s", type=float, default=0.1, help="a screen's mean time")
@@ -190,7 +206,7 @@ def main():
     logging.disable(logging.WARNING)
     with tempfile.TemporaryDirectory() as scratch:
         os.environ[MARKS_VARIABLE] = str(Path(scratch) / "memory")
-        with rig.local_cluster(options.nodes) as cluster:
+        with rig.local_cluster(options.nodes, servers=options.servers) as cluster:
             uvloop.run(measure(cluster, options))
             if options.logs:
                 shutil.copytree(cluster.folder / "logs", options.logs, dirs_exist_ok=True)
