@@ -5,6 +5,7 @@ import heapq
 import pytest
 
 from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.shares import Account, Shares
 
 EVALUATORS = 8
 SCREEN_S = 0.08
@@ -46,3 +47,14 @@ def test_a_new_breeder_is_asked_at_once_though_the_last_was_silent():
     assert not demand.asks(0, 0, 0.3)
     demand.route({"campaign": ("team", "new")})
     assert {url for url, _ in demand.asks(0, 0, 0.3)} == {"new"}
+
+
+def test_a_team_pays_for_time_that_another_wanted_but_not_for_spare_time():
+    shares, busy, idle = Shares(EVALUATORS), Account("busy"), Account("idle")
+    shares.divide([busy, idle])
+    spare = []
+    for _ in range(100):
+        spare.append(shares.serve(busy))
+        shares.charge(busy, 1, spare[-1])
+    assert spare == [False] * 4 + [True] * 96
+    assert shares.rank(busy)[0] - shares.rank(idle)[0] == 4 and busy.used_s == 100

@@ -50,6 +50,7 @@ class _Asked(NamedTuple):
     ask: Ask
     at: float
     charged_s: float
+    is_spare: bool
 
 
 class Demand:
@@ -109,14 +110,16 @@ class Demand:
             self._asks += 1
             ask = Ask(supply.campaign, self._asks, count, max(0, min(count, fine)))
             charged_s = count * supply.account.expected["screen"].seconds
-            self.shares.serve(supply.account)
-            self.shares.charge(supply.account, charged_s)
-            self._asked[ask.ask] = _Asked(supply, ask, now, charged_s)
+            is_spare = self.shares.serve(supply.account)
+            self.shares.charge(supply.account, charged_s, is_spare)
+            self._asked[ask.ask] = _Asked(supply, ask, now, charged_s, is_spare)
             wanted, fine = wanted - count, fine - ask.fine
             asks.append((supply.breeder, ask))
         return asks
 
-    def answered(self, campaign: str, ask: int, tasks: int, now: float) -> None:
+    def answered(self, campaign: str, ask: int, tasks: int, now: float) -> bool:
+        """Whether those tasks fill spare time."""
+        is_spare = ask in self._asked and self._asked[ask].is_spare
         self._settle(ask, now)
         if supply := self.supplies.get(campaign):
             supply.slow_until = now
@@ -124,6 +127,7 @@ class Demand:
                 supply.supplied_at = now
             else:
                 supply.ran_short_at = now
+        return is_spare
 
     def tick(self, now: float) -> None:
         """A breeder that is slow to answer is left alone for a while, and others are asked."""
@@ -135,7 +139,7 @@ class Demand:
     def _settle(self, ask: int, now: float) -> None:
         if asked := self._asked.pop(ask, None):
             self._answer.add(min(now - asked.at, _SLOW_ANSWER_S))
-            self.shares.charge(asked.supply.account, -asked.charged_s)
+            self.shares.charge(asked.supply.account, -asked.charged_s, asked.is_spare)
 
     def _rank(self, supply: Supply) -> tuple[float, float]:
         return self.shares.rank(supply.account)

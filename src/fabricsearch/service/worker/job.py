@@ -35,6 +35,8 @@ class Job:
     """The task's, with the text of its cable list once that has come."""
     charged_s: float | None
     """What its campaign has been charged in advance, until that is settled."""
+    is_spare: bool
+    """Whether it fills time that no other team wanted."""
     phase: Phase = Phase.WAITING
     key: str = ""
     granted: bool = False

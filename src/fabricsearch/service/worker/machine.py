@@ -167,15 +167,15 @@ class Worker:
         self._demand.route(breeders)
 
     def _take_tasks(self, url: str, tasks: Tasks, now: float) -> None:
+        is_spare = False
         if tasks.ask is not None:
-            self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
+            is_spare = self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
         for lease, task in tasks.leases.items():
             supply = self._demand.supply(tasks.campaign, tasks.team)
             expected_s = supply.account.expected[task.stage].seconds
-            self._demand.shares.charge(supply.account, expected_s)
-            job = Job(
-                next(self._attempts), tasks.campaign, url, lease, task, task.design, expected_s
-            )
+            self._demand.shares.charge(supply.account, expected_s, is_spare)
+            attempt = next(self._attempts)
+            job = Job(attempt, tasks.campaign, url, lease, task, task.design, expected_s, is_spare)
             self._jobs[job.attempt] = job
             self._fine_held += task.stage == "fine"
             if tasks.ask is None or _missing_cables(job):
@@ -308,7 +308,7 @@ class Worker:
         if job.charged_s is None:
             return
         account = self._demand.supplies[job.campaign].account
-        self._demand.shares.charge(account, job.cpu_s - job.charged_s)
+        self._demand.shares.charge(account, job.cpu_s - job.charged_s, job.is_spare)
         if job.result:
             account.expected[job.task.stage].add(job.cpu_s)
             self._demand.mean.add(job.cpu_s)

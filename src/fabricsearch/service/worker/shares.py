@@ -59,18 +59,21 @@ class _Team:
 class Shares:
     """Fair queueing on processor time: whoever has used the least goes first.
 
-    A task is charged when it is asked for, and corrected when it ends.
+    A task is charged when it is asked for, and corrected when it ends. A team pays nothing for
+    spare time, or the re-checks that it began on an idle machine would starve it later.
     """
 
     def __init__(self, evaluators: int) -> None:
         self._teams: defaultdict[str, _Team] = defaultdict(_Team)
         self._floor = _Floor()
         self._evaluators = evaluators
+        self._present: list[_Team] = []
 
     def divide(self, accounts: Iterable[Account]) -> None:
         """Note who shares the machine."""
         campaigns = Counter(account.team for account in accounts)
         self._floor.credit_s = CREDIT_S * self._evaluators / max(1, len(campaigns))
+        self._present = [self._teams[team] for team in campaigns]
         for team, count in campaigns.items():
             self._teams[team].floor.credit_s = self._floor.credit_s / count
 
@@ -79,12 +82,18 @@ class Shares:
         team = self._teams[account.team]
         return self._floor.lift(team.used_s), team.floor.lift(account.used_s)
 
-    def serve(self, account: Account) -> None:
-        """Note that nobody who has used less could be served."""
+    def serve(self, account: Account) -> bool:
+        """Note that nobody who has used less could be served. Whether the time is spare.
+
+        It is if every other team is owed half of the most that it can be, yet has nothing to run.
+        """
         team = self._teams[account.team]
         team.used_s = self._floor.serve(team.used_s)
         account.used_s = team.floor.serve(account.used_s)
+        far_behind_s = team.used_s - self._floor.credit_s / 2
+        return all(other.used_s <= far_behind_s for other in self._present if other is not team)
 
-    def charge(self, account: Account, cpu_s: float) -> None:
+    def charge(self, account: Account, cpu_s: float, is_spare: bool) -> None:
         account.used_s += cpu_s
-        self._teams[account.team].used_s += cpu_s
+        if not is_spare:
+            self._teams[account.team].used_s += cpu_s
