@@ -1,6 +1,7 @@
 """The commands. docs/guarantees.md shows how they fit together."""
 
 import asyncio
+import gc
 import os
 import sys
 from contextlib import suppress
@@ -121,6 +122,7 @@ def check(
     folder: Path, skew_s: float = 0.0, real_agents: bool = False, faultless: bool = False
 ) -> None:
     """Hold the records under a folder against the promises. Exit status 1 if one is broken."""
+    gc.disable()  # Millions of events, and no cycle among them.
     history = History(read_record(folder), skew_s)
     print(*summary(history), sep="\n")
     applies = {same_scores: real_agents, no_waste: faultless}

@@ -21,6 +21,13 @@ class Access:
         authority = folder / "ca.pem" if settings["tls"] else None
         return cls(settings["servers"], settings["token"], authority)
 
+    @classmethod
+    def of_admin(cls, folder: Path) -> "Access":
+        """From the whole folder that `cluster init` writes."""
+        words = (folder / "client.env").read_text().split()
+        token = dict(word.split("=") for word in words if "=" in word)["FABRICSEARCH_TOKEN"]
+        return cls(cls.of_worker(folder / "worker").servers, token, folder / "ca.pem")
+
     def session(self, timeout_s: float | None = None) -> aiohttp.ClientSession:
         trust = ssl.create_default_context(cafile=self.authority)
         return aiohttp.ClientSession(

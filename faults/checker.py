@@ -9,6 +9,7 @@ from faults.history import History
 from faults.record import (
     Acknowledged,
     Attempt,
+    Backup,
     Created,
     Evaluation,
     Exchange,
@@ -142,11 +143,9 @@ def exact_counts(history: History) -> Iterator[str]:
     distinct = {(s.campaign, s.spent, str(s.saved), s.failed): s for s in history.all(Status)}
     for status in distinct.values():
         log = history.logs[status.campaign]
-        rows = {stage: log.by_stage[stage][: status.saved[stage]] for stage in STAGES}
-        upto = max((each[-1].position for each in rows.values() if each), default=0)
+        upto = max(log.position_of(stage, status.saved[stage]) for stage in STAGES)
         saved = {stage: log.count(stage, upto) for stage in STAGES}
-        failed = sum(row.scores is None for stage in STAGES for row in rows[stage])
-        counts = saved, failed, _spent(rows["screen"])
+        counts = saved, log.failed(upto), log.spent(upto)
         if (status.saved, status.failed, status.spent) != counts:
             yield f"{status}, but the log up to {upto} has {counts}"
 
@@ -208,6 +207,24 @@ def stays_removed(history: History) -> Iterator[str]:
                 yield f"{campaign} was deleted, but is listed"
 
 
+def backed_up(history: History) -> Iterator[str]:
+    """A backup holds a prefix of each campaign's log, with all that was known before it began."""
+    for backup in history.all(Backup):
+        existing = {each.campaign for each in history.all(Created) if each.answered < backup.sent}
+        for campaign in existing | backup.logs.keys():
+            rows = backup.logs.get(campaign)
+            if rows is None:
+                deleted = campaign not in backup.logs
+                if history.removed_at(campaign, deleting=deleted) > backup.answered:
+                    yield f"the backup lacks {campaign}, or its results"
+                continue
+            known = (history.told_before(campaign, stage, backup.sent) for stage in STAGES)
+            end = max(*known, *(row.position for row in rows))
+            expected = history.logs[campaign].between(0, end)
+            if Counter(rows) != Counter(expected):
+                yield f"the backup has {len(rows)} of {len(expected)} of {campaign} up to {end}"
+
+
 def complete(history: History) -> Iterator[str]:
     """`done` means that the budget is saved and the screen's front re-checked. An end is final."""
     last = {status.campaign: status for status in _last_statuses(history)}
@@ -226,8 +243,9 @@ def complete(history: History) -> Iterator[str]:
             yield f"{status}, but then came {late[0]}"
         if status.state == "cancelled":
             continue
-        if status.stopped_because != "exhausted" and _spent(rows) < status.budget:
-            yield f"{status}, with only {_spent(rows)} saved"
+        spent = log.spent(status.final_position or 0)
+        if status.stopped_because != "exhausted" and spent < status.budget:
+            yield f"{status}, with only {spent} saved"
         rechecked = {row.key for row in rows if row.stage == "fine"}
         for member in non_dominated(row for row in rows if row.stage == "screen"):
             if member.key not in rechecked:
@@ -320,7 +338,7 @@ def no_waste(history: History) -> Iterator[str]:
     grants = Counter(_subject(grant) for grant in history.all(Granted))
     yield from (f"{subject} was granted {n} times" for subject, n in grants.items() if n > 1)
     for status in _last_statuses(history):
-        spent = _spent(history.logs[status.campaign].rows)
+        spent = history.logs[status.campaign].spent(2**63)
         if status.repeated or (status.stopped_because == "budget" and spent != status.budget):
             yield f"{status}, with {spent} saved"
 
@@ -337,8 +355,8 @@ def same_scores(history: History) -> Iterator[str]:
 Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, exact_counts,
-    whole_streams, one_campaign, reuses, stays_removed, complete, nothing_left_out, baselines,
-    private, refuses, resumes,
+    whole_streams, one_campaign, reuses, stays_removed, backed_up, complete, nothing_left_out,
+    baselines, private, refuses, resumes,
 )  # fmt: skip
 
 
@@ -369,10 +387,6 @@ def _accounts_for(scores: tuple[float, float, float], wiring: Unscored) -> bool:
     own = cost == wiring.cost and math.isclose(step_time_s, wiring.step_time_s)
     cheap_and_fast = cost <= 1.01 * wiring.cost and step_time_s <= 1.005 * wiring.step_time_s
     return own or (cheap_and_fast and resilience >= wiring.resilience - 0.01)
-
-
-def _spent(rows: Iterable[Row]) -> int:
-    return sum(row.stage == "screen" and row.source in ("search", "textbook") for row in rows)
 
 
 def _last_statuses(history: History) -> Iterable[Status]:

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import random
 import secrets
 import time
@@ -35,7 +34,7 @@ class Reply:
     whole: bool
 
     def json(self) -> Any:
-        return json.loads(self.body)
+        return msgspec.json.decode(self.body)
 
 
 @dataclass
@@ -134,7 +133,7 @@ class Api:
     ) -> list[Json] | None:
         if not (reply := await self.call(server, campaign, "GET results", params={"after": after})):
             return None
-        results = [json.loads(line) for line in reply.body.split(b"\n")[:-1]]
+        results = [msgspec.json.decode(line) for line in reply.body.split(b"\n")[:-1]]
         rows = [Row.of(result) for result in results]
         if final and reply.whole:
             self.record(events.FinalLog(*reply.when, rows))

@@ -13,10 +13,15 @@ SETTLE_S = 0.5
 """Work claimed sooner than this after a fault may have been leased before it, so is not counted."""
 SILENCE_S, TAKEOVER_S = 1.0, 8.0
 """Held tasks and deposed breeders put a silence off, so one that begins this late counts."""
+BEFORE_S, LEAST_SHARE = 5.0, 0.25
 
 
-def resumed_after_s(history: History, since: float) -> tuple[float, float]:
-    """The time until the last partition, and the last endless campaign, saved new work."""
+def resumed_after_s(history: History, fault: Fault) -> tuple[float, float, float]:
+    """The time until the last partition, and the last endless campaign, saved new work.
+
+    Third, the time until each such campaign kept up a quarter of its rate before the fault.
+    """
+    since = fault.answered if fault.stops_saving else fault.sent
     by_partition: dict[int, float] = {}
     by_campaign: dict[str, list[float]] = defaultdict(list)
     saves = [ack for ack in history.all(Acknowledged) if ack.yours]
@@ -26,10 +31,17 @@ def resumed_after_s(history: History, since: float) -> tuple[float, float]:
             by_campaign[ack.campaign].append(ack.answered - since)
     started = {ack.campaign for ack in saves if ack.answered < since}
     endless = {s.campaign for s in history.all(Status) if s.budget == ENDLESS_BUDGET}
-    later_faults_s = [fault.sent - since for fault in history.all(Fault) if fault.sent > since]
+    later_faults_s = [later.sent - since for later in history.all(Fault) if later.sent > since]
     window_s = min([TAKEOVER_S, *(later_s - SILENCE_S for later_s in later_faults_s)])
     campaigns_s = [_steady_from_s(by_campaign[name], window_s) for name in started & endless]
-    return max(by_partition.values(), default=math.inf), max(campaigns_s, default=math.nan)
+    before = Counter(ack.campaign for ack in saves if 0 < fault.sent - ack.answered < BEFORE_S)
+    steps = {name: 1 + int(LEAST_SHARE * before[name] / BEFORE_S) for name in started & endless}
+    paces_s = [_steady_from_s(by_campaign[name][n - 1 :: n], window_s) for name, n in steps.items()]
+    return (
+        max(by_partition.values(), default=math.inf),
+        max(campaigns_s, default=math.nan),
+        max(paces_s, default=math.nan),
+    )
 
 
 def _steady_from_s(saves_s: list[float], window_s: float) -> float:
@@ -58,9 +70,10 @@ def summary(history: History) -> Iterator[str]:
         f"{grants.total() - len(grants)} granted again, {counted} counted as repeated"
     )
     for fault in history.all(Fault):
-        since, word = (fault.answered, "mended") if fault.stops_saving else (fault.sent, "made")
-        partitions_s, campaigns_s = resumed_after_s(history, since)
-        campaigns = "" if math.isnan(campaigns_s) else f", in all campaigns {campaigns_s:4.1f} s"
+        word = "mended" if fault.stops_saving else "made"
+        partitions_s, campaigns_s, pace_s = resumed_after_s(history, fault)
+        campaigns = f", in all campaigns {campaigns_s:4.1f} s, at a quarter pace {pace_s:4.1f} s"
+        campaigns = "" if math.isnan(campaigns_s) else campaigns
         yield f"{fault.name:50} {word:6}: saving in all partitions {partitions_s:4.1f} s{campaigns}"
     times = [ack.answered for ack in history.all(Acknowledged) if ack.yours]
     silences = [f"{a:.1f} for {b - a:.1f} s" for a, b in pairwise(times) if b - a > 2]

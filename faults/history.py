@@ -33,12 +33,26 @@ class Log:
         self.by_stage: dict[str, list[Row]] = defaultdict(list)
         for row in self.rows:
             self.by_stage[row.stage].append(row)
+        self._failed = [row.position for row in self.rows if row.scores is None]
+        budgeted = (row for row in self.by_stage["screen"] if row.source in ("search", "textbook"))
+        self._spent = [row.position for row in budgeted]
 
     def between(self, after: int, upto: int) -> list[Row]:
         return self.rows[bisect_right(self._positions, after) : bisect_right(self._positions, upto)]
 
     def count(self, stage: str, upto: int) -> int:
         return bisect_right(self.by_stage[stage], upto, key=lambda row: row.position)
+
+    def failed(self, upto: int) -> int:
+        return bisect_right(self._failed, upto)
+
+    def spent(self, upto: int) -> int:
+        return bisect_right(self._spent, upto)
+
+    def position_of(self, stage: str, count: int) -> int:
+        """The position at which a stage had so many results, or that of its last."""
+        count = min(count, len(self.by_stage[stage]))
+        return self.by_stage[stage][count - 1].position if count else 0
 
 
 class History:

@@ -43,7 +43,8 @@ class Row(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, result: Json) -> "Row":
         name = result["stage"], result["key"], result["position"]
-        return cls(*name, scores_of(result), result["source"], digest_of(result)[:8])
+        digest = zlib.crc32(msgspec.json.encode(result, order="sorted"))
+        return cls(*name, scores_of(result), result["source"], f"{digest:08x}")
 
 
 class Entry(msgspec.Struct, tag=True):
@@ -185,6 +186,12 @@ class Removal(Entry):
     confirmed: bool
 
 
+class Backup(Entry):
+    """What a cluster that was restored from it holds: results by campaign, or None if archived."""
+
+    logs: dict[str, list[Row] | None]
+
+
 class Listing(Entry):
     """The name of every campaign by its id, at the end."""
 
@@ -206,6 +213,7 @@ class Stall(Entry):
 Event = (
     Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
     | Marked | Lookup | Evaluation | Refusal | Outsider | Removal | Listing | Fault | Stall
+    | Backup
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
 _WINDOW_BITS = 30

@@ -59,14 +59,12 @@ class Rig:
         logs.mkdir(parents=True)
         self.records.mkdir()
         sizes = f"--servers={shape.servers}", f"--partitions={PARTITIONS}"
-        self._fabricsearch("init", *sizes, *self.network.hosts)
-        self._logs, self._names_used = logs, 0
+        self._logs, self._backup = logs, folder / "backup.zip"
+        self.backed_up: tuple[float, float] | None = None
+        """When the backup began and ended."""
         self._disks: list[Disk] = []
-        self.nodes = [self._next_node(host) for host in self.network.hosts]
-        words = (self.cluster / "client.env").read_text().split()
-        token = dict(word.split("=") for word in words if "=" in word)["FABRICSEARCH_TOKEN"]
+        self._deploy("init", *sizes)
         worker = self.cluster / "worker"
-        self.access = Access(Access.of_worker(worker).servers, token, self.cluster / "ca.pem")
         self._relayed, self._acks = self.cluster / "relayed", self.records / "workers.jsonl"
         self._acks.touch()
         recording = [str(worker), f"--record={self._acks}"]
@@ -90,6 +88,7 @@ class Rig:
         await asyncio.gather(*(each.kill() for each in [*self.workers, self._relay, *self.nodes]))
         for disk in self._disks:
             disk.detach()
+        self._disks.clear()
         shutil.rmtree(self.cluster, ignore_errors=True)
 
     def others(self, nodes: Iterable[Node]) -> list[Node]:
@@ -118,6 +117,19 @@ class Rig:
         """The operator's command. The node is started when everything is mended."""
         await self._operate("add", host)
         self.nodes.append(self._next_node(host))
+
+    async def back_up(self) -> None:
+        began = time.time()
+        await self._operate("backup", f"--out={self._backup}")
+        self.backed_up = began, time.time()
+
+    async def restore(self) -> None:
+        """Replaces the cluster by one made from the backup, which is left without workers."""
+        await self.dismantle()
+        self.workers = []
+        self._deploy("restore", str(self._backup))
+        for node in self.nodes:
+            node.start()
 
     async def endure(self, name: str, until: Awaitable[None], cut_off: Iterable[Node] = ()) -> None:
         """Records the fault that has just been made, waits, and then mends everything."""
@@ -193,6 +205,12 @@ class Rig:
             async with asyncio.timeout(3), self.api.session.get(f"{server}/healthz") as response:
                 return response.ok
         return False
+
+    def _deploy(self, *command: str) -> None:
+        self._fabricsearch(*command, *self.network.hosts).check_returncode()
+        self._names_used = 0
+        self.nodes = [self._next_node(host) for host in self.network.hosts]
+        self.access = Access.of_admin(self.cluster)
 
     def _next_node(self, host: str) -> Node:
         self._names_used += 1

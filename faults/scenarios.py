@@ -14,7 +14,7 @@ from psutil import Process
 from faults.lossy import Quality
 from faults.machines import Node, send, slow_syncs
 from faults.network import ROUTER
-from faults.rig import LAPSE_S, Rig
+from faults.rig import LAPSE_S, PATIENCE_S, Rig
 
 SLOW_SYNC_S, STALLED_SYNC_S = 0.2, 3.0
 STORM_BLOWS = 20
@@ -308,6 +308,18 @@ async def shrink_and_grow(rig: Rig) -> None:
     await rig.endure("the leader's minority removed, and others added", change())
 
 
+async def backup(rig: Rig) -> None:
+    """The operator can reach the first nodes, whose data is stale. It is restored at the end."""
+    side = rig.nodes[: len(rig.nodes) // 2]
+    rig.network.cut(hosts(side), hosts(rig.others(side)))
+
+    async def back_up() -> None:
+        await rig.saving()
+        await rig.back_up()
+
+    await rig.endure("a backup while a minority is cut off", back_up())
+
+
 async def jump_clocks(rig: Rig) -> None:
     """Forward by a month, then back past the true time, while another node goes the other way."""
     one, other = rig.dice.sample(rig.nodes, 2)
@@ -366,6 +378,19 @@ async def _strike(rig: Rig, unlucky: Node) -> None:
             await unlucky.roll_back_disk()
 
 
+async def hound_breeders(rig: Rig) -> None:
+    """Until the campaigns have ended, so that takeovers meet their last screens and re-checks."""
+    rig.clients.ending.set()
+    async with rig.patience("the hounded campaigns' end", 5 * PATIENCE_S):
+        while not rig.clients.ended.is_set():
+            await asyncio.sleep(rig.dice.uniform(0, 4))
+            node = rig.dice.choice(rig.nodes)
+            victims = node.processes(rig.dice.choice((BREEDER, BREEDER, SERVER)))
+            send(victims, rig.dice.choice((SIGKILL, SIGKILL, SIGSTOP)))
+            await asyncio.sleep(rig.dice.uniform(0, 3))
+            node.signal(SIGCONT)
+
+
 async def calm(rig: Rig) -> None:
     """Ten campaigns with no fault, to time the next against."""
     rig.clients.ending.set()
@@ -393,7 +418,7 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
     "nodes": (kill_follower, kill_minority, pause_minority, kill_majority, kill_all, reboot_all),
     "network": (split, isolate, deafen, block_calls, cut_one_link, shatter),
     "disks": (empty_disk, old_disk, reboot_all_with_old_disk, forgetful_majority),
-    "members": (replace_leader, shrink_and_grow),
+    "members": (backup, replace_leader, shrink_and_grow),
     "clocks": (jump_clocks,),
     "power": (
         power_follower, power_minority, power_and_disk, power_all, power_while_rejoining,
@@ -403,5 +428,5 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
 }  # fmt: skip
 SCENARIOS = GROUPS | {
     scenario.__name__: (scenario,)
-    for scenario in (*chain(*GROUPS.values()), storm, calm, keep_killing_workers)
+    for scenario in (*chain(*GROUPS.values()), storm, hound_breeders, calm, keep_killing_workers)
 }

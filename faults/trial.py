@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterable
 from pathlib import Path
 
+from faults.backups import read_backup
 from faults.clients import Api, Clients, Load
 from faults.record import Json, Recorder
 from faults.rig import Rig, StalledError
@@ -41,3 +42,7 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: i
             if not clients.ended.is_set():
                 await clients.abandon()
             await clients.read_everything()
+    if rig.backed_up:
+        await rig.restore()
+        async with rig.access.session(REQUEST_TIMEOUT_S) as session, rig.patience("the backup"):
+            await read_backup(session, rig.access.servers[0], rig.backed_up, api.record)

@@ -42,6 +42,7 @@ def good_record():
         "status": r.Status(*at(30), "done", "budget", 3, *COUNTS),
         "marked": r.Marked(*at(8), "screen", [WORSE]),
         "outsider": r.Outsider(8, 9, False, 404),
+        "backup": r.Backup(8, 9, {"id": ROWS[:3]}),
         "log": r.FinalLog(*at(31), ROWS),
         "listing": r.Listing(32, 33, {"id": "name"}),
     }
@@ -83,6 +84,10 @@ def test_the_good_record_passes():
         ("whole_streams", "broken stream", {"whole": True}),
         ("one_campaign", "listing", {"names": {"id": "name", "twin": "name"}}),
         ("one_campaign", "listing", {"names": {}}),
+        ("backed_up", "backup", {"logs": {}}),
+        ("backed_up", "backup", {"logs": {"id": None}}),
+        ("backed_up", "backup", {"logs": {"id": ROWS[:2]}}),
+        ("backed_up", "backup", {"logs": {"id": ROWS[:4]}}),
         ("complete", "status", {"budget": 4}),
         ("complete", "status", {"final_position": 7}),
         ("complete", "status", {"state": "cancelled", "final_position": 7}),
