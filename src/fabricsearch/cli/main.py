@@ -4,6 +4,7 @@ Modules that define commands import their libraries inside each command, so that
 """
 
 import io
+import os
 import sys
 from typing import Annotated, NoReturn
 
@@ -58,6 +59,8 @@ def main() -> None:
     """Run the command line. Only a fault in fabricsearch itself ends in a traceback."""
     if isinstance(sys.stdout, io.TextIOWrapper):  # Not every terminal can show every script.
         sys.stdout.reconfigure(errors="backslashreplace")
+    # Or importing numpy starts a thread for each core, here and in every child, and they all spin.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         app(prog_name="fabricsearch")
     except InputError as error:
