@@ -17,7 +17,7 @@ demo: install
 install: .venv/installed
 
 test: lint etcd
-	$(BIN)/pytest -n auto --maxprocesses 12 --dist worksteal
+	$(BIN)/pytest -n auto --maxprocesses 12 --dist loadgroup --no-loadscope-reorder
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
@@ -35,11 +35,8 @@ pins: .venv/installed-dev
 clean:
 	rm -rf .venv .tools out
 
-.venv/installed: pyproject.toml constraints.txt
+.venv/installed-dev: EXTRAS := [dev]
+.venv/installed .venv/installed-dev: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable .
-	touch $@
-
-.venv/installed-dev: .venv/installed
-	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable '.[dev]'
-	touch $@
+	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable '.$(EXTRAS)'
+	touch .venv/installed $@

@@ -1,9 +1,29 @@
+import itertools
+import os
 import signal
 import subprocess
 import sys
 
+import pytest
+
+from fabricsearch.service.system.resources import usable_cores
+
 # A shell's background job ignores Ctrl-C, and so would the children that some tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+# The tests start a thousand processes. None needs the system's certificate authorities, which
+# aiohttp reads as it is imported, or the thread for each core that numpy starts.
+os.environ |= {"SSL_CERT_FILE": os.devnull, "OPENBLAS_NUM_THREADS": "1"}
+
+_FAULT_RUNS = "test_real_processes.py"
+_LONG_FILES = {"test_simulation.py", "test_disks.py"}
+_CORES_A_FAULT_RUN = 2
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """xdist would count the host's cores. One more fills the time in which tests wait."""
+    return usable_cores() + 1
 
 
 def pytest_configure(config):
@@ -11,3 +31,19 @@ def pytest_configure(config):
     if config.getoption("numprocesses", None) and not hasattr(config, "workerinput"):
         warm_up = "from fabricsearch.service.pool.engine import prove; prove()"
         subprocess.run([sys.executable, "-c", warm_up], check=True)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Group the tests for `--dist loadgroup`. A file stays together, to share its fixtures.
+
+    A fault run's load goes on for as long as it lasts, so runs that slow each other down also cost
+    more. They go first, in as many queues as the machine has room for.
+    """
+    queues = itertools.cycle(range(max(1, usable_cores() // _CORES_A_FAULT_RUN)))
+    items.sort(key=lambda item: item.path.name != _FAULT_RUNS)
+    for item in items:
+        if item.path.name == _FAULT_RUNS:
+            item.add_marker(pytest.mark.xdist_group(f"faults-{next(queues)}"))
+        elif item.path.name not in _LONG_FILES:
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}-{item.path.stem}"))
