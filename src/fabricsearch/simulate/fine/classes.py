@@ -8,6 +8,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.simulate.fine.blocks import Blocks
 from fabricsearch.simulate.fine.flows import Classes, Hashing, Map, sort_flows
 from fabricsearch.simulate.fine.hot_spots import HotSpots
 from fabricsearch.simulate.fine.legs import Messages
@@ -41,10 +42,8 @@ def hot_flows(
 ) -> Flows | None:
     """None if one of the transfers that are `used` would have over `most` uses of spots."""
     where, found = _map(routed, spots), {}
-    # Those with most messages go first, as they are the likeliest not to fit.
-    for index, blocks in sorted(
-        enumerate(routed.transfers), key=lambda t: -t[1].messages_per_sender
-    ):
+    # If a kind of traffic does not fit, that mostly shows in the first stage.
+    for index, blocks in sorted(enumerate(routed.transfers), key=lambda t: _turn(t[1])):
         rows = slice(None if used[index] else 0)
         senders, receivers = blocks.traffic.senders[rows], blocks.traffic.receivers[rows]
         members = senders.shape[1]
@@ -67,6 +66,10 @@ def hot_flows(
         spots.appetite.shape[1],
         np.concatenate(links) * routed.fabric.hop_latency_s,
     )
+
+
+def _turn(blocks: Blocks) -> tuple[list[int], int]:
+    return blocks.traffic.stage[:1].tolist(), blocks.messages_per_sender
 
 
 def _stride(senders: int, members: int, gpus_per_server: int) -> int:
