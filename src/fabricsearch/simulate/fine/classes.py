@@ -4,7 +4,6 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
@@ -14,6 +13,7 @@ from fabricsearch.simulate.fine.hot_spots import HotSpots
 from fabricsearch.simulate.fine.legs import Messages
 from fabricsearch.simulate.fine.loads import RoutedJob
 from fabricsearch.simulate.fine.paths import Paths, Spray, hold, no_spray, spray_inward, spray_keys
+from fabricsearch.simulate.lanes import lowest_bit
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
@@ -50,11 +50,10 @@ def hot_flows(
         stride = (
             _stride(senders.size, members, where.servers.ports.gpus_per_server) if sampled else 1
         )
-        hashing = Hashing(routed.flows_per_pair[index], seed, index, routed.bundles[index])
-        appetite = spots.appetite[index] * used[index]
-        *uses, class_links, fits = _classes(
-            Messages(senders, receivers, stride), where, hashing, appetite, most
-        )
+        flows, appetite = routed.flows_per_pair[index], spots.appetite[index] * used[index]
+        messages = Messages(senders, receivers, stride, max(1, flows))
+        hashing = Hashing(seed, index, routed.bundles[index] if flows else 0, routed.longest[index])
+        *uses, class_links, fits = _classes(messages, where, hashing, appetite, most)
         if not fits:
             return None
         found[index] = *uses, class_links
@@ -87,8 +86,8 @@ def _map(routed: RoutedJob, spots: HotSpots) -> Map:
     keys = np.empty((0, 0), np.int32)
     if 0 in routed.flows_per_pair and of_link.max(initial=NONE) != NONE:
         keys = spray_keys(fabric.paths, of_link)
-    of_own = np.append(np.int32(NONE), of_resource[fabric.links :])
-    return Map(routed.servers, fabric.paths, of_own, of_link, keys, routed.routes)
+    of_gpu = of_resource[fabric.links :].reshape(fabric.gpus, -1)
+    return Map(routed.servers, fabric.paths, of_gpu, of_link, keys, routed.routes)
 
 
 @kernel
@@ -180,6 +179,6 @@ def _meet(
     for word in range(len(marks)):
         bits, marks[word] = marks[word], 0
         while bits:
-            met[count] = 64 * word + trailing_zeros(bits)
-            count, bits = count + 1, bits ^ 1 << trailing_zeros(bits)
+            met[count] = 64 * word + lowest_bit(bits)
+            count, bits = count + 1, bits & bits - 1
     return count

@@ -11,20 +11,27 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.ends import Servers
 from fabricsearch.simulate.fine.legs import (
-    OWN_RESOURCES,
+    OWN_STEPS,
     Legs,
     Messages,
     Routes,
     messages_a_sender,
-    room_for_legs,
     spell_legs,
 )
-from fabricsearch.simulate.fine.paths import NEXT_FLOW, Paths, flow_name, next_link
+from fabricsearch.simulate.fine.paths import (
+    NEXT_FLOW,
+    Paths,
+    Wave,
+    draw_links,
+    drop_arrived,
+    empty_wave,
+    flow_name,
+)
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.keys import Keys, empty_table
 from fabricsearch.simulate.workload.costs import Floats
 
-_MESSAGES_AT_ONCE = 512
+_LEGS_AT_ONCE = 336
 _ODD = 0x5851F42D4C957F2D
 
 
@@ -33,8 +40,8 @@ class Map(NamedTuple):
 
     servers: Servers
     paths: Paths
-    of_own: Indices
-    """Indexed as `Legs.own` counts the GPUs' resources."""
+    of_gpu: Indices
+    """Indexed by GPU and its own resource."""
     of_link: Indices
     """A row, or two if GPUs forward: such a GPU's link takes a port and a host link."""
     spray_keys: NDArray[np.int32]
@@ -43,12 +50,13 @@ class Map(NamedTuple):
 
 
 class Hashing(NamedTuple):
-    """With no flows for a pair of ports, messages are sprayed."""
+    """With no bundles to hash, a transfer is sprayed."""
 
-    flows_per_pair: int
     seed: int
     salt: int
     bundles: int
+    longest: int
+    """Links on a path."""
 
 
 class Classes(NamedTuple):
@@ -74,100 +82,155 @@ class _Tables(NamedTuple):
     """Rows of: a bundle's key, and the name of its next flow."""
 
 
+class _Marks(NamedTuple):
+    """For each leg."""
+
+    spray_key: Indices
+    key: NDArray[np.uint64]
+    """Of its spray key and its spots, in their order."""
+    spots: Indices
+    """How many it meets."""
+    hot: Indices
+    """Room for a list of legs."""
+
+
 @kernel
 def sort_flows(
     messages: Messages, where: Map, hashing: Hashing, most_uses: int
 ) -> tuple[Classes, int]:
     """The classes and their number, which is NONE if they would have over `most_uses` spots."""
-    paths, width = where.paths, where.servers.ports.leaf.shape[1]
+    servers, paths, width = where.servers, where.paths, where.servers.ports.leaf.shape[1]
     sent = messages.senders.size * messages_a_sender(messages)
-    legs_each = width * width if where.servers.turn[0] == NONE else width
-    most = min(sent * legs_each * max(1, hashing.flows_per_pair), most_uses)
-    longest = OWN_RESOURCES + 2 * paths.distance.shape[1]
-    classes = Classes(
-        np.empty(most + 1, np.int32),
-        np.empty(min(most_uses, most * longest) + 1 + longest, np.int32),
-        np.empty(most, np.int32),
-        np.empty(most, np.int32),
-        np.empty(most),
-        np.empty(most, np.int32),
-    )
-    classes.first[0] = 0
+    legs_each = messages.flows_per_pair * (width * width if servers.turn[0] == NONE else width)
+    most, at_once = min(sent * legs_each, most_uses), max(1, _LEGS_AT_ONCE // legs_each)
+    room, steps = at_once * legs_each, OWN_STEPS + len(where.of_link) * hashing.longest
+    of_class, of_leg = np.empty((4, most + 1), np.int32), np.empty((6, room), np.int32)
+    spots = np.empty(min(most_uses, most * steps) + steps + 1, np.int32)
+    classes = Classes(of_class[0], spots, of_class[1], of_class[2], np.empty(most), of_class[3])
     names = np.zeros((len(empty_table(hashing.bundles)), 2), np.int64)
     tables = _Tables(empty_table(most), np.empty(most, np.uint64), names)
-    legs, count = room_for_legs(_MESSAGES_AT_ONCE * legs_each), 0
-    for start in range(0, sent, _MESSAGES_AT_ONCE):
-        end = min(start + _MESSAGES_AT_ONCE, sent)
+    legs = Legs(np.empty((steps, room), np.int32), of_leg[0], of_leg[1], np.empty(room))
+    marks = _Marks(of_leg[2], np.empty(room, np.uint64), of_leg[3], of_leg[4])
+    wave = empty_wave(of_leg[5])
+    count = classes.first[0] = 0
+    for start in range(0, sent, at_once):
+        end = min(start + at_once, sent)
         spelled = spell_legs(
-            messages, start, end, where.servers, paths.distance, where.routes, legs
+            messages, start, end, servers, paths.distance, where.routes, where.of_gpu, legs
         )
-        count = _sort_legs(legs, spelled, where, hashing, classes, tables, count, most_uses + 1)
+        steps = _hash_legs(legs, spelled, where, hashing, names, wave)
+        hot = _mark(legs, spelled, steps, where, hashing, marks)
+        count = _join(legs, hot, steps, paths, marks, classes, tables, count, most_uses + 1)
         if count == NONE:
             break
     return classes, count
 
 
 @inner_kernel
-def _sort_legs(
+def _hash_legs(
+    legs: Legs, count: int, where: Map, hashing: Hashing, names: Keys, wave: Wave
+) -> int:
+    """Add the steps between the leaves, if they are hashed. Returns the number of steps in all."""
+    going, step = 0, OWN_STEPS
+    for leg in range(count if hashing.bundles else 0):
+        source, target, place = legs.source[leg], legs.target[leg], np.uint64(going)
+        if source != target:
+            wave.node[place], wave.leaf[place], wave.cargo[place] = source, target, leg
+            wave.name[place] = _next_name(names, hashing, source, target, legs.share[leg])
+            going += 1
+    while going:
+        draw_links(where.paths, wave, going)
+        for side in range(len(where.of_link)):
+            row = np.uint64(step + side)
+            for leg in range(count):
+                legs.spots[row, leg] = NONE
+            for flow in range(going):
+                legs.spots[row, np.uint32(wave.cargo[flow])] = where.of_link[side, wave.link[flow]]
+        for flow in range(going):
+            wave.node[flow] = where.paths.links.head[wave.link[flow]]
+        going, step = drop_arrived(wave, going), step + len(where.of_link)
+    return step
+
+
+@inner_kernel
+def _mark(legs: Legs, count: int, steps: int, where: Map, hashing: Hashing, marks: _Marks) -> int:
+    """List the legs that meet any spot, and count them."""
+    spray_key, key, spots, hot = marks
+    for leg in range(count):
+        spray_key[leg] = 0
+    for leg in range(count if len(where.spray_keys) and not hashing.bundles else 0):
+        source, target = max(legs.source[leg], 0), max(legs.target[leg], 0)
+        spray_key[leg] = where.spray_keys[np.uint32(target), np.uint32(source)]
+    for leg in range(count):
+        key[leg], spots[leg] = _first_key(spray_key[leg]), 0
+    for step in range(steps):
+        for leg in range(count):
+            spot, before = legs.spots[step, leg], key[leg]
+            after = _folded(before, spot)
+            key[leg] = before if spot == NONE else after
+            spots[leg] += spot != NONE
+    found = 0
+    for leg in range(count):
+        hot[np.uint64(found)] = leg
+        found += (spots[leg] | spray_key[leg]) != 0
+    return found
+
+
+@inner_kernel
+def _join(
     legs: Legs,
-    spelled: int,
-    where: Map,
-    hashing: Hashing,
+    hot: int,
+    steps: int,
+    paths: Paths,
+    marks: _Marks,
     classes: Classes,
     tables: _Tables,
     count: int,
     full: int,
 ) -> int:
-    """Returns the number of classes. A flow's spots are noted after those of the last class.
+    """Put the listed legs in their classes, and return the number of classes.
 
-    Those past the place `full` are dropped, and a new class that reaches it does not fit.
+    A leg's spots would follow the last class's. Those past the place `full` do not count, and a
+    new class that reaches it does not fit.
     """
-    paths, spots, flows = where.paths, classes.spot, max(1, hashing.flows_per_pair)
-    for leg in range(spelled):
-        source, target, share = legs.source[leg], legs.target[leg], legs.share[leg]
-        within = source == NONE
-        if flows > 1 and not within:
-            share /= flows
-        links = 0 if within else paths.distance[np.uint32(target), np.uint32(source)] + 2
-        spray_key = 0
-        if len(where.spray_keys) and not (within or hashing.flows_per_pair):
-            spray_key = where.spray_keys[np.uint32(target), np.uint32(source)]
-        for _ in range(1 if within else flows):
-            start = end = classes.first[np.uint32(count)] + 0
-            for place in range(OWN_RESOURCES):
-                end = _note(where.of_own[np.uint32(legs.own[leg, place])], spots, end)
-            if hashing.flows_per_pair and source != target:
-                name, node = _next_name(tables.names, hashing, source, target, share), source
-                while node != target:
-                    link = next_link(paths, node, target, name)
-                    end = _note(where.of_link[0, link], spots, end)
-                    if len(where.of_link) > 1:
-                        end = _note(where.of_link[1, link], spots, end)
-                    node = paths.links.head[link]
-            end = min(end, full)
-            if end == start and not spray_key:
-                continue
-            key = _folded(np.uint64(0), spray_key + (1 << 32))
-            for place in range(start, end):
-                key = _folded(key, spots[np.uint32(place)])
-            slot = _slot(tables, key)
-            if not tables.class_at[slot]:
-                if end == full or count == len(classes.messages):
-                    return NONE
-                classes.source[count], classes.target[count] = source if spray_key else NONE, target
-                classes.messages[count], classes.links[count], tables.class_key[count] = 0, 0, key
-                count += 1
-                tables.class_at[slot], classes.first[count] = count, end
-            joined = np.uint32(tables.class_at[slot] - 1)
-            classes.messages[joined] += share
+    start = classes.first[count] + 0
+    for place in range(hot):
+        leg = np.uint32(marks.hot[place])
+        key, source, target = marks.key[leg], legs.source[leg], legs.target[leg]
+        if start + marks.spots[leg] > full:
+            _copy_spots(legs, leg, steps, classes.spot, start)
+            key = _first_key(marks.spray_key[leg])
+            for counted in range(start, full):
+                key = _folded(key, classes.spot[counted])
+        slot = _slot(tables, key)
+        if not tables.class_at[slot]:
+            start = _copy_spots(legs, leg, steps, classes.spot, start)
+            if start >= full or count == len(classes.messages):
+                return NONE
+            classes.source[count] = source if marks.spray_key[leg] else NONE
+            classes.target[count], tables.class_key[count] = target, key
+            classes.messages[count], classes.links[count] = 0, 0
+            count += 1
+            tables.class_at[slot], classes.first[count] = count, start
+        joined = np.uint32(tables.class_at[slot] - 1)
+        classes.messages[joined] += legs.share[leg]
+        if source != NONE:
+            links = paths.distance[np.uint32(target), np.uint32(source)] + 2
             classes.links[joined] = max(classes.links[joined], links)
     return count
 
 
 @inner_kernel
-def _note(spot: int, spots: Indices, end: int) -> int:
-    spots[np.uint64(end)] = spot
-    return end + (spot != NONE)
+def _copy_spots(legs: Legs, leg: np.uint32, steps: int, spots: Indices, end: int) -> int:
+    for step in range(steps):
+        spots[np.uint64(end)] = legs.spots[step, leg]
+        end += legs.spots[step, leg] != NONE
+    return end
+
+
+@inner_kernel
+def _first_key(spray_key: int) -> np.uint64:
+    return _folded(np.uint64(_ODD), spray_key)
 
 
 @inner_kernel

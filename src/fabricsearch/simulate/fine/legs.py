@@ -1,4 +1,4 @@
-"""Spell a transfer's messages out, one leg for each pair of ports that carries part of one."""
+"""Spell a transfer's messages out, one leg for each flow between two ports."""
 
 from typing import NamedTuple
 
@@ -23,8 +23,8 @@ from fabricsearch.simulate.screen.keys import Keys, plus
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.traffic import Gpus
 
-OWN_RESOURCES = 8
-"""A scale-up hop at each end takes two, and the host links and the ports two each."""
+OWN_STEPS = 8
+"""A leg's first steps are in its GPUs: a scale-up hop at each end, two host links and two ports."""
 _REMEMBERED_ROUTES = 1 << 15
 
 
@@ -37,13 +37,15 @@ class Messages(NamedTuple):
     senders: Gpus
     receivers: Gpus
     stride: int
+    flows_per_pair: int
+    """Of ports. At least 1."""
 
 
 class Legs(NamedTuple):
     """A message that stays in its server is one leg, whose leaves are NONE."""
 
-    own: Indices
-    """For each leg, the GPUs' resources that it takes, counted from 1. The rest are 0."""
+    spots: Indices
+    """Indexed by step and leg: a hot spot that it meets, or NONE."""
     source: Indices
     target: Indices
     share: Floats
@@ -76,13 +78,6 @@ def no_routes(servers: Servers) -> Routes:
     )
 
 
-@kernel
-def room_for_legs(most: int) -> Legs:
-    """Tables for `spell_legs` to fill."""
-    own = np.empty((most, OWN_RESOURCES), np.int32)
-    return Legs(own, np.empty(most, np.int32), np.empty(most, np.int32), np.empty(most))
-
-
 @inner_kernel
 def messages_a_sender(messages: Messages) -> int:
     """How many each sends."""
@@ -97,15 +92,19 @@ def spell_legs(
     servers: Servers,
     distance: Distances,
     routes: Routes,
+    of_gpu: Indices,
     legs: Legs,
 ) -> int:
-    """Write the legs of the messages from `start` up to `end`, and count them."""
+    """Write the legs of the messages from `start` up to `end`, and count them.
+
+    `of_gpu` has the spot of each GPU's own resources.
+    """
     size, width = servers.ports.gpus_per_server, servers.ports.leaf.shape[1]
     measured, pair = (0, 0), gpu_distances(servers.ports, distance, 0, 0)
     shares, count = np.empty((width, width)), 0
     while True:
         start, count, sender, receiver = _spell_known(
-            messages, start, end, servers, distance, routes, legs, count
+            messages, start, end, servers, distance, routes, of_gpu, legs, count
         )
         if start == end:
             return count
@@ -129,6 +128,7 @@ def _spell_known(
     servers: Servers,
     distance: Distances,
     routes: Routes,
+    of_gpu: Indices,
     legs: Legs,
     count: int,
 ) -> tuple[int, int, int, int]:
@@ -136,7 +136,7 @@ def _spell_known(
 
     Routing makes arrays, and a loop that could would count references at every message.
     """
-    (senders, receivers, stride), signed = messages, routes.signed
+    (senders, receivers, stride, _), signed = messages, routes.signed
     size, members = servers.ports.gpus_per_server, senders.shape[1]
     turn, sent = divmod(start, messages_a_sender(messages))
     row, place = divmod(turn, members)
@@ -148,7 +148,7 @@ def _spell_known(
         source = routes.server_of[np.uint32(sender)] + 0
         target = routes.server_of[np.uint32(receiver)] + 0
         if source == target:
-            count = _add_leg_within(servers, sender, receiver, legs, count)
+            count = _add_leg_within(of_gpu, sender, receiver, legs, count)
         else:
             if signed[np.uint32(target), 0] != 1 + source:
                 signed[target, 0] = 1 + source
@@ -160,7 +160,8 @@ def _spell_known(
                 return message, count, sender, receiver
             out = source * size + routes.relays[slot, 0]
             into = target * size + routes.relays[slot, 1]
-            count = _add_legs(servers, (sender, out, into, receiver), routes, slot, legs, count)
+            path, flows = (sender, out, into, receiver), messages.flows_per_pair
+            count = _add_legs(servers.ports.leaf, of_gpu, path, routes, slot, flows, legs, count)
         ahead += stride
         if ahead >= members:
             ahead, place = int(members > 1), place + 1
@@ -170,48 +171,49 @@ def _spell_known(
 
 
 @inner_kernel
-def _add_leg_within(servers: Servers, sender: int, receiver: int, legs: Legs, count: int) -> int:
+def _add_leg_within(of_gpu: Indices, sender: int, receiver: int, legs: Legs, count: int) -> int:
     leg = np.uint64(count)
-    for place in range(OWN_RESOURCES):
-        legs.own[leg, place] = 0
-    _hop(servers, sender, receiver, legs, leg, 0)
+    legs.spots[0, leg], legs.spots[1, leg] = _hop(of_gpu, sender, receiver)
+    for step in range(2, OWN_STEPS):
+        legs.spots[step, leg] = NONE
     legs.source[leg], legs.target[leg], legs.share[leg] = NONE, NONE, 1.0
     return count + 1
 
 
 @inner_kernel
 def _add_legs(
-    servers: Servers,
-    gpus: tuple[int, int, int, int],
+    leaf: Indices,
+    of_gpu: Indices,
+    path: tuple[int, int, int, int],
     routes: Routes,
     slot: int,
+    flows: int,
     legs: Legs,
     count: int,
 ) -> int:
     """Of a message that leaves its server by one GPU and enters by another."""
-    (sender, out, into, receiver), leaf, own = gpus, servers.ports.leaf, legs.own
-    for pair in range(routes.relays[slot, 2]):
-        i, j = routes.ports[slot, pair, 0], routes.ports[slot, pair, 1]
-        leg = np.uint64(count + pair)
-        _hop(servers, sender, out, legs, leg, 0)
-        _hop(servers, into, receiver, legs, leg, 2)
-        own[leg, 4], own[leg, 5] = _own(servers, out, HOST_OUT), _own(servers, into, HOST_IN)
-        own[leg, 6] = _own(servers, out, PORT_OUT + 2 * i)
-        own[leg, 7] = _own(servers, into, PORT_IN + 2 * j)
-        legs.source[leg], legs.target[leg] = leaf[np.uint32(out), i], leaf[np.uint32(into), j]
-        legs.share[leg] = routes.shares[slot, pair]
-    return int(count + routes.relays[slot, 2])
+    out, into, spots = np.uint32(path[1]), np.uint32(path[2]), legs.spots
+    before, after = _hop(of_gpu, path[0], path[1]), _hop(of_gpu, path[2], path[3])
+    hosts = of_gpu[out, HOST_OUT], of_gpu[into, HOST_IN]
+    pair = copies = 0
+    for place in range(count, count + routes.relays[slot, 2] * flows):
+        leg, own = np.uint64(place), np.uint64(pair)
+        i, j = routes.ports[slot, own, 0], routes.ports[slot, own, 1]
+        (spots[0, leg], spots[1, leg]), (spots[2, leg], spots[3, leg]) = before, after
+        spots[4, leg], spots[5, leg] = hosts
+        spots[6, leg], spots[7, leg] = of_gpu[out, PORT_OUT + 2 * i], of_gpu[into, PORT_IN + 2 * j]
+        legs.source[leg], legs.target[leg] = leaf[out, i], leaf[into, j]
+        legs.share[leg] = routes.shares[slot, own] / flows
+        pair, copies = (pair + 1, 0) if copies + 1 == flows else (pair, copies + 1)
+    return int(count + routes.relays[slot, 2] * flows)
 
 
 @inner_kernel
-def _hop(servers: Servers, sender: int, receiver: int, legs: Legs, leg: np.uint64, at: int) -> None:
-    legs.own[leg, at] = _own(servers, sender, SCALE_UP_OUT) * (sender != receiver)
-    legs.own[leg, at + 1] = _own(servers, receiver, SCALE_UP_IN) * (sender != receiver)
-
-
-@inner_kernel
-def _own(servers: Servers, gpu: int, resource: int) -> int:
-    return int(1 + gpu * (PORT_OUT + 2 * servers.ports.leaf.shape[1]) + resource)
+def _hop(of_gpu: Indices, sender: int, receiver: int) -> tuple[int, int]:
+    """The spots of a scale-up hop. NONE has every bit set, so no branch is needed."""
+    unless = NONE * (sender == receiver)
+    leaving = of_gpu[np.uint32(sender), SCALE_UP_OUT] | unless
+    return leaving, of_gpu[np.uint32(receiver), SCALE_UP_IN] | unless
 
 
 @inner_kernel

@@ -90,7 +90,6 @@ class RoutedJob:
     ) -> None:
         self.fabric, self.transfers, self._flows_per_pair = fabric, transfers, flows_per_pair
         self._sender_bytes = np.array([b.message_bytes * b.messages_per_sender for b in transfers])
-        self._latency_s = np.zeros(len(transfers))
         self._message_bytes = np.array([blocks.message_bytes for blocks in transfers])
         self._batches: list[_Batch] = []
         self.hashed_flows = 0
@@ -99,6 +98,8 @@ class RoutedJob:
         self.routes = no_routes(self.servers)
         self.bundles: list[int] = []
         """How many each transfer hashes."""
+        self.longest: list[int] = []
+        """The links on each transfer's longest path."""
         self.flows_per_pair: list[int] = []
         """For each transfer. It is 0 if any part of its messages is sprayed."""
         self.scanned_resources = len(transfers) * fabric.varying
@@ -111,7 +112,7 @@ class RoutedJob:
             if len(sprayed.flows):
                 spray_flows(fabric.paths, sprayed, on_links)
             fixed.add(on_links, routed.row, routed.messages)
-            self._latency_s[index] = routed.longest * fabric.hop_latency_s
+            self.longest.append(routed.longest)
             self.hashed_flows += int(hashed.flows.sum())
             self.bundles.append(len(hashed.flows))
             self.flows_per_pair.append(0 if len(sprayed.flows) else flows_per_pair)
@@ -121,6 +122,7 @@ class RoutedJob:
             if sum(self.bundles[self._kept :]) > _BATCH_BUNDLES or index + 1 == len(transfers):
                 self._batches += [_batch(self._kept, waiting)] if waiting else []
                 waiting = []
+        self._latency_s = np.array(self.longest) * fabric.hop_latency_s
         self._varying = fabric.varying if self.hashed_flows or len(fabric.forwarded) else 0
         self._fixed = fixed.merged(self._varying)
         self.alike = self._fixed.alike

@@ -1,6 +1,6 @@
 """Carry flows from leaf to leaf over single physical links: hashed to one path, or sprayed."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -61,9 +61,11 @@ class Wave(NamedTuple):
     node: Indices
     leaf: Indices
     name: NDArray[np.uint64]
-    share: Floats
+    cargo: NDArray[Any]
+    """What its sender needs to know of it."""
     bits: NDArray[np.uint64]
-    """The hash of the name at the node."""
+    link: NDArray[np.uint32]
+    """The one that it takes next."""
 
 
 class Spray(NamedTuple):
@@ -103,12 +105,6 @@ def flow_name(seed: int, salt: int, source: int, target: int, share: float) -> n
 
 
 @inner_kernel
-def next_link(paths: Paths, node: int, leaf: int, name: np.uint64) -> np.uint32:
-    """The link that a node hashes a flow to. Unsigned indices spare numba a test for negatives."""
-    return _weighed_link(paths, paths.onward[np.uint32(leaf), np.uint32(node)], mix(name, node))
-
-
-@inner_kernel
 def _weighed_link(paths: Paths, at: int, bits: np.uint64) -> np.uint32:
     """A slower link turns down some of the flows that draw it, and they draw again."""
     top_gbps = paths.pool[np.uint64(at + _TOP_GBPS)]
@@ -121,6 +117,7 @@ def _weighed_link(paths: Paths, at: int, bits: np.uint64) -> np.uint32:
 
 @inner_kernel
 def _drawn_link(pool: Indices, at: int, bits: np.uint64) -> np.uint32:
+    """Unsigned indices spare numba a test for negatives."""
     choice = np.int64(bits >> np.uint64(32)) * pool[np.uint64(at + _SIZE)] >> 32
     return np.uint32(pool[np.uint64(at + _HEADER + choice)])
 
@@ -135,9 +132,14 @@ def hash_flows(paths: Paths, bundles: Bundles, seed: int, salt: int, messages: F
     names = np.empty(len(flows), np.uint64)
     for bundle in range(len(flows)):
         names[bundle] = flow_name(seed, salt, sources[bundle], targets[bundle], shares[bundle])
-    nodes, hashes = np.empty((2, _WAVE), np.int32), np.empty((2, _WAVE), np.uint64)
-    wave = Wave(nodes[0], nodes[1], hashes[0], np.empty(_WAVE), hashes[1])
-    _send_waves(paths, bundles, names, wave, messages)
+    _send_waves(paths, bundles, names, empty_wave(np.empty(_WAVE)), messages)
+
+
+@kernel
+def empty_wave(cargo: NDArray[Any]) -> Wave:
+    """Room for as many flows as `cargo` has."""
+    nodes, hashes = np.empty((2, len(cargo)), np.int32), np.empty((2, len(cargo)), np.uint64)
+    return Wave(nodes[0], nodes[1], hashes[0], cargo, hashes[1], np.empty(len(cargo), np.uint32))
 
 
 @inner_kernel
@@ -153,46 +155,47 @@ def _send_waves(
             name, joining = names[own], min(bundles.flows[own] - sent, _WAVE - count)
             for flow in range(joining):
                 place = np.uint64(count + flow)
-                wave.node[place], wave.leaf[place], wave.share[place] = source, target, share
+                wave.node[place], wave.leaf[place], wave.cargo[place] = source, target, share
                 wave.name[place] = name + np.uint64((sent + flow) * NEXT_FLOW)
             count, sent = count + joining, sent + joining
             if sent == bundles.flows[own]:
                 bundle, sent = bundle + 1, 0
-        _hop(paths, wave, count, messages)
-        count = _drop_arrived(wave, count)
+        draw_links(paths, wave, count)
+        for flow in range(count):
+            link = wave.link[flow]
+            messages[link] += wave.cargo[flow]
+            wave.node[flow] = paths.links.head[link]
+        count = drop_arrived(wave, count)
 
 
 @inner_kernel
-def _hop(paths: Paths, wave: Wave, count: int, messages: Floats) -> None:
-    """Move the first `count` flows one link on.
+def draw_links(paths: Paths, wave: Wave, count: int) -> None:
+    """Hash each of the first `count` flows to a link out of its node.
 
     With a loop for each step the hashing compiles to vector code, and the look-ups overlap.
     """
-    at, leaves, names, shares, bits = wave
+    nodes, leaves, names, _, bits, links = wave
     for flow in range(count):
-        bits[flow] = mix(names[flow], at[flow])
+        bits[flow] = mix(names[flow], nodes[flow])
     for flow in range(count):
-        at[flow] = paths.onward[np.uint32(leaves[flow]), np.uint32(at[flow])]
+        links[flow] = paths.onward[np.uint32(leaves[flow]), np.uint32(nodes[flow])]
     for flow in range(count * paths.even):
-        at[flow] = _drawn_link(paths.pool, at[flow], bits[flow])
+        links[flow] = _drawn_link(paths.pool, links[flow], bits[flow])
     for flow in range(count * (not paths.even)):
-        at[flow] = _weighed_link(paths, at[flow], bits[flow])
-    for flow in range(count):
-        link = np.uint32(at[flow])
-        messages[link] += shares[flow]
-        at[flow] = paths.links.head[link]
+        links[flow] = _weighed_link(paths, links[flow], bits[flow])
 
 
 @inner_kernel
-def _drop_arrived(wave: Wave, count: int) -> int:
-    nodes, leaves, names, shares, _ = wave
+def drop_arrived(wave: Wave, count: int) -> int:
+    """Keep in order those of the first `count` flows that have yet to reach their leaf."""
+    nodes, leaves, names, cargo, _, _ = wave
     going = kept = 0
     for flow in range(count):
         going += nodes[flow] != leaves[flow]
     for flow in range(count if 0 < going < count else 0):
         place, node, leaf = np.uint64(kept), nodes[flow], leaves[flow]
         nodes[place], leaves[place] = node, leaf
-        names[place], shares[place] = names[flow], shares[flow]
+        names[place], cargo[place] = names[flow], cargo[flow]
         kept += node != leaf
     return going
 
