@@ -44,6 +44,7 @@ def run(
     nodes: int = 3,
     servers: int = 1,
     workers: int = 2,
+    slots: Annotated[int, typer.Option(help="Tasks that a recording worker holds.")] = SLOTS,
     real_agents: bool = False,
     budget: Budget = 150,
     teams: int = 10,
@@ -64,7 +65,7 @@ def run(
             raise typer.BadParameter(need)
         os.execvp("unshare", [*isolated(privileged=power), *HARNESS, *sys.argv[1:], "--inside"])
     large = max(fill, budget) >= LARGE_RESULTS
-    shape = Shape(nodes, servers, workers, real_agents, clocks, power, large, hold_s)
+    shape = Shape(nodes, servers, workers, slots, real_agents, clocks, power, large, hold_s)
     rig = Rig(out.resolve(), shape, seed)
     work = Load(
         _text(campaign), budget, teams, seed=seed, endless_teams=endless, reusing=real_agents

@@ -20,6 +20,7 @@ from faults.disks import Disk
 from faults.machines import FABRICSEARCH, Node, Program
 from faults.network import Network
 from faults.record import DECODER, Acknowledged, Fault, Stall
+from faults.worker import SLOTS
 
 HARNESS = [sys.executable, "-m", "faults"]
 PARTITIONS = 16
@@ -39,6 +40,7 @@ class Shape:
     nodes: int = 3
     servers: int = 1
     workers: int = 2
+    slots: int = SLOTS
     real_agents: bool = False
     fake_clocks: bool = False
     own_disks: bool = False
@@ -71,7 +73,7 @@ class Rig:
         self._relay = Program([*HARNESS, "relay", *recording, str(self._relayed)], logs / "relay")
         agent = [*FABRICSEARCH, "worker", str(self._relayed), "--workers=1"]
         self._inventor = [*HARNESS, "worker", *recording, *(["--large"] if shape.large else [])]
-        command = agent if shape.real_agents else self._inventor
+        command = agent if shape.real_agents else [*self._inventor, f"--slots={shape.slots}"]
         self.workers = [
             Program(command, logs / f"worker{number}.log") for number in range(shape.workers)
         ]

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -33,6 +34,7 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: i
                 await rig.fill(fill)
             for scenario in scenarios:
                 await scenario(rig)
+            print(f"{time.time():.1f} the faults are over", flush=True)
             clients.ending.set()
             async with rig.patience("the campaigns' end", FIRST_RESULT_S / 2):
                 await running
