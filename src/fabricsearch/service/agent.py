@@ -11,8 +11,8 @@ from functools import partial
 import uvloop
 
 from fabricsearch.service.common.config import WorkerConfig, from_stdin
-from fabricsearch.service.pool.forker import ProofFailed
 from fabricsearch.service.pool.pool import EvaluatorPool
+from fabricsearch.service.pool.process import ProofFailed
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.service.worker.link import work
 

@@ -67,7 +67,7 @@ def spin(_):
 def work(seconds):
     until = time.thread_time() + float(seconds)
     while time.thread_time() < until:
-        pass
+        sum(range(10_000))  # Reading the clock is the kernel's time, in which nothing stalls.
 
 
 def hold(folder):

@@ -11,8 +11,8 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Refused, Scored, Stalled
-from fabricsearch.service.pool.forker import ProofFailed
 from fabricsearch.service.pool.pool import EvaluatorPool
+from fabricsearch.service.pool.process import ProofFailed
 from tests.waiting import ended, eventually
 
 ENGINE = "tests.service.pool.faulty_engine:FaultyEngine"
@@ -250,7 +250,7 @@ async def test_only_an_urgent_task_gets_past_a_pool_of_long_ones(start, tmp_path
 
 
 async def test_closing_leaves_not_even_a_zombie(start, tmp_path, monkeypatch):
-    monkeypatch.setattr("fabricsearch.service.pool.forker._EXIT_S", 60)
+    monkeypatch.setattr("fabricsearch.service.pool.pool._EXIT_S", 60)
     driver = await start(2)
     template = (await driver.hold(tmp_path)).parent()
     processes = [template, *template.children()]

@@ -2,7 +2,7 @@
 
 import signal
 
-from fabricsearch.service.pool.job import Ending
+from fabricsearch.service.system.template import Ending
 
 _OWN_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT}
 

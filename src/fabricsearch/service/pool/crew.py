@@ -7,7 +7,6 @@ import multiprocessing
 import os
 import resource
 import signal
-import socket
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -48,13 +47,13 @@ class Crew:
         self._limit_s, self._alone_until_s = 0.0, used_s() + ALONE_S
         self._has_stalled = False
 
-    def report_stalls(self, connection: socket.socket) -> None:
+    def report_stalls(self, descriptor: int) -> None:
         """From now on a stall logs the stack and sends a byte, even from within compiled code."""
         signal.signal(signal.SIGVTALRM, self._note_stall)
         faulthandler.register(signal.SIGVTALRM, chain=True)
-        connection.setblocking(False)  # Only for Python's check: one byte never has to wait.
-        signal.set_wakeup_fd(connection.fileno())
-        connection.setblocking(True)
+        os.set_blocking(descriptor, False)  # Only for Python's check: one byte never has to wait.
+        signal.set_wakeup_fd(descriptor)
+        os.set_blocking(descriptor, True)
 
     def begin(self, limit_s: float) -> None:
         """Start a task. The process is killed if it computes this long without ending a part."""

@@ -1,7 +1,7 @@
 """The life of one evaluator process: read a job, do it, answer."""
 
-import socket
 import traceback
+from typing import BinaryIO
 
 import msgspec
 
@@ -22,17 +22,17 @@ _SLOW_PROOF_S = 3
 """Twelve times the usual. On such a machine a sound wiring might reach its limit."""
 
 
-def serve(connection: socket.socket, engine: Engine, crew: Crew) -> None:
+def serve(inward: BinaryIO, outward: BinaryIO, engine: Engine, crew: Crew) -> None:
     """Do jobs until the pool hangs up."""
     built: dict[int, Candidate] = {}
     decoder, heap = msgspec.msgpack.Decoder(Job), Heap()
-    crew.report_stalls(connection)
-    with connection.makefile("rb") as incoming:
-        while message := read_frame(incoming):
-            event = _attempt(decoder.decode(message), engine, crew, built)
-            crew.end()
-            connection.sendall(EVENT_FOLLOWS + frame(event))
-            heap.tidy()
+    crew.report_stalls(outward.fileno())
+    while message := read_frame(inward):
+        event = _attempt(decoder.decode(message), engine, crew, built)
+        crew.end()
+        outward.write(EVENT_FOLLOWS + frame(event))
+        outward.flush()
+        heap.tidy()
 
 
 def _attempt(job: Job, engine: Engine, crew: Crew, built: dict[int, Candidate]) -> Event:

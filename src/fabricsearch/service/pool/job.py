@@ -16,9 +16,6 @@ Step = Scoring | Literal["key", "proof"]
 EVENT_FOLLOWS = b"\0"
 """Comes before each of an evaluator's answers. Any other byte says that its step has stalled."""
 
-FORK = 0
-"""A request to the template is this, sent with the socket to serve, or a process to end."""
-
 
 class Job(Struct, frozen=True, array_like=True, gc=False):
     """One step of a task. It holds all that the step needs, so any evaluator can run it."""
@@ -28,15 +25,6 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     campaign_json: bytes
     design: Design
     rivals: Rivals | None
-
-
-class Ending(Struct, frozen=True, array_like=True):
-    """How a process ended."""
-
-    exit_code: int
-    """Minus the signal's number, if one killed it."""
-    cpu_s: float
-    peak_bytes: int
 
 
 class Engine(Protocol):

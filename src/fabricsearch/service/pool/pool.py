@@ -12,14 +12,16 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.pool.events import Crashed, Event, Interrupted, Keyed, Stalled
-from fabricsearch.service.pool.forker import Forker, ProofFailed
 from fabricsearch.service.pool.job import Job, Scoring, Step
-from fabricsearch.service.pool.process import EvaluatorProcess
+from fabricsearch.service.pool.process import EvaluatorProcess, ProofFailed
+from fabricsearch.service.system.forks import Forks
 from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.simulate.result import Rivals
 
 log = logging.getLogger(__name__)
 
+_TEMPLATE = "fabricsearch.service.pool.template"
+_EXIT_S = 1
 _PATIENCE_S = 0.25
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
 
@@ -56,7 +58,9 @@ class EvaluatorPool:
         self.processes = processes
         self.capacity = 2 * processes
         self._on_event = on_event
-        self._forker = Forker(engine, memory_limit_bytes or default_memory_limit_bytes(), processes)
+        limit_bytes = memory_limit_bytes or default_memory_limit_bytes()
+        self._forks = Forks(_TEMPLATE, settings=[engine, limit_bytes, processes])
+        self._fork = partial(EvaluatorProcess.start, self._forks, limit_bytes)
         self._check_interval_s = check_interval_s
         self._evaluators: list[EvaluatorProcess] = []
         self._loops: list[asyncio.Task[None]] = []
@@ -69,7 +73,7 @@ class EvaluatorPool:
         """Return once every evaluator is ready. Raises ProofFailed."""
         try:
             for _ in range(self.processes + 1):
-                self._evaluators.append(await EvaluatorProcess.start(self._forker))
+                self._evaluators.append(await self._fork())
         except BaseException:
             await self.close()
             raise
@@ -108,7 +112,7 @@ class EvaluatorPool:
         for evaluator in self._evaluators:
             evaluator.close()
         self._idle.clear()
-        self._forker.close()
+        self._forks.close(_EXIT_S)
 
     def _enqueue(self, task: _Task, queue: dict[int, _Task]) -> None:
         slots = range(self.processes + task.urgent)
@@ -153,7 +157,7 @@ class EvaluatorPool:
                     del self._tasks[task.id]
                 self._on_event(event)
             if not self._evaluators[slot].alive:
-                self._evaluators[slot] = await EvaluatorProcess.start(self._forker)
+                self._evaluators[slot] = await self._fork()
 
     def _stalled(self, task: _Task, event: Stalled) -> None:
         if self._tasks.get(task.id) is task:
@@ -163,7 +167,7 @@ class EvaluatorPool:
 
     async def _prove_machine(self, slot: int, job: Job, crash: Crashed) -> Event:
         """A task is blamed only by a machine that still scores the known wirings in good time."""
-        evaluator = self._evaluators[slot] = await EvaluatorProcess.start(self._forker)
+        evaluator = self._evaluators[slot] = await self._fork()
         proof = await evaluator.run(replace(job, step="proof"), lambda _: None)
         if isinstance(proof, Crashed):
             raise ProofFailed(f"it {proof.reason}")
