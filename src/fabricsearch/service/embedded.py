@@ -5,6 +5,7 @@ from pathlib import Path
 
 import uvloop
 
+from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.common.config import EmbeddedConfig, from_stdin
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.server import serve_until_told
@@ -18,7 +19,9 @@ _PARTITIONS = 2
 async def _serve(config: EmbeddedConfig) -> None:
     settings = Settings(cluster=_NAME, name=_NAME, url=config.url, partitions=_PARTITIONS)
     listener = socket.socket(fileno=config.listener)
-    await serve_until_told(SqliteStore(Path(config.store)), settings, config, listener)
+    await serve_until_told(
+        SqliteStore(Path(config.store)), settings, config, listener, BreederProcesses()
+    )
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ import uvloop
 
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import running
+from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.system.json_logs import configure_logging
@@ -24,14 +25,16 @@ async def serve_until_told(
     settings: Settings,
     config: ServerConfig | EmbeddedConfig,
     listener: socket.socket,
+    breeders: BreederProcesses,
     tls: Tls | None = None,
 ) -> None:
-    """Serve until SIGTERM, and then close the store."""
+    """Serve until SIGTERM, and then close the store and the breeders."""
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(store.close)
-        server = await stack.enter_async_context(running(store, settings))
+        stack.push_async_callback(breeders.aclose)
+        server = await stack.enter_async_context(running(store, settings, breeders))
         async with serve_api(
             server,
             store,
@@ -43,24 +46,25 @@ async def serve_until_told(
             await stop.wait()
 
 
-async def _serve(config: ServerConfig) -> None:
+async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
     settings = Settings(
         cluster=config.cluster, name=config.name, url=config.url, partitions=config.partitions
     )
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
     listener = socket.create_server((config.listen_host, config.listen_port), family=family)
-    await serve_until_told(EtcdStore(config.etcd), settings, config, listener, config.tls)
+    await serve_until_told(EtcdStore(config.etcd), settings, config, listener, breeders, config.tls)
 
 
 def main() -> None:
     """Serve until SIGTERM."""
-    config = from_stdin(ServerConfig)
-    configure_logging(config.name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    breeders = BreederProcesses()  # Its imports are done while the node waits for a majority.
+    config = from_stdin(ServerConfig)
+    configure_logging(config.name)
     gc.freeze()
     gc.set_threshold(20_000)
-    uvloop.run(_serve(config))
+    uvloop.run(_serve(config, breeders))
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ class Driver:
         self.caught_up = False
         self.wants_results = asyncio.Event()
         """Set if many tasks have ended, or a worker was turned away. Each result frees a task."""
+        self.ran_short = asyncio.Event()
         self.left: list[str] = []
         self.reported = asyncio.Event()
         self._context = context
@@ -73,5 +74,6 @@ class Driver:
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
             if not answer.leases:
+                self.ran_short.set()
                 self.wants_results.set()
         return outcome

@@ -29,6 +29,8 @@ log = logging.getLogger(__name__)
 BOOKMARKED_RESULTS = 2000
 """A shorter log is read about as soon as a bookmark is."""
 _BOOKMARK_S = 2.0
+_GIVE_WAY_S = 3.0
+"""After a node's death, partitions read their lanes too, and nothing is saved until they have."""
 _QUIET_S = 0.25
 _FOLLOW_S = 0.1
 _FOLLOW_CLOSELY_S = 0.015
@@ -110,6 +112,8 @@ class BreederShell:
             self._driver = driver = Driver(self._context, budget, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(keeper.tidy())]
             try:
+                if start.bookmark:
+                    await wait(driver.ran_short, _GIVE_WAY_S)
                 while await until_answered(lambda: self._follow(view, keeper, driver)):
                     await asyncio.sleep(_FOLLOW_CLOSELY_S)
                     await wait(driver.wants_results, _FOLLOW_S)

@@ -25,6 +25,7 @@ TUNING = {
     "pre-vote": "true",  # A member that comes back does not unseat the leader.
     "strict-reconfig-check": "false",  # It adds no learner while any other member is down.
     "snapshot-count": 10_000,  # Entries stay in memory until the next snapshot.
+    "max-wals": 2,  # A start reads every old log file that is kept, 64 MB each.
     "backend-batch-interval": "25ms",  # All calls wait while a batch is synced, so keep it small.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
