@@ -69,10 +69,10 @@ async def keep_running(module: str, config: asyncio.Future[Config], lock: int) -
 
     It starts at once, so that its imports are done by the time that `config` is.
     """
-    pause_s, environment = 0.0, os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    pause_s = 0.0
     while True:
         began = time.monotonic()
-        child = spawn(module_command(module), lock, stdin=subprocess.PIPE, environment=environment)
+        child = spawn(module_command(module), lock, stdin=subprocess.PIPE)
         assert child.stdin
         try:
             with contextlib.suppress(BrokenPipeError), child.stdin:
