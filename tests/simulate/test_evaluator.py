@@ -52,7 +52,8 @@ def test_a_gigabyte_over_400_gbps_takes_20_ms_plus_latency():
     campaign = campaign_of({"gpus": 2, "gpus_per_server": 1}, workload)
     graph = Evaluator(campaign).prepare(Genome((Attached(400, 2),))).wiring.graph
     screen, job = screened(campaign, graph)
-    assert job.job.send_forward.message_bytes.tolist() == [1e9]
+    sent = place_job(campaign.workloads[0], campaign.cluster).send_forward
+    assert sent.message_bytes.tolist() == [1e9]
     send_s = job.phase_times_s(screen.pace)[0, PHASES.index("send_forward_s"), 0]
     assert send_s == pytest.approx(0.020 + 2e-6, rel=1e-12)
 

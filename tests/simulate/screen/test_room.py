@@ -4,19 +4,20 @@ import numpy as np
 import pytest
 
 from fabricsearch.simulate.routing.network import distances
-from fabricsearch.simulate.screen import growth, phase
-from fabricsearch.simulate.screen.demand import Demand, kept_demand
+from fabricsearch.simulate.screen import bench, growth, outage
+from fabricsearch.simulate.screen.demand import Demand, with_shared_kinds
 from tests.simulate.screen.test_detours import ring_with_chords
 from tests.simulate.screen.test_short_cuts import WIRINGS, leaf_paces, opened
 
 
 @pytest.mark.parametrize("kinds", [0, 1, 5, 30_000])
-def test_a_kept_demand_has_every_row_however_many_kinds_there_are(kinds):
+def test_rows_that_share_kinds_stay_as_they_were_however_many_kinds_there_are(kinds):
     random, rows = np.random.default_rng(kinds), 3 * kinds
     source, target, stages = random.integers(0, [[16], [16], [3]], (3, rows), np.int32)
     sizes = random.choice(random.normal(size=(kinds, 2)), rows)
     distance = random.integers(1, 4, (16, 20), np.int16)
-    kept = kept_demand(Demand(source, target, stages, sizes), distance, 4)
+    words = np.arange(rows) * 256 + 16 * source + target
+    kept = with_shared_kinds(Demand(4, words, stages, sizes, np.empty(rows, np.int16)), distance)
     kind, ends = np.divmod(kept.rows, 256)
     assert (ends == 16 * source + target).all()
     assert (kept.length[kind] == distance[source, target]).all()
@@ -33,9 +34,13 @@ def test_failures_leave_the_distances_healthy(genome):
 
 @WIRINGS
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
-def test_keeping_equal_rows_once_changes_no_bit(genome, routing, monkeypatch):
+@pytest.mark.parametrize(
+    ("module", "limit"),
+    [(bench, "_MANY_DISTANCES"), (bench, "_MANY_KINDS"), (outage, "_ROWS_AT_ONCE")],
+)
+def test_saving_room_changes_no_bit(genome, routing, module, limit, monkeypatch):
     expected = leaf_paces(*opened(genome, routing), range(8))
-    monkeypatch.setattr(phase, "_MANY_DISTANCES", 0)
+    monkeypatch.setattr(module, limit, 0)
     assert (leaf_paces(*opened(genome, routing), range(8)) == expected).all()
 
 

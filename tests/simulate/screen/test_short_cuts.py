@@ -4,7 +4,7 @@ import pytest
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.network import network_of_edges
-from fabricsearch.simulate.screen import outage
+from fabricsearch.simulate.screen import held, outage
 from fabricsearch.simulate.screen.failures import worst_failures
 from fabricsearch.simulate.screen.jobs import Load
 from fabricsearch.simulate.screen.stages import Stages
@@ -46,7 +46,7 @@ def test_a_full_cache_of_plans_changes_no_bit(genome):
     screen, job = opened(genome)
     expected = leaf_paces(*opened(genome), range(8))
     for leaf in range(8):
-        screen._scratch.plans.used[:] = 1 << 30
+        held.opened(screen._bench)[1].plans.used[:] = 1 << 30
         assert leaf_paces(screen, job, [leaf]).tolist() == [expected[leaf].tolist()]
 
 

@@ -21,8 +21,10 @@ from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.paths import path_lengths
 from fabricsearch.simulate.proof import proof_digest
+from fabricsearch.simulate.screen.held import HeldType
 
 LIST = Path(__file__).with_name("signatures.jsonl")
+_HELD = "held"
 
 
 def compile_listed(line: str) -> None:
@@ -32,9 +34,11 @@ def compile_listed(line: str) -> None:
 
 
 def to_json(kind: Any) -> Any:
-    """A numba type as `int64`, `int32 2 C` for an array, a list, or {class: list}."""
+    """A numba type as `int64`, `int32 2 C` for an array, a list, {class: list} or {held: type}."""
     if isinstance(kind, types.Array):
         return f"{kind.dtype} {kind.ndim} {kind.layout}" + ("" if kind.mutable else " readonly")
+    if isinstance(kind, HeldType):
+        return {_HELD: to_json(kind.field_dict["value"])}
     if isinstance(kind, types.BaseNamedTuple):
         return {_name(kind.instance_class): list(map(to_json, kind))}
     return list(map(to_json, kind)) if isinstance(kind, types.BaseTuple) else str(kind)
@@ -44,6 +48,8 @@ def from_json(value: Any) -> Any:
     """The inverse of `to_json`."""
     if isinstance(value, dict):
         [(name, fields)] = value.items()
+        if name == _HELD:
+            return HeldType([("value", from_json(fields))])
         return types.BaseTuple.from_types(list(map(from_json, fields)), pkgutil.resolve_name(name))
     if isinstance(value, list):
         return types.BaseTuple.from_types(list(map(from_json, value)))

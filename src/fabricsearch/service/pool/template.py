@@ -23,7 +23,8 @@ _NICENESS = 5
 
 def prepare(engine_name: str, memory_limit_bytes: int, cores: int) -> Serve:
     """What each child does. It first says why the proof failed, or None."""
-    sys.modules["matplotlib"] = None  # type: ignore[assignment]  # Or igraph would load it.
+    for unused in ("matplotlib", "scipy"):  # igraph and numba load them, if they are installed.
+        sys.modules[unused] = None  # type: ignore[assignment]
     crew, failure = Crew(cores), None
     try:
         engine: Engine = pkgutil.resolve_name(engine_name)(crew)

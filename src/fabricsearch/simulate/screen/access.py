@@ -8,111 +8,87 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.demand import Demand, copy_demand, first_demands, room_for_demand
-from fabricsearch.simulate.screen.keys import Keys, empty_table, mix, number_keys
+from fabricsearch.simulate.screen.demand import Demand
+from fabricsearch.simulate.screen.keys import Keys, number_keys
+from fabricsearch.simulate.screen.ledger import (
+    Ledger,
+    add_flows,
+    demand_of,
+    empty_ledger,
+    has_room,
+    with_room,
+)
 from fabricsearch.simulate.screen.outage import Outage
 from fabricsearch.simulate.screen.plans import TERMS, Plans, Wired, make_plan, slot_of
-from fabricsearch.simulate.screen.rows import Rows, at, more_rows, row_for
+from fabricsearch.simulate.screen.rows import Rows, at, row_for
 from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
 
 _PAIR_WORK, _ENTRY_WORK = 30, 5
-_LEAST_ROOM = 64
-_SMALL_TABLE = 1 << 22
+_LEAST_ROOM, _MOST_FORESEEN = 64, 1 << 16
 
 
 @kernel
 def access_loads(
-    wired: Wired, plans: Plans, chosen: Indices, keys: Keys, outage: Outage, loads: Rows
+    wired: Wired,
+    plans: Plans,
+    chosen: Indices,
+    keys: Keys,
+    outage: Outage,
+    loads: Rows,
+    many_kinds: int,
 ) -> tuple[Demand, Indices]:
     """The demand and needs of some pairs, or if a node is down, how they change.
 
     Likewise for the servers, whose `loads` it adds to. These and the needs are as in `Plans`.
     """
-    most = len(outage.distance) ** 2
-    table, demand = empty_table(_LEAST_ROOM), room_for_demand(_LEAST_ROOM)
+    ledger = empty_ledger(len(outage.distance))
     number, example = number_keys(keys)
     first, members = group_by(number, len(example))
     for index in range(len(members)):
         members[index] = chosen[members[index]]
-    needs, count = np.zeros(3, np.int32), 0
+    needs = np.zeros(3, np.int32)
     for group in range(len(example)):
         alike, key = members[first[group] : first[group + 1]], keys[example[group]]
         if not plans.key[slot_of(plans, key)]:
             loads.used[1] += make_plan(wired, outage, alike[0], key, plans)
         slot = slot_of(plans, key)
         terms = plans.first[slot, TERMS + 1] - plans.first[slot, TERMS]
-        room = min(most, count + terms * len(alike))
-        if room > len(demand.source):
-            rows = min(most, more_rows(count, first[group + 1] / len(members)) + room - count)
-            table, demand = _with_room(demand, count, rows, len(outage.distance))
-        count = _add_demands(wired, alike, plans, slot, table, demand, count)
+        added = _add_demands(wired, alike, plans, slot, ledger)
+        while added < len(alike):
+            more = terms + min(terms * (len(alike) - added) + _LEAST_ROOM, _MOST_FORESEEN)
+            done = (first[group] + added + 1) / len(members)
+            ledger = with_room(ledger, more, done, outage.distance, many_kinds)
+            added += _add_demands(wired, alike[added:], plans, slot, ledger)
         _add_loads(wired.pairs.proxies, alike, plans, slot, loads)
         loads.used[1] += len(alike) * (_PAIR_WORK + _ENTRY_WORK * terms)
         for need in range(3):
             needs[need] = max(needs[need], plans.needs[slot, need])
-    return first_demands(demand, count), needs
-
-
-@kernel
-def _with_room(demand: Demand, count: int, rows: int, leaves: int) -> tuple[Indices, Demand]:
-    most = leaves * leaves
-    roomy = most <= min(4 * rows, _SMALL_TABLE)
-    table = np.zeros(
-        most if roomy else min(most, rows + min(2 * rows, _SMALL_TABLE + rows // 4)), np.int32
-    )
-    larger = room_for_demand(most if roomy else rows)
-    for row in range(count):
-        copy_demand(demand, row, 1.0, larger, row)
-        table[_find(table, larger, leaves, larger.source[row], larger.target[row])] = row + 1
-    return table, larger
+    return demand_of(ledger), needs
 
 
 @inner_kernel
-def _find(table: Indices, demand: Demand, leaves: int, start: int, end: int) -> int:
-    """The slot that holds 1 + the row of two leaves, or else the free one that they would take."""
-    if len(table) >= leaves * leaves:
-        return start * leaves + end
-    slot = (mix(start, end) & 0xFFFFFFFF) * len(table) >> 32
-    while table[slot] and (
-        demand.source[table[slot] - 1] != start or demand.target[table[slot] - 1] != end
-    ):
-        slot = slot + 1 if slot + 1 < len(table) else 0
-    return slot
-
-
-@inner_kernel
-def _add_demands(
-    wired: Wired,
-    alike: Indices,
-    plans: Plans,
-    slot: int,
-    table: Indices,
-    demand: Demand,
-    count: int,
-) -> int:
-    """`table` finds the row of two leaves among the first `count`. Returns the new count."""
-    servers, pairs, leaves = wired.servers, wired.pairs, len(wired.weight)
+def _add_demands(wired: Wired, alike: Indices, plans: Plans, slot: int, ledger: Ledger) -> int:
+    """Add those of as many pairs as there is room for, and count those pairs."""
+    servers, pairs = wired.servers, wired.pairs
     first, stop = at(plans.first[slot, TERMS]), at(plans.first[slot, TERMS + 1])
-    for pair in alike[: len(alike) * (first < stop)]:
-        starts, ends = servers.leaves[pairs.source[pair]], servers.leaves[pairs.target[pair]]
+    for index in range(len(alike) * (first < stop)):
+        if not has_room(ledger, int(np.int64(stop) - np.int64(first))):
+            return index
+        pair = at(alike[index])
+        starts, ends = (
+            servers.leaves[at(pairs.source[pair])],
+            servers.leaves[at(pairs.target[pair])],
+        )
         exchanges, stages = pairs.exchanges[pair], pairs.stages[pair]
         for entry in range(first, stop):
             term = plans.item[entry] - 2 * plans.width
             start, end = starts[at(term >> plans.bits)], ends[at(term & (1 << plans.bits) - 1)]
             copies = exchanges * wired.weight[at(end)]
-            if copies == 0 or start == end:
-                continue
-            found = at(_find(table, demand, leaves, start, end))
-            row = table[found] - 1
-            if row < 0:
-                row, count, table[found] = count, count + 1, count + 1
-                demand.source[row], demand.target[row], demand.stages[row] = start, end, 0
-                demand.sizes[row, 0] = demand.sizes[row, 1] = 0.0
-            demand.stages[at(row)] |= stages
-            demand.sizes[at(row), 0] += copies * plans.sizes[entry, 0]
-            demand.sizes[at(row), 1] += copies * plans.sizes[entry, 1]
-    return count
+            if copies and start != end:
+                size, square = copies * plans.sizes[entry, 0], copies * plans.sizes[entry, 1]
+                add_flows(ledger, start, end, stages, size, square)
+    return len(alike)
 
 
 @inner_kernel

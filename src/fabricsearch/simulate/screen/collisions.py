@@ -12,7 +12,7 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network
 from fabricsearch.simulate.screen.access import raise_to
-from fabricsearch.simulate.screen.keys import Keys, empty_table, mix, number_keys, row_keys
+from fabricsearch.simulate.screen.keys import Keys, empty_table, mix
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN, SQUARE, SQUARED_MEAN
 from fabricsearch.simulate.screen.rows import Rows, Table, at
 from fabricsearch.simulate.workload.costs import Floats
@@ -44,20 +44,11 @@ class Tally(NamedTuple):
     """For each row of the table that was last tallied, its edge's kind, or NONE."""
 
 
+@kernel
 def no_tally(lanes: int) -> Tally:
     """Of no links."""
-    none = np.zeros(0, np.int32)
-    return Tally(np.zeros(lanes), np.zeros(0, np.int64), none, np.zeros((0, 5)), none)
-
-
-def without_repeats(links: Table, tally: Tally) -> tuple[Table, Tally]:
-    """A table and its tally, with one row for all the edges that have the same load and kind."""
-    kinds = [tally.kind_of] if len(tally.kind_of) else []
-    rows = np.column_stack([links.sums[1:].view(np.int32), links.stages[1:], *kinds])
-    number, example = number_keys(row_keys(rows))
-    row_of, kept = np.append(np.int32(0), number + 1)[links.row_of], np.append(0, example + 1)
-    tally = tally._replace(kind_of=tally.kind_of[example]) if kinds else tally
-    return Table(row_of, links.stages[kept], links.sums[kept]), tally
+    none = np.empty(0, np.int32)
+    return Tally(np.zeros(lanes), np.empty(0, np.int64), none, np.empty((0, 5)), none)
 
 
 @kernel

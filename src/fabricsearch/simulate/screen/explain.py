@@ -19,6 +19,7 @@ from fabricsearch.simulate.explanation import (
 )
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.failures import few_unlike
+from fabricsearch.simulate.screen.held import opened
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.leaves import Failure
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN
@@ -96,7 +97,8 @@ def _busiest_resources(screen: Screen, phase: Phase) -> Iterator[_Busiest]:
     """One of each kind. Loads are shaded so that a tie goes to the kind that comes first."""
     (graph, network, ports), cluster = screen.fabric, screen.cluster
     size, count = ports.gpus_per_server, ports.leaf.shape[1]
-    servers = phase.loaded.servers.dense()[phase.wired.pairs.proxy]
+    loaded = opened(phase.loaded)
+    servers = loaded.servers.dense()[loaded.routed.pairs.proxy]
     out, scale_up, into = np.split(servers, [size * count, size * (count + 2)], axis=1)
     port_loads = np.stack([out, into]).reshape(2, graph.gpus, count)
     load, equals, (way, gpu, port) = _peak(port_loads / np.maximum(ports.gbps, 1))
@@ -113,7 +115,7 @@ def _busiest_resources(screen: Screen, phase: Phase) -> Iterator[_Busiest]:
         yield _Busiest(load * (1 - 1e-9), kind, (gpu,), gbps, equals)
     between = np.flatnonzero(np.maximum(network.tail, network.head) < graph.switches)
     if len(between):
-        moments = phase.loaded.links.dense()[screen.merged.edges_for(network)[between]]
+        moments = loaded.links.dense()[screen.merged.edges_for(network)[between]]
         loads = (moments[:, CERTAIN] + moments[:, MEAN]) / network.gbps[between]
         load, equals, (link,) = _peak(np.repeat(loads, network.links[between]))
         edge = np.repeat(between, network.links[between])[link]

@@ -17,7 +17,8 @@ from fabricsearch.simulate.screen.keys import Keys, number_keys, row_keys
 from fabricsearch.simulate.screen.leaves import Failure, Leaves, Orbits
 from fabricsearch.simulate.screen.merging import Merged, link_keys, merge_twins, refined
 from fabricsearch.simulate.screen.pacing import Pacer, Warn
-from fabricsearch.simulate.screen.phase import UNKNOWN, Pace
+from fabricsearch.simulate.screen.phase import Pace
+from fabricsearch.simulate.screen.rerouting import UNKNOWN
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.symmetry import joined_in_cells, marked
 from fabricsearch.simulate.workload.costs import Floats

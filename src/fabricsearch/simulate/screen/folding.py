@@ -25,6 +25,14 @@ class Folding(NamedTuple):
     """For each edge, the lowest of its orbit."""
     edge_count: Indices
     """For such a lowest edge, the orbit's size."""
+    links: Indices
+    """For such a lowest edge, the links of all its orbit."""
+
+
+def no_folding(leaves: int) -> Folding:
+    """All traffic is routed, and edges have no orbits."""
+    none = np.zeros(0, np.int32)
+    return Folding(np.ones(leaves, np.int32), none, none, none)
 
 
 def folding_of(network: Network, images: Iterable[Indices]) -> Folding:
@@ -34,8 +42,9 @@ def folding_of(network: Network, images: Iterable[Indices]) -> Folding:
     for image in images:
         if join_orbits(leaf_orbit, image[: network.leaves]):
             join_orbits(edge_orbit, _edge_images(network, image))
-    weight, edge_count = (np.bincount(o, minlength=len(o)) for o in (leaf_orbit, edge_orbit))
-    return Folding(weight.astype(np.int32), edge_orbit, edge_count.astype(np.int32))
+    orbits = leaf_orbit, edge_orbit
+    weight, edge_count = (np.bincount(o, minlength=len(o)).astype(np.int32) for o in orbits)
+    return Folding(weight, edge_orbit, edge_count, network.links * edge_count)
 
 
 @kernel

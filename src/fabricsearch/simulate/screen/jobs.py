@@ -10,8 +10,11 @@ import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.held import Held
+from fabricsearch.simulate.screen.loading import Sent, held_sent
 from fabricsearch.simulate.screen.pattern import Pattern, make_pattern
 from fabricsearch.simulate.screen.phase import Pace
+from fabricsearch.simulate.screen.phase_times import Recipe, unstaggered_s
 from fabricsearch.simulate.screen.stages import Stages, lane_of_stage, stages_of
 from fabricsearch.simulate.screen.stagger import UNSTAGGERED, Stagger, stagger_of
 from fabricsearch.simulate.screen.symmetry import Rotation, rotations_of
@@ -44,7 +47,12 @@ class Load:
         return load
 
     @cached_property
-    def rotations(self) -> list[Rotation]:
+    def sent(self) -> Held[Sent]:
+        """For kernels."""
+        return held_sent(Sent(self.pattern, self.stages, self.flows))
+
+    @cached_property
+    def rotations(self) -> tuple[Rotation, ...]:
         """Those that leave the traffic as it is."""
         return rotations_of(self.pattern, self.stages, self._gpus_per_server)
 
@@ -78,14 +86,17 @@ class ScreenedJob(NamedTuple):
     """A job, and the loads that decide its step time. Use `on` to fit it to a wiring."""
 
     job: Job
+    """Without the traffic of its sends and all-reduce, which takes much room."""
     transfers: list[Transfer]
+    columns: dict[Load, slice]
+    """Each load that a failure can change the step through, and its place in the recipe's table."""
+    recipe: Recipe
     stagger: Stagger = UNSTAGGERED
 
     @property
     def loads(self) -> list[Load]:
         """Those that a failure can change the step through, each once."""
-        alone = (one.load for transfer in self.transfers for one in transfer.alone)
-        return list(dict.fromkeys([*(transfer.load for transfer in self.transfers), *alone]))
+        return list(dict.fromkeys([*(t.load for t in self.transfers), *self.columns]))
 
     def on(self, pace_of: Callable[[Load], Pace]) -> "ScreenedJob":
         """The job on the wiring that has these healthy paces."""
@@ -105,18 +116,10 @@ class ScreenedJob(NamedTuple):
 
     def _unstaggered_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
         """The phase times with all stages sending together, and with each alone."""
-        times_s = np.zeros((2, cases, len(PHASES), self.job.workload.parallel.pp))
-        for phase, load, lane, gigabits, latency_s, alone, _ in self.transfers:
-            pace = pace_of(load).reshape(-1, load.stages.lanes + 1)
-            crowded, waits_s = pace[:, lane], pace[:, -1:] * latency_s
-            lone = np.repeat(crowded, cases // len(pace), axis=0) if alone else crowded
-            for one, stage, like in alone:
-                most = crowded[:, stage, None]
-                least = np.minimum(pace_of(one)[..., lane[stage], None], most)
-                lone[:, like] = least * (crowded[:, like] / most)
-            times_s[0, :, PHASES.index(phase)] += crowded * gigabits + waits_s
-            times_s[1, :, PHASES.index(phase)] += lone * gigabits + waits_s
-        return times_s
+        paces = np.empty((cases, self.recipe.width))
+        for load, columns in self.columns.items():
+            paces[:, columns] = pace_of(load)
+        return unstaggered_s(self.recipe, paces)
 
     def steps_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
         """The step's time in each case. It never falls when any part of a pace rises."""
@@ -161,7 +164,9 @@ class Loads:
             transfers.append(Transfer(phase, load, lane, gigabits, latency_s, alone, pooled))
         if job.all_reduce and job.workload.dp_overlap:
             transfers.append(self._overlapped(job))
-        return ScreenedJob(job, transfers)
+        nothing = Traffic._make(part[:0].copy() for part in job.send_forward)
+        job = job._replace(send_forward=nothing, send_backward=nothing, all_reduce=())
+        return ScreenedJob(job, transfers, *_recipe_of(transfers, job.workload.parallel.pp))
 
     def _prefixes(self, job: Job, traffic: Traffic, steps: int) -> Iterator[Transfer]:
         """An all-reduce whose stages share links. Stage j starts before all the stages below it.
@@ -217,6 +222,32 @@ class Loads:
             masks = stages_of((traffic for traffic, _ in parts), stages, cluster)
             self._known[key] = Load(pattern, masks, flows, job.shuffled, cluster.gpus_per_server)
         return self._known[key]
+
+
+def _recipe_of(transfers: list[Transfer], stages: int) -> tuple[dict[Load, slice], Recipe]:
+    columns, width = {}, 0
+    for transfer in transfers:
+        for load in (transfer.load, *(one.load for one in transfer.alone)):
+            if load not in columns:
+                columns[load] = slice(width, width := width + load.stages.lanes + 1)
+    rows: list[tuple[int, ...]] = []
+    alone: list[tuple[int, ...]] = []
+    for phase, load, lane, _, _, lone, _ in transfers:
+        rows.append(
+            (PHASES.index(phase), columns[load].stop - 1, len(alone), len(alone) + len(lone))
+        )
+        for one, stage, like in lone:
+            alone.append((stage, columns[one].start + lane[stage], *like.indices(stages)[:2]))
+    return columns, Recipe(
+        width=width,
+        transfers=np.array(rows, np.int32).reshape(-1, 4),
+        column=np.array([columns[t.load].start + t.lane for t in transfers], np.int32).reshape(
+            -1, stages
+        ),
+        gigabits=np.reshape([t.gigabits for t in transfers], (-1, stages)),
+        latency_s=np.reshape([t.latency_s for t in transfers], (-1, stages)),
+        alone=np.array(alone, np.int32).reshape(-1, 4),
+    )
 
 
 def _interleaved(job: Job) -> bool:

@@ -13,7 +13,7 @@ from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.jobs import Load, ScreenedJob
 from fabricsearch.simulate.screen.keys import number_keys, row_keys
 from fabricsearch.simulate.screen.pacing import Pacer
-from fabricsearch.simulate.screen.phase import UNKNOWN
+from fabricsearch.simulate.screen.rerouting import UNKNOWN
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.costs import Floats
 

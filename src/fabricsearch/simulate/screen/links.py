@@ -19,7 +19,7 @@ from fabricsearch.simulate.routing.network import (
     Network,
     group_by,
 )
-from fabricsearch.simulate.screen.demand import Demand
+from fabricsearch.simulate.screen.demand import Demand, unpacked
 from fabricsearch.simulate.screen.rows import Rows, at, row_for
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -86,24 +86,26 @@ def spread(
     merged: Indices,
     distance: Distances,
     demand: Demand,
+    sign: float,
     hashed: bool,
     front: Front,
     loads: Rows,
     avoided: int,
 ) -> None:
-    """Add a demand to each edge's row, which is for one of its links.
+    """Add `sign` times a demand to each edge's row, which is for one of its links.
 
     Node u stands for `merged[u]` switches that carry equal loads. Only `hashed` needs squares.
     If a node is `avoided`, add only what changes when the traffic goes round it. Then it must be
     on a path of every demand, but at neither end, and no node's only way.
     """
-    earlier = np.empty(len(demand.target), np.int32)
-    for row, leaf in enumerate(demand.target):
+    earlier = np.empty(len(demand.rows), np.int32)
+    for row in range(len(earlier)):
+        leaf = unpacked(demand, row)[2]
         earlier[row], front.last_row[leaf] = front.last_row[leaf], row
     if hashed:  # As a constant, it gives each case its own loops.
-        _spread(network, merged, distance, demand, earlier, True, front, loads, avoided)
+        _spread(network, merged, distance, demand, sign, earlier, True, front, loads, avoided)
     else:
-        _spread(network, merged, distance, demand, earlier, False, front, loads, avoided)
+        _spread(network, merged, distance, demand, sign, earlier, False, front, loads, avoided)
 
 
 @inner_kernel
@@ -112,6 +114,7 @@ def _spread(
     merged: Indices,
     distance: Distances,
     demand: Demand,
+    sign: float,
     earlier: Indices,
     hashed: bool,
     front: Front,
@@ -119,11 +122,12 @@ def _spread(
     avoided: int,
 ) -> None:
     """All traffic to one leaf moves together, from the farthest nodes first."""
-    for leaf in demand.target:
+    for row in range(len(earlier)):
+        leaf = unpacked(demand, row)[2]
         if front.last_row[leaf] == NONE:
             continue
         away = distance[leaf]
-        farthest = _enter(demand, earlier, away, leaf, front)
+        farthest = _enter(demand, sign, earlier, away, leaf, front)
         fork = farthest + 1 if avoided == NONE else away[avoided] + 1
         for length in range(farthest, 1, -1):
             while front.waiting[length] != NONE:
@@ -144,15 +148,17 @@ def _spread(
 
 
 @inner_kernel
-def _enter(demand: Demand, earlier: Indices, away: Distances, leaf: int, front: Front) -> int:
+def _enter(
+    demand: Demand, sign: float, earlier: Indices, away: Distances, leaf: int, front: Front
+) -> int:
     """Put the traffic to a leaf on the leaves that send it. Returns the farthest one's distance."""
     row, farthest, front.last_row[leaf] = front.last_row[leaf], 0, NONE
     while row != NONE:
-        node = at(demand.source[at(row)])
+        kind, node, _ = unpacked(demand, row)
         if away[node] != UNREACHABLE:
-            _hold(front, node, away[node], demand.stages[at(row)])
-            front.held[node, CERTAIN] += demand.sizes[at(row), 0]
-            front.held[node, _CERTAIN_SQUARE] += demand.sizes[at(row), 1]
+            _hold(front, node, away[node], demand.stages[kind])
+            front.held[node, CERTAIN] += sign * demand.sizes[kind, 0]
+            front.held[node, _CERTAIN_SQUARE] += sign * demand.sizes[kind, 1]
             farthest = max(farthest, away[node])
         row = earlier[at(row)]
     return farthest

@@ -1,5 +1,6 @@
 """What the loss of one switch does to shortest paths."""
 
+from itertools import pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +10,7 @@ from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
 from fabricsearch.simulate.screen.rows import more_rows
 
-_WORTH_KEEPING, _ROWS_KEPT = 1_000, 4_000_000
+_WORTH_KEEPING, _ROWS_KEPT, _ROWS_AT_ONCE = 1_000, 2_000_000, 2_000_000
 
 
 class Outage(NamedTuple):
@@ -111,10 +112,13 @@ class Detourer:
         self._room = _ROWS_KEPT
 
     def of(self, nodes: Indices) -> Detours:
-        """Fail some nodes in turn."""
+        """Fail some nodes in turn. If their detours are very many, it stops after the first few."""
         new = np.array([node for node in nodes.tolist() if node not in self._known], np.int32)
-        first, changes = _detours(self._network, self._distance, self._ways, new, self._walk)
-        found = dict(zip(new.tolist(), map(slice, first[:-1], first[1:]), strict=True))
+        state = self._network, self._distance, self._ways
+        first, changes = _detours(*state, new, self._walk, _ROWS_AT_ONCE)
+        if len(first) <= len(new):
+            nodes, new = nodes[: (nodes == new[len(first) - 1]).argmax()], new[: len(first) - 1]
+        found = dict(zip(new.tolist(), starmap(slice, pairwise(first.tolist())), strict=True))
         if len(new) == len(nodes):
             detours = Detours(nodes, first, changes)
         else:
@@ -129,7 +133,7 @@ class Detourer:
 
 @kernel
 def _detours(
-    network: Network, distance: Distances, ways: _Ways, nodes: Indices, walk: _Walk
+    network: Network, distance: Distances, ways: _Ways, nodes: Indices, walk: _Walk, enough: int
 ) -> tuple[Indices, Indices]:
     first, changes, used = np.zeros(len(nodes) + 1, np.int32), np.empty((0, 3), np.int32), 0
     for index, node in enumerate(nodes):
@@ -146,6 +150,8 @@ def _detours(
                 _measure_again(network, away, leaf, count, walk, changes[used:])
                 used += count - 1
         first[index + 1] = used
+        if used >= enough:
+            return first[: index + 2], changes[:used]
     return first, changes[:used]
 
 

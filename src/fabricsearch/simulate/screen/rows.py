@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.keys import mix, number_keys
 from fabricsearch.simulate.workload.costs import Floats
 
 _MANY_ROWS = 1 << 18
@@ -37,12 +38,46 @@ class Table(NamedTuple):
         return self.sums[self.row_of]
 
 
+@kernel
 def table_of(rows: Rows) -> Table:
     """A copy of the rows in use."""
-    used = rows.used[0]
-    stages, sums = np.zeros(used + 1, np.int32), np.zeros((used + 1, rows.sums.shape[1]))
-    stages[1:], sums[1:] = rows.stages[:used], rows.sums[:used]
+    used, width = rows.used[0], rows.sums.shape[1]
+    stages, sums = np.empty(used + 1, np.int32), np.empty((used + 1, width))
+    stages[0], old, new = 0, rows.sums.reshape(-1), sums.reshape(-1)
+    for column in range(width):
+        new[column] = 0.0
+    _copy(rows.stages, stages[1:])
+    _copy(old, new[width:])
     return Table(rows.row_of.copy(), stages, sums)
+
+
+@kernel
+def without_repeats(table: Table, tags: Indices) -> tuple[Table, Indices]:
+    """A table with equal rows kept once. Its rows after the first may each have a tag to match."""
+    words = table.sums.view(np.int64)
+    keys = np.empty(len(words) - 1, np.int64)
+    for row in range(len(keys)):
+        keys[row] = mix(mix(0, table.stages[row + 1]), tags[row] if len(tags) else 0)
+        for column in range(words.shape[1]):
+            keys[row] = mix(keys[row], words[row + 1, column])
+    number, example = number_keys(keys)
+    stages = np.zeros(len(example) + 1, np.int32)
+    sums = np.zeros((len(stages), words.shape[1]))
+    row_of, kept_tags = table.row_of.copy(), np.empty(min(len(example), len(tags)), np.int32)
+    for item, row in enumerate(row_of):
+        row_of[item] = number[row - 1] + 1 if row else 0
+    for new, old in enumerate(example):
+        stages[new + 1] = table.stages[old + 1]
+        _copy(table.sums[old + 1], sums[new + 1])
+    for new in range(len(kept_tags)):
+        kept_tags[new] = tags[example[new]]
+    return Table(row_of, stages, sums), kept_tags
+
+
+@inner_kernel
+def _copy(old: Floats | Indices, new: Floats | Indices) -> None:
+    for index in range(len(new)):
+        new[index] = old[index]
 
 
 def blank_table(items: int, width: int) -> Table:

@@ -2,22 +2,22 @@
 
 from collections import defaultdict
 from collections.abc import Collection
+from contextlib import nullcontext
 from functools import cached_property
 
 import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.simulate.memory import give_back, sparing
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import Indices, distances
-from fabricsearch.simulate.screen.folding import Folding, folding_of
+from fabricsearch.simulate.screen.bench import bench_of, is_cramped
+from fabricsearch.simulate.screen.folding import Folding, folding_of, no_folding
 from fabricsearch.simulate.screen.jobs import Load
-from fabricsearch.simulate.screen.links import MOMENTS, empty_front
 from fabricsearch.simulate.screen.merging import merge_alike
-from fabricsearch.simulate.screen.outage import Detourer, no_outage
-from fabricsearch.simulate.screen.pairs import NEVER, WHATEVER_FAILS, WHILE_HEALTHY, class_pairs
-from fabricsearch.simulate.screen.phase import Core, Pace, Phase, Scratch
-from fabricsearch.simulate.screen.plans import Wired, no_plans
-from fabricsearch.simulate.screen.rows import blank_table, no_rows
+from fabricsearch.simulate.screen.outage import Detourer
+from fabricsearch.simulate.screen.pairs import NEVER, WHATEVER_FAILS, WHILE_HEALTHY
+from fabricsearch.simulate.screen.phase import Pace, Phase
 from fabricsearch.simulate.screen.servers import server_classes
 from fabricsearch.simulate.screen.symmetry import Rotation, Symmetries
 from fabricsearch.simulate.workload.costs import Floats
@@ -35,27 +35,23 @@ class Screen:
             apart = np.arange(len(fabric.network.first) - 1, dtype=np.int32)
         self.merged = merge_alike(fabric.network, apart)
         network = self.merged.network
+        self._cramped = is_cramped(network)
+        if self._cramped:
+            give_back()
         self.distance = distances(network)
         self.servers = server_classes(fabric.ports, network.leaves)
-        capacity_gbps = network.gbps.astype(np.float64) * network.links
-        leaf_gbps = np.bincount(network.head, capacity_gbps, network.leaves).astype(np.float64)
-        can_bind = cluster.host_gbps < fabric.ports.gbps.sum(axis=1).max()
-        server_gbps = float(cluster.host_gbps if can_bind else np.inf), float(cluster.scale_up_gbps)
-        self._core = Core(network, self.merged.sizes, leaf_gbps, *server_gbps)
-        plans, edges = no_plans(fabric.ports, self.servers), len(network.head)
-        rows = no_rows(len(self.servers.class_of), plans.width), no_rows(edges, MOMENTS)
-        front, no_links = empty_front(network), blank_table(edges, MOMENTS)
-        self._scratch = Scratch(plans, front, *rows, no_links, no_outage(self.distance))
+        self._bench = bench_of(self.merged, self.distance, fabric.ports, self.servers, cluster)
+        self._unfolded = no_folding(network.leaves)
         self._phases: dict[Load, Phase] = {}
         self._paces: dict[Load, Pace] = {}
-        self._foldings: dict[Rotation | None, Folding | None] = {}
+        self._foldings: dict[Rotation | None, Folding] = {}
         self.work_s: dict[Load, float] = defaultdict(float)
         """The work spent on failures, counted and not timed, in seconds of a typical core."""
 
     def phase(self, load: Load) -> Phase:
         """A load's phase, which is kept so that switches can be failed under it."""
         if load not in self._phases:
-            self._phases[load] = self._new_phase(load).keep()
+            self._phases[load] = self._new_phase(load, kept=True)
         return self._phases[load]
 
     def pace(self, load: Load) -> Pace:
@@ -63,7 +59,8 @@ class Screen:
         if load.of_stages:
             return self.phase(load.of_stages).pooled()
         if load not in self._paces:
-            self._paces[load] = (self._new_phase if load.shuffled else self.phase)(load).healthy
+            phase = self._new_phase(load, kept=False) if load.shuffled else self.phase(load)
+            self._paces[load] = phase.healthy
         return self._paces[load]
 
     def paces_without(
@@ -74,17 +71,21 @@ class Screen:
         Those nodes must be merged with no other. For the loads that are `put_off`, a pace that
         may have changed is UNKNOWN.
         """
-        failures = self._detourer.of(self.merged.cell_of[nodes])
-        paces = {}
-        for load, chosen in wanted.items():
-            phase = self.phase(load)
-            paces[load], work = phase.during(failures, chosen, load in put_off)
-            self.work_s[load] += (work + _DETOUR_WORK * len(failures.changes) / len(wanted)) * 1e-9
+        paces, done = self._first_paces(nodes, wanted, put_off)
+        while done < len(nodes):
+            rest = {load: chosen[chosen >= done] - done for load, chosen in wanted.items()}
+            found, more = self._first_paces(nodes[done:], rest, put_off)
+            for load, chosen in wanted.items():
+                paces[load][chosen >= done] = found[load]
+            done += more
         return paces
 
     def forget_phases(self) -> None:
         """Free their room, once no more switches will be failed. Their paces are remembered."""
         self._phases.clear()
+        vars(self).pop("_detourer", None)
+        if self._cramped:
+            give_back()
 
     def with_apart(self, nodes: Indices) -> "Screen":
         """The same, with some nodes on their own so that they can be failed."""
@@ -92,21 +93,32 @@ class Screen:
             return self
         return Screen(self.fabric, self.cluster, nodes)
 
-    def _new_phase(self, load: Load) -> Phase:
+    def _first_paces(
+        self, nodes: Indices, wanted: dict[Load, Indices], put_off: Collection[Load]
+    ) -> tuple[dict[Load, Floats], int]:
+        """`paces_without` for as many nodes as there is room for the detours of, and how many."""
+        failures = self._detourer.of(self.merged.cell_of[nodes])
+        paces = {}
+        for load, chosen in wanted.items():
+            paces[load], work = self.phase(load).during(failures, chosen, load in put_off)
+            self.work_s[load] += (work + _DETOUR_WORK * len(failures.changes) / len(wanted)) * 1e-9
+        return paces, len(failures.nodes)
+
+    def _new_phase(self, load: Load, kept: bool) -> Phase:
         ports = self.fabric.ports
         proxies = NEVER if ports.forwarding else WHILE_HEALTHY if load.shuffled else WHATEVER_FAILS
-        pairs = class_pairs(load.pattern, load.stages, self.servers, self.distance, proxies)
-        folding = self._folding(load) if load.shuffled else None
-        weight = folding.weight if folding else np.ones(len(self.distance), np.int32)
-        wired = Wired(ports, self.servers, load.pattern, load.stages, pairs, weight)
-        return Phase(wired, self._core, self._scratch, load.flows, folding)
+        folding = self._folding(load) if load.shuffled else self._unfolded
+        with sparing() if self._cramped else nullcontext():
+            return Phase(self._bench, load.sent, proxies, folding, kept)
 
-    def _folding(self, load: Load) -> Folding | None:
+    def _folding(self, load: Load) -> Folding:
         rotation = next((r for r in load.rotations if len(self.symmetries.image(r))), None)
         if rotation not in self._foldings:
             images = [self.symmetries.image(rotation)] if rotation else []
             images += self.symmetries.swaps
-            self._foldings[rotation] = folding_of(self.merged.network, images) if images else None
+            self._foldings[rotation] = (
+                folding_of(self.merged.network, images) if images else self._unfolded
+            )
         return self._foldings[rotation]
 
     @cached_property

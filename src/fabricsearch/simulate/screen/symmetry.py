@@ -34,7 +34,7 @@ class Rotation(NamedTuple):
 _STILL = Rotation(1, 0, 0)
 
 
-def rotations_of(pattern: Pattern, stages: Stages, gpus_per_server: int) -> list[Rotation]:
+def rotations_of(pattern: Pattern, stages: Stages, gpus_per_server: int) -> tuple[Rotation, ...]:
     """The rotations that leave a pattern and its stages as they are."""
     servers = len(stages.masks)
     turns = [Rotation(1, 0, turn) for turn in divisors(gpus_per_server)[:-1]]
@@ -46,7 +46,7 @@ def rotations_of(pattern: Pattern, stages: Stages, gpus_per_server: int) -> list
         r for r in steps if (np.roll(kind.reshape(-1, r.block), r.step, 1).ravel() == kind).all()
     ]
     original = _pattern_key(pattern, gpus_per_server, _STILL)
-    return [r for r in turns + steps if _pattern_key(pattern, gpus_per_server, r) == original]
+    return tuple(r for r in turns + steps if _pattern_key(pattern, gpus_per_server, r) == original)
 
 
 class Symmetries:
@@ -60,11 +60,18 @@ class Symmetries:
         self._verified: dict[Rotation, Indices] = {}
         self._swaps: list[Indices] = []
         self._failed_swaps = 0
+        self._orbits: dict[object, Indices] = {}
         number, example = number_keys(self._colours[: merged.network.leaves])
         self._same_gpus = example[number]
 
-    def orbits(self, rotations: list[Rotation]) -> Indices:
+    def orbits(self, rotations: tuple[Rotation, ...]) -> Indices:
         """For each node, the lowest that these rotations and swaps of switches map it to."""
+        key = rotations, len(self._swaps), self._failed_swaps
+        if key not in self._orbits:
+            self._orbits[key] = self._new_orbits(rotations)
+        return self._orbits[key]
+
+    def _new_orbits(self, rotations: tuple[Rotation, ...]) -> Indices:
         orbit = np.arange(len(self._blank), dtype=np.int32)
         for swap in self._swaps:
             join_orbits(orbit, swap)

@@ -42,13 +42,16 @@ def step_time_s(
 
 def step_times_s(job: Job, times_s: Floats) -> Floats:
     """`step_time_s` for many cases. `times_s` is indexed by case, `PHASES` and stage."""
-    workload, times_s = job.workload, times_s.copy()
-    times_s[:, :-1] = np.maximum(job.within_servers, times_s[:, :-1])
-    early_s = workload.dp_overlap * (times_s[:, 0] + job.server_reduce_s)
-    times_s[:, -1] = np.maximum(early_s, times_s[:, -1])
+    workload = job.workload
     overlap = _Overlap(float(workload.dp_overlap), float(workload.ep_overlap), workload.pp_overlap)
     return _longest_paths_s(
-        job.schedule, job.compute_s, job.all_to_alls, job.server_reduce_s, times_s, overlap
+        job.schedule,
+        job.compute_s,
+        job.all_to_alls,
+        job.server_reduce_s,
+        job.within_servers,
+        times_s,
+        overlap,
     )
 
 
@@ -58,14 +61,20 @@ def _longest_paths_s(
     compute_s: Floats,
     all_to_alls: NDArray[np.int64],
     server_reduce_s: Floats,
+    within_servers: PhaseTimes,
     times_s: Floats,
     overlap: _Overlap,
 ) -> Floats:
-    steps_s = np.empty(len(times_s))
-    for case, of_case in enumerate(times_s):
-        phases = PhaseTimes(of_case[0], of_case[1], of_case[2], of_case[3])
+    steps_s, own = np.empty(len(times_s)), np.empty(times_s.shape[1:])
+    phases = PhaseTimes(own[0], own[1], own[2], own[3])
+    for case, given in enumerate(times_s):
+        for stage in range(len(server_reduce_s)):
+            for phase in range(len(phases)):
+                own[phase, stage] = max(within_servers[phase][stage], given[phase, stage])
+            early_s = overlap.dp * (own[0, stage] + server_reduce_s[stage])
+            own[4, stage] = max(early_s, given[4, stage])
         steps_s[case] = _longest_path_s(
-            schedule, compute_s, all_to_alls, server_reduce_s, phases, of_case[4], overlap
+            schedule, compute_s, all_to_alls, server_reduce_s, phases, own[4], overlap
         )
     return steps_s
 
