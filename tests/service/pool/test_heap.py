@@ -10,7 +10,7 @@ from fabricsearch.service.pool import heap
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc can be asked to trim")
 def test_memory_in_cycles_and_in_holes_is_given_back(monkeypatch):
     monkeypatch.setattr(heap, "SLACK_BYTES", 10**7)
-    heap.ctypes.CDLL(None).malloc_trim(0)  # Or the blocks could fill holes that earlier tests left.
+    heap.give_back()  # Or the blocks could fill holes that earlier tests left.
     tidy, process = heap.Heap().tidy, psutil.Process()
     gc.disable()
     try:
