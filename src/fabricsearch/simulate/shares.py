@@ -59,6 +59,8 @@ class Shares(NamedTuple):
     rising: NDArray[Any]
     stopped_in: NDArray[np.int64]
     """The last fill in which each variable stopped rising."""
+    stopping: NDArray[np.uint32]
+    """Room for a list of variables."""
     counts: NDArray[np.int64]
 
 
@@ -75,6 +77,7 @@ def idle_shares(uses: Uses, resources: int) -> Shares:
         empty_agenda(resources),
         np.empty(resources, _RISING),
         np.zeros(variables, np.int64),
+        np.empty(variables + 1, np.uint32),
         np.zeros(_FILLS + 1, np.int64),
     )
     for index in range(variables):
@@ -193,14 +196,16 @@ def _fill(shares: Shares) -> None:
 @inner_kernel
 def _stop_rising(shares: Shares, full: np.uint32, level: float) -> int:
     """Hold the resource's variables that still rise, and count their uses."""
-    resource, fill, count = shares.resources[full], shares.counts[_FILLS], 0
+    resource, fill, found, count = shares.resources[full], shares.counts[_FILLS], 0, 0
     resource.level = level
     for claim in range(resource.first, resource.end):
         index = shares.claims[claim].variable
-        if shares.stopped_in[index] == fill:
-            continue
+        shares.stopping[np.uint32(found)] = index
+        found += shares.stopped_in[index] != fill
+        shares.stopped_in[index] = fill
+    for index in shares.stopping[:found]:
         variable = shares.variables[index]
-        shares.stopped_in[index], shares.rate[index], variable.holder = fill, level, full
+        shares.rate[index], variable.holder = level, full
         for place in range(variable.first, variable.end):
             usage, used = shares.uses[place].usage, shares.uses[place].resource
             shares.resources[used].spare -= level * usage
@@ -260,15 +265,15 @@ def _full_level(shares: Shares, index: np.uint32) -> float:
     Newton's method finds it from below, as the load is concave and piecewise linear in the level.
     """
     resource = shares.resources[index]
-    own = range(resource.first, resource.end)
+    claims = range(resource.first, resource.end)
     held = held_load = other_load = fastest = 0.0
-    for place in own:
+    for place in claims:
         variable, usage = shares.claims[place].variable, shares.claims[place].usage
-        rate = shares.rate[variable]
-        if shares.variables[variable].holder == index:
-            held, held_load = held + usage, held_load + usage * rate
-        else:
-            other_load, fastest = other_load + usage * rate, rate if rate > fastest else fastest
+        rate, own = shares.rate[variable], shares.variables[variable].holder == index
+        held_usage, other_rate = _only_if(own, usage), _only_if(not own, rate)
+        held, held_load = held + held_usage, held_load + held_usage * rate
+        other_load += usage * other_rate
+        fastest = other_rate if other_rate > fastest else fastest
     resource.spare = 1 - other_load - held_load
     if not held:
         resource.level = np.inf
@@ -278,15 +283,14 @@ def _full_level(shares: Shares, index: np.uint32) -> float:
     next_rate = np.inf if level * (1 + TOLERANCE) >= fastest else -np.inf
     while level > next_rate:
         left, appetite, next_rate = 1.0, 0.0, np.inf
-        for place in own:
+        for place in claims:
             variable, usage = shares.claims[place].variable, shares.claims[place].usage
-            rate = shares.rate[variable]
-            if shares.variables[variable].holder == index:
-                appetite += usage
-            elif rate > level:
-                appetite, next_rate = appetite + usage, rate if rate < next_rate else next_rate
-            else:
-                left -= usage * rate
+            rate, own = shares.rate[variable], shares.variables[variable].holder == index
+            rises = own | (rate > level)
+            appetite += _only_if(rises, usage)
+            left -= _only_if(not rises, usage * rate)
+            rate += _only_if(own | (not rises), np.inf)
+            next_rate = rate if rate < next_rate else next_rate
         level = max(level, left / appetite) if appetite else level
     return float(level)
 
@@ -308,3 +312,10 @@ def _set_rate(
             put(shares.suspects, used, resource.level)
         elif gain > 0 and resource.spare < -TOLERANCE:
             put(shares.suspects, used, reached)
+
+
+@inner_kernel
+def _only_if(condition: bool, value: float) -> float:
+    """Or else 0. A branch in its place would often be mispredicted."""
+    bits = np.float64(value).view(np.int64) & -np.int64(condition)
+    return float(np.int64(bits).view(np.float64))
