@@ -155,3 +155,16 @@ async def test_a_team_that_had_idle_machines_to_itself_is_not_starved_when_other
     await asyncio.sleep(10)
     first_s = sum(seconds for text, seconds in used_s.items() if b'"name":"first"' in text)
     assert 0.9 < 10 * first_s / used_s.total() < 1.1
+
+
+@simulated(workers=1, evaluators=8, screen_s=0.2, partitions=1)
+async def test_a_team_that_owes_much_for_its_rechecks_still_saves_screens(world):
+    world.physics.seconds_for = lambda key, stage: 10 if stage == "fine" else 0.2
+    for number in range(4):
+        await world.submit(campaign_named(f"old-{number}", 5000), f"old-{number}")
+    saved = world.store.results[await world.submit(campaign_named("young", 5000, known=True))]
+    await asyncio.sleep(15)  # Its first re-checks fill every evaluator.
+    for _ in range(4):
+        before = len(saved)
+        await asyncio.sleep(4)
+        assert any(result["stage"] == "screen" for result in saved[before:])

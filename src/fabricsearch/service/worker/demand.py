@@ -18,6 +18,10 @@ _ANSWERS_AHEAD = 3
 _TASK_S = (0.004, 0.1)
 _SLOW_ANSWER_S = 0.2
 _BACK_OFF_S = (0.01, 0.25)
+_TRICKLE_S = 2.0
+"""However much a team owes, it is asked for one screen this often, and so never falls silent."""
+_TRICKLE_SHARE = 0.25
+"""Or less often, if that would take more than this part of its share."""
 
 
 @dataclass(eq=False)
@@ -65,6 +69,7 @@ class Demand:
         self._evaluators = evaluators
         self._asked: dict[int, _Asked] = {}
         self._asks = 0
+        self._trickle_at: dict[str, float] = {}
 
     def supply(self, campaign: str, team: str) -> Supply:
         if campaign not in self.supplies:
@@ -81,9 +86,10 @@ class Demand:
                 supply.breeder, supply.slow_until = url, -math.inf
         self.shares.divide(self.supplies[campaign].account for campaign in breeders)
 
-    def next_job(self, fits: Callable[[Job], bool]) -> Job | None:
+    def next_job(self, fits: Callable[[Job], bool], now: float) -> Job | None:
         waiting = (each for each in self.supplies.values() if each.queue and each.text is not None)
         ready = [each for each in waiting if fits(each.queue[0])]
+        ready = [each for each in ready if now > each.queue[0].due_at] or ready
         return min(ready, key=self._rank).queue.popleft() if ready else None
 
     def is_quick(self, job: Job) -> bool:
@@ -106,14 +112,17 @@ class Demand:
         asks = []
         while open_now and wanted > 0:
             supply = min(open_now, key=self._rank)
-            count = min(wanted, math.ceil(target / 2))
-            self._asks += 1
-            ask = Ask(supply.campaign, self._asks, count, max(0, min(count, fine)))
-            charged_s = count * supply.account.expected["screen"].seconds
-            is_spare = self.shares.serve(supply.account)
-            self.shares.charge(supply.account, charged_s, is_spare)
-            self._asked[ask.ask] = _Asked(supply, ask, now, charged_s, is_spare)
-            wanted, fine = wanted - count, fine - ask.fine
+            silent = [s for s in open_now if now > self._trickle_at.get(s.account.team, math.inf)]
+            if silent and supply not in silent:
+                supply = min(silent, key=self._rank)
+                ask = self._ask(supply, 1, 0, False, now)
+            else:
+                count, is_spare = (
+                    min(wanted, math.ceil(target / 2)),
+                    self.shares.serve(supply.account),
+                )
+                ask = self._ask(supply, count, max(0, min(count, fine)), is_spare, now)
+            wanted, fine = wanted - ask.count, fine - ask.fine
             asks.append((supply.breeder, ask))
         return asks
 
@@ -135,6 +144,16 @@ class Demand:
             if now > asked.at + _SLOW_ANSWER_S:
                 asked.supply.slow_until = now + RENEW_S
                 self._settle(number, now)
+
+    def _ask(self, supply: Supply, count: int, fine: int, is_spare: bool, now: float) -> Ask:
+        self._asks += 1
+        ask, account = Ask(supply.campaign, self._asks, count, fine), supply.account
+        screen_s = account.expected["screen"].seconds
+        self.shares.charge(account, count * screen_s, is_spare)
+        self._asked[ask.ask] = _Asked(supply, ask, now, count * screen_s, is_spare)
+        pause_s = screen_s / (_TRICKLE_SHARE * self.shares.share)
+        self._trickle_at[account.team] = now + max(_TRICKLE_S, pause_s)
+        return ask
 
     def _settle(self, ask: int, now: float) -> None:
         if asked := self._asked.pop(ask, None):

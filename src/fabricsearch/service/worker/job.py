@@ -33,8 +33,6 @@ class Job:
     task: Task
     design: Design
     """The task's, with the text of its cable list once that has come."""
-    charged_s: float | None
-    """What its campaign has been charged in advance, until that is settled."""
     is_spare: bool
     """Whether it fills time that no other team wanted."""
     phase: Phase = Phase.WAITING
@@ -42,6 +40,8 @@ class Job:
     granted: bool = False
     """Whether it holds the claim on its key."""
     result: Result | None = None
+    due_at: float = math.inf
+    """When it stops waiting for teams that have used less: its own charge may be the difference."""
     sent_at: float = -math.inf
     retry_at: float = math.inf
     stranded_at: float = math.inf
@@ -53,6 +53,9 @@ class Job:
     is_put_off: bool = False
     """Whether its screen stalled, so that only its best case is wanted."""
     cpu_s: float = 0
+    charged_s: float = 0
+    """To its campaign: an estimate, until it is settled."""
+    is_settled: bool = False
 
     def message(self) -> ToPartition | None:
         """What its partition must hear, again and again until the job moves on."""

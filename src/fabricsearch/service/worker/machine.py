@@ -39,6 +39,7 @@ STRIKES = 3
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 _URGENT_ROOM = 2
+_QUEUED_S = 0.5
 _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
@@ -136,7 +137,7 @@ class Worker:
 
     def advance(self, now: float) -> None:
         """Fill the pool, and ask for more."""
-        while job := self._next_job():
+        while job := self._next_job(now):
             job.phase = Phase.KEYING
             self._begin_try(job, self._is_urgent(job))
         if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
@@ -172,10 +173,10 @@ class Worker:
             is_spare = self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
         for lease, task in tasks.leases.items():
             supply = self._demand.supply(tasks.campaign, tasks.team)
-            expected_s = supply.account.expected[task.stage].seconds
-            self._demand.shares.charge(supply.account, expected_s, is_spare)
             attempt = next(self._attempts)
-            job = Job(attempt, tasks.campaign, url, lease, task, task.design, expected_s, is_spare)
+            job = Job(attempt, tasks.campaign, url, lease, task, task.design, is_spare)
+            job.due_at = math.inf if is_spare else now + _QUEUED_S
+            self._charge(job, supply.account.expected[task.stage].seconds)
             self._jobs[job.attempt] = job
             self._fine_held += task.stage == "fine"
             if tasks.ask is None or _missing_cables(job):
@@ -225,11 +226,14 @@ class Worker:
     def _take_verdict(self, job: Job, go: bool, now: float) -> None:
         job.granted = go
         if not go:
+            self._charge(job, job.cpu_s)  # The other attempt will probably do the work.
             self._leave_pool(job)
             job.retry_at = now + _BUSY_AGAIN_S
         elif job.tries:
             self._score(job, *job.tries)
         else:
+            account = self._demand.supplies[job.campaign].account
+            self._charge(job, account.expected[job.task.stage].seconds)
             self._start_again(job)
 
     def _keyed(self, job: Job, keyed: Keyed, now: float) -> None:
@@ -280,7 +284,7 @@ class Worker:
         job.phase = Phase.WAITING
         self._urgent.append(job)
 
-    def _next_job(self) -> Job | None:
+    def _next_job(self, now: float) -> Job | None:
         """A full pool still has a little room for urgent jobs."""
         room = self._pool.capacity - len(self._pooled)
         if room <= -_URGENT_ROOM:
@@ -293,7 +297,7 @@ class Worker:
             if self._demand.supplies[job.campaign].text is not None and not _missing_cables(job):
                 self._urgent.remove(job)
                 return job
-        return self._demand.next_job(fits)
+        return self._demand.next_job(fits, now)
 
     def _is_urgent(self, job: Job) -> bool:
         return job.lease.startswith(USER_LEASE) or self._demand.is_quick(job)
@@ -303,17 +307,22 @@ class Worker:
             self._end_try(job, number)
             self._pool.drop(number)
 
+    def _charge(self, job: Job, total_s: float) -> None:
+        account = self._demand.supplies[job.campaign].account
+        self._demand.shares.charge(account, total_s - job.charged_s, job.is_spare)
+        job.charged_s = total_s
+
     def _settle_account(self, job: Job) -> None:
         """Replace what the job was expected to take by what it took."""
-        if job.charged_s is None:
+        if job.is_settled:
             return
         account = self._demand.supplies[job.campaign].account
-        self._demand.shares.charge(account, job.cpu_s - job.charged_s, job.is_spare)
+        self._charge(job, job.cpu_s)
         if job.result:
             account.expected[job.task.stage].add(job.cpu_s)
             self._demand.mean.add(job.cpu_s)
         self._fine_held -= job.task.stage == "fine"
-        job.charged_s = None
+        job.is_settled = True
 
     def _end_closed(self, job: Job) -> None:
         """A breeder is told nothing: if the campaign goes on, the lease lapses."""

@@ -67,12 +67,15 @@ class Shares:
         self._teams: defaultdict[str, _Team] = defaultdict(_Team)
         self._floor = _Floor()
         self._evaluators = evaluators
+        self.share = float(evaluators)
+        """Of one team, in evaluators."""
         self._present: list[_Team] = []
 
     def divide(self, accounts: Iterable[Account]) -> None:
         """Note who shares the machine."""
         campaigns = Counter(account.team for account in accounts)
-        self._floor.credit_s = CREDIT_S * self._evaluators / max(1, len(campaigns))
+        self.share = self._evaluators / max(1, len(campaigns))
+        self._floor.credit_s = CREDIT_S * self.share
         self._present = [self._teams[team] for team in campaigns]
         for team, count in campaigns.items():
             self._teams[team].floor.credit_s = self._floor.credit_s / count
