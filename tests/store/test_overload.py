@@ -2,24 +2,25 @@
 
 import asyncio
 import contextlib
-import json
 from collections import Counter
 
 import pytest
 
 from fabricsearch.store import etcd
 from fabricsearch.store.base import Span, Transaction, Unavailable
-from fabricsearch.store.etcd_gateway import EtcdConfig, Gateway
+from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_member import EtcdConfig
+from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.simulation.loop import now, run_virtually
 
 MEMBERS = tuple(f"http://{name}" for name in "abcde")
 CALL_S, SPAN_S, HANDSHAKE_S = 0.002, 0.00005, 0.008
 
 
-class Machines(Gateway):
+class Machines(Members):
     """One processor does everything in turn, also for callers who have left.
 
-    As in HTTP/1.1, a call needs a connection to itself, which is closed if the call is given up.
+    A call needs a connection to itself, which is closed if the call is given up.
     """
 
     def __init__(self, slowness):
@@ -28,26 +29,22 @@ class Machines(Gateway):
         self.handshakes = self.revision = 0
         self._idle, self._busy_until = Counter(), 0.0
 
-    async def post(self, url, request, timeout_s):
-        member, term = url.partition("/v3")[0], self.term
-        ranges = [each.get("request_range") for each in request.get("success", ())]
-        try:
-            async with asyncio.timeout(timeout_s):
-                if self._idle[member]:
-                    self._idle[member] -= 1
-                else:
-                    self.handshakes += 1
-                    await self._work(HANDSHAKE_S)
-                self.revision += "compare" in request
-                header = {"revision": self.revision, "raft_term": term}
-                await self._work(CALL_S + SPAN_S * len(ranges))
-                if member in self.hung or term != self.term:
-                    await asyncio.Event().wait()
-        except TimeoutError:
-            raise Unavailable("no answer") from None
+    async def exchange(self, member, method, message):
+        request, term = CLASSES["TxnRequest"].FromString(message), self.term
+        if self._idle[member]:
+            self._idle[member] -= 1
+        else:
+            self.handshakes += 1
+            await self._work(HANDSHAKE_S)
+        self.revision += any(each.HasField("request_put") for each in request.success)
+        header = {"revision": self.revision, "raft_term": term}
+        await self._work(CALL_S + SPAN_S * len(request.success))
+        if member in self.hung or term != self.term:
+            await asyncio.Event().wait()
         self._idle[member] += 1
-        pages = [{"response_range": {}} for _ in ranges]
-        return json.dumps({"header": header, "succeeded": True, "responses": pages}).encode()
+        pages = [{"response_range": {}} for _ in request.success]
+        reply = CLASSES["TxnResponse"](header=header, succeeded=True, responses=pages)
+        return reply.SerializeToString()
 
     async def _work(self, seconds):
         self._busy_until = max(self._busy_until, now()) + seconds * self.slowness
@@ -61,7 +58,7 @@ def run(monkeypatch):
             config = EtcdConfig(endpoints=MEMBERS, cluster_id=0, quota_bytes=0, folder=".")
             return await work(etcd.EtcdStore(config))
 
-        monkeypatch.setattr(etcd, "Gateway", lambda *_: machines)
+        monkeypatch.setattr(etcd, "Members", lambda *_: machines)
         return run_virtually(main())
 
     return with_store

@@ -1,4 +1,4 @@
-"""The store over an etcd cluster, through its JSON gateway."""
+"""The store over an etcd cluster."""
 
 import asyncio
 import copy
@@ -7,8 +7,6 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import accumulate, islice
 from typing import NamedTuple
-
-import msgspec
 
 from fabricsearch.store.base import (
     MAX_OPERATIONS,
@@ -22,7 +20,9 @@ from fabricsearch.store.base import (
     check_spans,
 )
 from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
-from fabricsearch.store.etcd_gateway import EtcdConfig, Gateway, Reply, Status
+from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_member import EtcdConfig, out_of_space
+from fabricsearch.store.etcd_messages import VALUE, VERSION, Message
 
 READS_AT_ONCE = 3
 """Further reads wait, and then go in one call. So each costs less as the machines get busier."""
@@ -30,32 +30,9 @@ FIRST_PAGE_ENTRIES = 256
 PAGE_BYTES = 2 * 1024 * 1024
 
 
-class _Pair(msgspec.Struct):
-    key: bytes
-    value: bytes = b""
-    mod_revision: int = 0
-
-    def entry(self) -> Entry:
-        return Entry(self.key, self.value, self.mod_revision)
-
-
-class _Page(msgspec.Struct):
-    kvs: tuple[_Pair, ...] = ()
-    more: bool = False
-
-
-class _Outcome(msgspec.Struct):
-    response_range: _Page = msgspec.field(default_factory=_Page)
-
-
-class _TransactionReply(Reply):
-    succeeded: bool = False
-    responses: tuple[_Outcome, ...] = ()
-
-
 class _FirstPages(NamedTuple):
     revision: int
-    pages: list[_Page]
+    pages: list[Message]
 
 
 class _Read(NamedTuple):
@@ -69,7 +46,7 @@ class EtcdStore:
 
     def __init__(self, config: EtcdConfig) -> None:
         self._config = config
-        self._failover = Failover(Gateway(config.cluster_id, config.tls), config.endpoints)
+        self._failover = Failover(Members(config.cluster_id, config.tls), config.endpoints)
         self._loop = asyncio.get_running_loop()
         self._waiting: list[_Read] = []
         self._readers: set[asyncio.Task[None]] = set()
@@ -89,13 +66,13 @@ class EtcdStore:
         puts = [{"request_put": {"key": key, "value": value}} for key, value in transaction.puts]
         deletes = [{"request_delete_range": _bounds(span)} for span in transaction.deletes]
         request = {"compare": list(map(_compare, transaction.guards)), "success": deletes + puts}
-        reply = await self._failover.call("kv/txn", request, _TransactionReply, repeatable=False)
+        reply = await self._failover.call("Txn", request, repeatable=False)
         return reply.header.revision if reply.succeeded else None
 
     async def usage(self) -> Usage:
-        status = await self._failover.call("maintenance/status", {}, Status, repeatable=True)
+        status = await self._failover.call("Status", {}, repeatable=True)
         quota_bytes = self._config.quota_bytes
-        used_bytes = quota_bytes if status.out_of_space else status.db_size_in_use
+        used_bytes = quota_bytes if out_of_space(status.errors) else status.db_size_in_use
         return Usage(used_bytes, quota_bytes, shutil.disk_usage(self._config.folder).free)
 
     async def close(self) -> None:
@@ -130,26 +107,28 @@ class EtcdStore:
         self._waiting = reads[fit:]
         return reads[:fit]
 
-    async def _read_pages(
-        self, spans: Sequence[Span], most: int, revision: int
-    ) -> _TransactionReply:
+    async def _read_pages(self, spans: Sequence[Span], most: int, revision: int) -> Message:
         ranges = [
             _bounds(span) | {"limit": min(span.limit or most, most), "revision": revision}
             for span in spans
         ]
         request = {"success": [{"request_range": each} for each in ranges]}
-        return await self._failover.call("kv/txn", request, _TransactionReply, repeatable=True)
+        return await self._failover.call("Txn", request, repeatable=True)
 
-    async def _read_on(self, span: Span, page: _Page, revision: int) -> list[Entry]:
+    async def _read_on(self, span: Span, page: Message, revision: int) -> list[Entry]:
         """All of a span, given its first page. Later pages are sized to hold about `PAGE_BYTES`."""
-        entries = [pair.entry() for pair in page.kvs]
+        entries = _entries(page)
         while page.more and len(entries) != span.limit:
             page_bytes = sum(len(pair.key) + len(pair.value) for pair in page.kvs)
             most = max(1, min(4 * len(page.kvs), len(page.kvs) * PAGE_BYTES // page_bytes))
             rest = Span(entries[-1].key + b"\0", span.end, span.limit and span.limit - len(entries))
             page = (await self._read_pages([rest], most, revision)).responses[0].response_range
-            entries += [pair.entry() for pair in page.kvs]
+            entries += _entries(page)
         return entries
+
+
+def _entries(page: Message) -> list[Entry]:
+    return [Entry(pair.key, pair.value, pair.mod_revision) for pair in page.kvs]
 
 
 def _fail(reads: Sequence[_Read], error: Exception) -> None:
@@ -164,5 +143,5 @@ def _bounds(span: Span) -> dict[str, object]:
 
 def _compare(guard: Guard) -> dict[str, object]:
     if guard.value is None:
-        return {"key": guard.key, "target": "VERSION", "version": 0}
-    return {"key": guard.key, "target": "VALUE", "value": guard.value}
+        return {"key": guard.key, "target": VERSION}
+    return {"key": guard.key, "target": VALUE, "value": guard.value}

@@ -6,11 +6,13 @@ starts a search for a working member. Calls are given up if that finds another m
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from fabricsearch.store.base import StoreFull, Unavailable
-from fabricsearch.store.etcd_gateway import Answer, Gateway, NotSent, Reply
+from fabricsearch.store.etcd_grpc import Members, Method
+from fabricsearch.store.etcd_member import NotSent
+from fabricsearch.store.etcd_messages import Message
 
 LATE_S = 0.4
 """The least wait before a search. It is longer while answers are slow."""
@@ -21,6 +23,7 @@ PAUSE_S = 0.03
 LONGEST_PAUSE_S = 0.25
 ANSWERS_TO_MOVE = 3
 """What another member must give in a row, before the one in use gives one."""
+_ANY_READ = {"success": [{"request_range": {"key": b"~"}}]}
 
 
 class _Route(NamedTuple):
@@ -33,8 +36,8 @@ class _Route(NamedTuple):
 class Failover:
     """Make it inside a running event loop. The first endpoint is used until it fails."""
 
-    def __init__(self, gateway: Gateway, endpoints: Sequence[str]) -> None:
-        self._gateway = gateway
+    def __init__(self, members: Members, endpoints: Sequence[str]) -> None:
+        self._members = members
         self._endpoints = endpoints
         self._loop = asyncio.get_running_loop()
         self._route = _Route(endpoints[0], 0)
@@ -46,15 +49,15 @@ class Failover:
         self._trouble = ""
 
     async def call(
-        self, path: str, request: object, answer: type[Answer], *, repeatable: bool
-    ) -> Answer:
+        self, method: Method, request: Mapping[str, object], *, repeatable: bool
+    ) -> Message:
         """What is not `repeatable` is sent again only if it was never taken."""
         give_up_at = self._loop.time() + PATIENCE_S
         if not self._route.term:
             self._search(f"{self._route.endpoint} has not answered yet")
         while await self._has_route(give_up_at):
             try:
-                return await self._attempt(path, request, answer)
+                return await self._attempt(method, request)
             except StoreFull:
                 raise
             except Unavailable as error:
@@ -69,7 +72,7 @@ class Failover:
         for probe in self._probes.values():
             probe.cancel()
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
-        await self._gateway.close()
+        await self._members.close()
 
     async def _has_route(self, give_up_at: float) -> bool:
         if self._found.is_set():
@@ -80,15 +83,14 @@ class Failover:
         except TimeoutError:
             return False
 
-    async def _attempt(self, path: str, request: object, answer: type[Answer]) -> Answer:
+    async def _attempt(self, method: Method, request: Mapping[str, object]) -> Message:
         route, sent_at, limit = self._route, self._loop.time(), asyncio.timeout(None)
         late_s = max(LATE_S, 4 * self._slowest_s)
         late = self._loop.call_later(late_s, self._search, f"{route.endpoint} is slow to answer")
         try:
             async with limit:
                 self._in_flight[limit] = route
-                url = f"{route.endpoint}/v3/{path}"
-                reply = await self._gateway.call(url, request, answer, LONGEST_S)
+                reply = await self._members.call(route.endpoint, method, request, LONGEST_S)
         except TimeoutError:
             raise Unavailable(f"{route.endpoint} or its leader failed") from None
         finally:
@@ -116,8 +118,7 @@ class Failover:
             await asyncio.sleep(PAUSE_S)
         while not self._found.is_set():
             try:
-                url = f"{endpoint}/v3/kv/range"
-                reply = await self._gateway.call(url, {"key": b"~"}, Reply, LONGEST_S)
+                reply = await self._members.call(endpoint, "Txn", _ANY_READ, LONGEST_S)
             except Unavailable as error:
                 if endpoint == self._route.endpoint:
                     self._trouble = str(error)

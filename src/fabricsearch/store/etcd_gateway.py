@@ -1,38 +1,14 @@
-"""Single calls to one etcd member, through its JSON gateway."""
+"""Single calls to one etcd member through its JSON gateway, for supervisors' many rare ones."""
 
 import asyncio
-import re
-import socket
-import sys
 from typing import TypeVar
 
 import aiohttp
 import msgspec
 
-from fabricsearch.store.base import StoreFull, Unavailable
+from fabricsearch.store.base import Unavailable
+from fabricsearch.store.etcd_member import NEEDS_LEADER, NotSent, out_of_space, refusal, socket_for
 from fabricsearch.store.tls import Tls
-
-UNREACHED_MS = 1500
-"""How long a machine may leave a packet unconfirmed. Its kernel confirms, however busy it is."""
-_NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
-"""Makes a member that has no leader refuse at once, before it proposes anything."""
-_REFUSED_UNTRIED = ("no leader", "not supported for learner", "too many requests")
-
-
-class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True):
-    """How to reach one etcd cluster."""
-
-    endpoints: tuple[str, ...]
-    """Client URLs, nearest first."""
-    cluster_id: int
-    quota_bytes: int
-    folder: str
-    """A folder on the disk that the nearest member writes to."""
-    tls: Tls | None = None
-
-
-class NotSent(Unavailable):
-    """The member certainly did nothing, so the request may go to another."""
 
 
 class Header(msgspec.Struct):
@@ -62,8 +38,7 @@ class Status(Reply, rename="camel"):
 
     @property
     def out_of_space(self) -> list[int]:
-        """The members whose no-space alarm stands. While any does, all writes are refused."""
-        return list(map(int, re.findall(r"memberID:(\d+) +alarm:NOSPACE", " ".join(self.errors))))
+        return out_of_space(self.errors)
 
 
 Answer = TypeVar("Answer", bound=Reply)
@@ -75,13 +50,13 @@ class Gateway:
     def __init__(self, cluster_id: int, tls: Tls | None) -> None:
         self._cluster_id = cluster_id
         connector = aiohttp.TCPConnector(
-            ssl=tls.client_context() if tls else True, limit=0, socket_factory=_socket
+            ssl=tls.client_context() if tls else True, limit=0, socket_factory=socket_for
         )
         self.session = aiohttp.ClientSession(
             connector=connector,
             timeout=aiohttp.ClientTimeout(),
             read_bufsize=2**20,
-            headers=_NEEDS_LEADER,
+            headers={f"Grpc-Metadata-{NEEDS_LEADER}": "true"},
         )
 
     async def call(
@@ -120,20 +95,9 @@ class Gateway:
         await self.session.close()
 
 
-def _socket(address: aiohttp.AddrInfoType) -> socket.socket:
-    made = socket.socket(*address[:3])
-    if sys.platform == "linux":
-        made.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREACHED_MS)
-    return made
-
-
 def _refusal(body: bytes) -> Unavailable:
     try:
         message = str(msgspec.json.decode(body, type=dict)["message"])
     except (msgspec.DecodeError, KeyError):
         message = body[:200].decode(errors="replace")
-    if "database space exceeded" in message:
-        return StoreFull("the store is full: delete or archive campaigns, or free disk space")
-    if any(reason in message for reason in _REFUSED_UNTRIED):
-        return NotSent(message)
-    return Unavailable(message)
+    return refusal(message)

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
-from fabricsearch.store.etcd_gateway import EtcdConfig
+from fabricsearch.store.etcd_member import EtcdConfig
 from fabricsearch.store.tls import Tls
 
 Config = TypeVar("Config")

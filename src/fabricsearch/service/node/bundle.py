@@ -10,7 +10,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.node.address import ETCD, Address, Member, server_offsets
 from fabricsearch.service.system.files import pretty_json, write_private
-from fabricsearch.store.etcd_gateway import EtcdConfig
+from fabricsearch.store.etcd_member import EtcdConfig
 from fabricsearch.store.tls import Tls
 
 DATA = "data"

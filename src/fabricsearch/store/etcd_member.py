@@ -1,0 +1,56 @@
+"""How an etcd member is reached and what its refusals mean, whichever protocol is spoken."""
+
+import re
+import socket
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from fabricsearch.store.base import StoreFull, Unavailable
+from fabricsearch.store.tls import Tls
+
+UNREACHED_MS = 1500
+"""How long a machine may leave a packet unconfirmed. Its kernel confirms, however busy it is."""
+NEEDS_LEADER = "hasleader"
+"""This header makes a member that has no leader refuse at once, before it proposes anything."""
+_REFUSED_UNTRIED = ("no leader", "not supported for learner", "too many requests")
+
+
+class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """How to reach one etcd cluster."""
+
+    endpoints: tuple[str, ...]
+    """Client URLs, nearest first."""
+    cluster_id: int
+    quota_bytes: int
+    folder: str
+    """A folder on the disk that the nearest member writes to."""
+    tls: Tls | None = None
+
+
+class NotSent(Unavailable):
+    """The member certainly did nothing, so the request may go to another."""
+
+
+def socket_for(address: tuple[Any, ...]) -> socket.socket:
+    """For one of `getaddrinfo`'s answers. It fails soon if the other machine is cut off."""
+    made = socket.socket(*address[:3])
+    if sys.platform == "linux":
+        made.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREACHED_MS)
+    return made
+
+
+def refusal(message: str) -> Unavailable:
+    """The error for what a member said."""
+    if "database space exceeded" in message:
+        return StoreFull("the store is full: delete or archive campaigns, or free disk space")
+    if any(reason in message for reason in _REFUSED_UNTRIED):
+        return NotSent(message)
+    return Unavailable(message)
+
+
+def out_of_space(errors: Iterable[str]) -> list[int]:
+    """The members whose no-space alarm stands, by a status's errors. Any refuses all writes."""
+    return list(map(int, re.findall(r"memberID:(\d+) +alarm:NOSPACE", " ".join(errors))))
