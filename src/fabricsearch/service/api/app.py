@@ -11,7 +11,7 @@ from aiohttp import web
 from fabricsearch.service.api import campaign_routes, token_routes
 from fabricsearch.service.api.call import BACKEND, Backend, Call, reply
 from fabricsearch.service.api.metrics import Metrics
-from fabricsearch.service.api.middleware import check_token, json_errors
+from fabricsearch.service.api.middleware import check_token, json_errors, read_ahead
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
@@ -51,7 +51,9 @@ async def serve_api(
     offload = Offload(_OFFLOAD_PROCESSES, campaign_routes.__name__)
     repricing = Offload(usable_cores())
     relay = Relay(server.home_of, tls.client_context() if tls else None)
-    app = web.Application(middlewares=[metrics.observe, json_errors, relay.pass_on, check_token])
+    app = web.Application(
+        middlewares=[metrics.observe, json_errors, relay.pass_on, read_ahead, check_token]
+    )
     app[BACKEND] = Backend(server.campaigns, store, Tokens(store, bootstrap), offload, repricing)
     app[_METRICS], app[RELAY] = metrics, relay
     app.on_response_prepare.append(_add_headers)

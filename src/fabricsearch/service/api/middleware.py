@@ -16,6 +16,7 @@ from fabricsearch.store.base import Unavailable
 
 _STATUSES = {InputError: 422, NotFound: 404, Conflict: 409, Unavailable: 503, Damaged: 500}
 _RECHECK_WORKER_S = 10
+_FRESH_ROUTES = ("/v1/campaigns/{id}", "/v1/campaigns/{id}/front")
 _KEPT_HEADERS = (hdrs.ALLOW, hdrs.WWW_AUTHENTICATE)
 
 _log = logging.getLogger(__name__)
@@ -36,6 +37,14 @@ def route_of(request: web.BaseRequest) -> str:
     """The pattern that the request matched, such as /v1/campaigns/{id}, or `unknown`."""
     resource = request.match_info.route.resource if isinstance(request, web.Request) else None
     return resource.canonical if resource else "unknown"
+
+
+@web.middleware
+async def read_ahead(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """The log is then read in the same call to the store as the token, instead of after it."""
+    if route_of(request) in _FRESH_ROUTES and hdrs.AUTHORIZATION in request.headers:
+        request.app[BACKEND].campaigns.read_ahead(request.match_info["id"])
+    return await handler(request)
 
 
 @web.middleware

@@ -23,10 +23,14 @@ class Coalesced:
         if self._last and self._last_began_at > asked_at:
             await asyncio.shield(self._last)
             return
+        await asyncio.shield(self.begin())
+
+    def begin(self) -> asyncio.Task[None]:
+        """The next refresh, which runs whether or not anyone waits for it."""
         if self._next is None:
             self._next = asyncio.create_task(self._run())
             self._next.add_done_callback(lambda task: task.cancelled() or task.exception())
-        await asyncio.shield(self._next)
+        return self._next
 
     async def _run(self) -> None:
         async with self._turn:

@@ -5,7 +5,7 @@ batch. A running campaign's is built in memory. A repacked one's is in the store
 """
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -46,7 +46,7 @@ class Wanted(NamedTuple):
         text = b',"design":%b,"needs":' % msgspec.json.encode(design)
         return cls(stage, design_column(design) ^ STAGES.index(stage), text)
 
-    def among(self, lines: Sequence[bytes]) -> bytes | None:
+    def among(self, lines: Iterable[bytes]) -> bytes | None:
         return next((line for line in lines if self.text in line), None)
 
 
@@ -66,7 +66,7 @@ async def _fetch(store: Store, campaign: str, places: list[int], wanted: Wanted)
         page = Page.of(Lane(campaign, partition, sequence).take(entries))
         alike = (_hashes(page) == wanted.hash).any(axis=1)
         alike &= page.rows["stage"] == STAGES.index(wanted.stage)
-        if found := wanted.among(page[alike].lines()):
+        if found := wanted.among(page[row : row + 1].lines()[0] for row in np.flatnonzero(alike)):
             return found
     return None
 

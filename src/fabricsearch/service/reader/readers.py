@@ -41,6 +41,10 @@ class Readers:
         self._headers: dict[str, Header] = {}
         self._views = views
 
+    def read_ahead(self, campaign: str) -> None:
+        """Begin what `status` or `front_parts` will wait for, if they are told `asked_at`."""
+        self._views.read_ahead(campaign)
+
     async def statuses(self, team: str | None) -> list[Status]:
         """Oldest first. A running campaign's counts are from its breeder's notes, and may lag."""
         spans = (await self._store.read(*map(prefix, (layout.HEADERS, *_RECORDS)))).spans
