@@ -22,7 +22,12 @@ from fabricsearch.store.base import Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 
 
-class FailingCampaigns:
+class StandIn:
+    def read_ahead(self, campaign):
+        pass
+
+
+class FailingCampaigns(StandIn):
     async def results(self, team, campaign, stage, after):
         if campaign == "midway":
             yield b'{"position": 1}\n'
@@ -107,7 +112,7 @@ async def test_a_worker_is_cut_off_once_its_token_is_revoked(session, monkeypatc
         assert link.closed
 
 
-class NamedCampaigns:
+class NamedCampaigns(StandIn):
     """Answers with its own name, or fails as told."""
 
     def __init__(self, name):
@@ -156,7 +161,7 @@ async def test_reads_go_to_the_home_server_once_and_come_back_on_any_trouble(sto
         assert home.calls == calls
 
 
-class CountingCampaigns:
+class CountingCampaigns(StandIn):
     """Its notes lag, and only a status is exact."""
 
     def __init__(self, spent):
