@@ -3,7 +3,8 @@
 import math
 import time
 from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from functools import partial
+from itertools import count, islice
 from random import Random
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from benchmarks.search.scorer import Score, Scorer
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import LiveFront
@@ -78,6 +80,51 @@ def resumed(setting: Setting) -> Evaluations:
         successor.tell(result)
         yield result, cpu_s
     yield from cluster.run(successor)
+
+
+def taken_over(setting: Setting) -> Evaluations:
+    """Killed four times. Each successor breeds all that it may before it is told the log."""
+    cluster, explorer, log = Cluster(setting.scorer, workers=1000), _explorer(setting), []
+    for fifth in range(1, 5):
+        for result, cpu_s in islice(cluster.run(explorer), fifth * setting.budget // 5 - len(log)):
+            log.append(result)
+            yield result, cpu_s
+        handover, explorer = explorer.hand_over(), _explorer(setting)
+        explorer.start_early(handover, len(log))
+        early = list(iter(partial(explorer.ask, fine=False), None))
+        for result in log:
+            explorer.tell(result)
+        explorer.caught_up()
+        for task, score in zip(early, setting.scorer.score_all(early), strict=True):
+            if result := cluster.end(explorer, task, score):
+                log.append(result)
+                yield result, score.cpu_s
+    yield from cluster.run(explorer)
+
+
+class _Assisted(Proposer):
+    """From 1,000 results on, a second proposer breeds three children in four, in batches."""
+
+    def __init__(self, setting: Setting) -> None:
+        super().__init__(setting.space, setting.seed, setting.tuning)
+        self._assistant = Proposer(setting.space, setting.seed, setting.tuning)
+        self._assistant.part_ways()
+        self._turns = count()
+
+    def tell(self, result: Result) -> None:
+        super().tell(result)
+        self._assistant.tell(result)
+
+    def propose(self) -> Genome | None:
+        if self._scored > 1000 and not next(self._turns) % 192:
+            self.offered += islice(iter(self._assistant.propose, None), 144)
+        return super().propose()
+
+
+def assisted(setting: Setting) -> Evaluations:
+    """The production search, as a breeder with an assistant runs it."""
+    explorer = Explorer(setting.campaign, setting.budget, proposer=_Assisted(setting))
+    return Cluster(setting.scorer, workers=1000).run(explorer)
 
 
 def _explorer(setting: Setting) -> Explorer:
@@ -208,6 +255,8 @@ METHODS: dict[str, Callable[[Setting], Evaluations]] = {
     "unlimited": unlimited,
     "one-at-a-time": one_at_a_time,
     "resumed": resumed,
+    "taken-over": taken_over,
+    "assisted": assisted,
     "random": random_search,
     "pymoo-genome": pymoo_on_genome,
     "pymoo-raw": pymoo_on_raw,

@@ -1,6 +1,6 @@
 """Steady-state NSGA-II: propose one new genome at a time, with no generation barrier."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import compress, islice
@@ -33,6 +33,8 @@ class Proposer:
 
     def __init__(self, space: Space, seed: int, tuning: Tuning = TUNED) -> None:
         self.exhausted = False
+        self.offered: deque[Genome] = deque()
+        """Children of a copy that has parted ways. They are proposed first, if they are new."""
         self._space = space
         self._tuning = tuning
         self._random = Random(seed)
@@ -60,6 +62,11 @@ class Proposer:
         other = Proposer(self._space, seed, tuning)
         other._seen = self._seen
         return other
+
+    def part_ways(self) -> None:
+        """Make a copy breed other children than its original."""
+        self._random.seed(self._random.getrandbits(64))
+        self.offered.clear()
 
     def exclude(self, design: Design) -> None:
         """Never propose this design."""
@@ -104,6 +111,8 @@ class Proposer:
         del self._backlog[-_CATCH_UP:]
 
     def _candidates(self) -> Iterator[Genome | None]:
+        while self.offered:
+            yield self.offered.popleft()
         tuning, scored = self._tuning, self._scored
         waning = min(1, max(1 / 4, tuning.late_after / (scored + 1)))
         draw_share = max(tuning.draw_share * waning, 1 - scored / tuning.first_draws)
