@@ -83,7 +83,7 @@ def resumed(setting: Setting) -> Evaluations:
 
 
 def taken_over(setting: Setting) -> Evaluations:
-    """Killed four times. Each successor breeds all that it may before it is told the log."""
+    """Killed four times. Each successor breeds all that it may while it is told the log."""
     cluster, explorer, log = Cluster(setting.scorer, workers=1000), _explorer(setting), []
     for fifth in range(1, 5):
         for result, cpu_s in islice(cluster.run(explorer), fifth * setting.budget // 5 - len(log)):
@@ -91,9 +91,10 @@ def taken_over(setting: Setting) -> Evaluations:
             yield result, cpu_s
         handover, explorer = explorer.hand_over(), _explorer(setting)
         explorer.start_early(handover, len(log))
-        early = list(iter(partial(explorer.ask, fine=False), None))
+        early = []
         for result in log:
             explorer.tell(result)
+            early += iter(partial(explorer.ask, fine=False), None)
         explorer.caught_up()
         for task, score in zip(early, setting.scorer.score_all(early), strict=True):
             if result := cluster.end(explorer, task, score):

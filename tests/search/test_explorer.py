@@ -149,9 +149,13 @@ def test_a_successor_works_before_it_is_told_the_log_and_keeps_to_the_budget(bud
     successor.start_early(handover, spent=600)
     early = list(iter(successor.ask, None))
     assert [task for task in early if task.stage == "fine"] == handover.rechecks != []
-    assert sum(task.stage == "screen" for task in early) == min(64, budget - 600)
+    room = min(64, budget - 600)
+    assert room / 4 <= len(early) - len(handover.rechecks) <= room / 4 + 1
     for result in log:
         successor.tell(result)
+    early += iter(successor.ask, None)
+    screens = {task.design for task in early if task.stage == "screen"}
+    assert len(screens - {result.design for result in log}) == room
     assert successor.stopped_because is None
     successor.caught_up()
     for task in early:

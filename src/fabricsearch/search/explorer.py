@@ -74,7 +74,7 @@ class Explorer:
         if self._stopgap:
             return task or self._next_stopgap(self._stopgap)
         task = task or self._next_overdue()
-        if task is None and self._room(self.spent) > 0:
+        if task is None and len(self._screening) < self._room(self.spent):
             # The search may run dry just now, which is the last call for slow wirings.
             task = self._next_screen() or self._next_overdue()
         self._rechecks.review(self._screens_to_come())
@@ -191,15 +191,19 @@ class Explorer:
         return self._screening.pop(task.design, None) is not None
 
     def _room(self, spent: int, kept: int = 0) -> int:
-        """For more screens. A slow wiring keeps its place in the budget until it is matched."""
+        """For screens in flight. A slow wiring keeps its place in the budget until it is matched."""
         cap = self._max_in_flight or most_in_flight(spent, self.budget)
         unspent = self.budget - spent - self._deferrals.waiting - kept
-        return min(cap, unspent) - len(self._screening)
+        return min(cap, unspent)
 
     def _next_stopgap(self, stopgap: Stopgap) -> Task | None:
-        """Any textbook build may turn out to be still unscreened, so each keeps its place."""
+        """Any textbook build may turn out to be still unscreened, so each keeps its place.
+
+        New results come after the log, so the room opens as that is told, and lasts until then.
+        """
         room = self._room(max(self.spent, stopgap.spent), kept=len(self._waiting))
-        task = stopgap.next_screen() if room > 0 else None
+        told = min(1, (self.spent + 1) / (stopgap.spent + 1))
+        task = stopgap.next_screen() if len(self._screening) < room * (1 + 3 * told) / 4 else None
         return task and self._start_screen(task)
 
     def _screens_to_come(self) -> int:
