@@ -191,7 +191,7 @@ class Explorer:
         return self._screening.pop(task.design, None) is not None
 
     def _room(self, spent: int, kept: int = 0) -> int:
-        """For screens in flight. A slow wiring keeps its place in the budget until it is matched."""
+        """For screens. A slow wiring keeps its place in the budget until it is matched."""
         cap = self._max_in_flight or most_in_flight(spent, self.budget)
         unspent = self.budget - spent - self._deferrals.waiting - kept
         return min(cap, unspent)
