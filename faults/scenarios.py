@@ -17,7 +17,7 @@ from faults.network import ROUTER
 from faults.rig import LAPSE_S, PATIENCE_S, Rig
 
 SLOW_SYNC_S, STALLED_SYNC_S = 0.2, 3.0
-STORM_BLOWS = 20
+FLICKERS, STORM_BLOWS = 12, 20
 STORM_KINDS = (
     "kill", "reboot", "pause", "kill etcd", "pause servers", "kill worker", "cut", "drop",
     "empty disk", "old disk",
@@ -229,6 +229,23 @@ async def power_while_rejoining(rig: Rig) -> None:
     await rig.endure("all lose power while one rejoins", asyncio.sleep(0), rig.nodes)
 
 
+async def flicker(rig: Rig) -> None:
+    """All nodes, or some, lose power again and again, at any step of their recovery."""
+
+    async def flick() -> None:
+        for _ in range(FLICKERS):
+            some = rig.dice.sample(rig.nodes, rig.dice.randrange(1, len(rig.nodes)))
+            nodes = rig.dice.choice((rig.nodes, some))
+            print(f"{time.time():.1f}   {' '.join(node.name for node in nodes)}", flush=True)
+            await cut_power(rig, nodes)
+            rig.network.heal()
+            for node in nodes:
+                node.start()
+            await asyncio.sleep(rig.dice.uniform(1, 8))
+
+    await rig.endure("the power flickers", flick())
+
+
 def members(nodes: list[Node]) -> list[Process]:
     return [member for node in nodes for member in node.processes(ETCD)]
 
@@ -422,7 +439,7 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
     "clocks": (jump_clocks,),
     "power": (
         power_follower, power_minority, power_and_disk, power_all, power_while_rejoining,
-        power_on_slow_disks,
+        power_on_slow_disks, flicker,
     ),
     "slow": (slow_disks, stall_leader_disk, lossy_network, lossy_minority),
 }  # fmt: skip
