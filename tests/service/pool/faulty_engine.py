@@ -74,6 +74,10 @@ def hold(folder):
     """Say which process this is, and keep computing until told to go on."""
     Path(folder, "pid.partial").write_text(str(os.getpid()))
     Path(folder, "pid.partial").rename(Path(folder, "pid"))
+    wait(folder)
+
+
+def wait(folder):
     while not Path(folder, "go").exists():
         work(0.02)
 
@@ -95,6 +99,7 @@ ACTIONS = {
     "work": work,
     "steady": lambda _: work(0.1),
     "hold": hold,
+    "wait": wait,
     "deadlock": lambda _: threading.Event().wait(),
     "allocate": lambda size: b"x" * int(size),
     "grow": grow_until_killed,

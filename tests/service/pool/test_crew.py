@@ -1,5 +1,6 @@
 """Real scores, divided between processes."""
 
+import itertools
 import os
 
 import pytest
@@ -55,6 +56,18 @@ def test_a_machine_that_cannot_fork_does_every_part_itself(monkeypatch):
 
     monkeypatch.setattr(os, "fork", refuse)
     assert list(crew.Crew(3)(abs, [-1, -2, -3])) == [1, 2, 3]
+
+
+def test_parts_that_promise_to_take_long_get_helpers_early(monkeypatch):
+    clock = itertools.count()
+    monkeypatch.setattr(crew, "used_s", lambda: next(clock) / 10)
+    monkeypatch.setattr(crew, "ALONE_S", 4)
+
+    def done_alone(parts):
+        return list(crew.Crew(2)(lambda _: os.getpid(), range(parts))).count(os.getpid())
+
+    assert done_alone(20) == 20
+    assert done_alone(200) <= 1
 
 
 def test_a_short_task_forks_nothing_and_a_long_one_only_what_it_has_earned(monkeypatch):

@@ -136,6 +136,20 @@ async def test_a_task_runs_alone_while_another_has_every_seat(start, tmp_path):
     assert len(set(event.result.reason.split())) == 1
 
 
+async def test_a_divided_task_takes_the_seats_that_another_gives_up(start, tmp_path):
+    driver = await start(3)
+    first, second = tmp_path / "first", tmp_path / "second"
+    first.mkdir(), second.mkdir()
+    await driver.hold(first, beside="fine\n")
+    await driver.begin(f"hold {second}\n" + f"wait {second}\n" + "fine\n" * 4, task=2)
+    await eventually((second / "pid").exists)
+    (first / "go").touch()
+    assert (await driver.events.get()).task == 1
+    (second / "go").touch()
+    _, *helpers = (await driver.events.get()).result.reason.split()
+    assert len(set(helpers)) == 3
+
+
 async def test_a_part_that_breaks_its_helper_is_blamed_as_it_would_be_alone(start):
     driver = await start(2)
     for action, reason in [

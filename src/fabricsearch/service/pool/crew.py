@@ -9,20 +9,21 @@ import resource
 import signal
 import tempfile
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.connection import Connection, wait
-from typing import Any
 
 from fabricsearch.service.system.lifetime import ctrl_c_held, die_with
 from fabricsearch.simulate.parts import Outcome, Part
 
 ALONE_S = 4.0
-"""A task gets helpers only after this much processor time. Most end sooner."""
+"""A task gets helpers only after this much processor time, or if its parts promise twice that."""
 WORK_A_HELPER_S = 0.1
 """And it earns each fork with this much more, which bounds the waste if its parts are tiny."""
 STALL_SHARE = 1 / 12
 """A part that has used this share of its limit has stalled. That is a suspicion, not a verdict."""
 
+_FAIR_SAMPLE = 4
 _FORK = multiprocessing.get_context("fork")
 
 
@@ -69,9 +70,12 @@ class Crew:
         self, work: Callable[[Part], Outcome], parts: Sequence[Part], /
     ) -> Iterator[Outcome]:
         """Each part's outcome, in order."""
-        done = 0
+        done, began_s = 0, used_s()
         while done < len(parts):
-            if len(parts) - done > 1 and used_s() >= self._alone_until_s:
+            left, now_s = len(parts) - done, used_s()
+            promised_s = left * (now_s - began_s) / max(done, _FAIR_SAMPLE)
+            early_s = ALONE_S if promised_s > 2 * ALONE_S else 0
+            if left > 1 and now_s + early_s >= self._alone_until_s:
                 for outcome in self._forked(work, parts[done:]):
                     done += 1
                     self._note_progress()
@@ -95,22 +99,38 @@ class Crew:
         self._has_stalled = True
 
     def _forked(self, work: Callable[[Part], Outcome], parts: Sequence[Part]) -> Iterator[Outcome]:
-        """The first outcomes: all of them, unless no seat is free or a helper is lost."""
+        """The first outcomes: all of them, unless no seat is free or a helper is lost.
+
+        Each helper gets the next part whenever it is free. More join as other tasks free seats.
+        """
+        other_seats, waiting = list(range(self._seats)), deque(range(len(parts)))
+        helpers: list[Connection] = []
+        outcomes: dict[int, Outcome] = {}
         with contextlib.ExitStack() as stack, contextlib.suppress(EOFError, OSError):
             stack.callback(fcntl.lockf, self._locks, fcntl.LOCK_UN)
-            if seats := self._take_seats(len(parts) - 1):
-                self._alone_until_s += (seats + 1) * WORK_A_HELPER_S
-                helpers = [stack.enter_context(self._helper(work, parts)) for _ in range(seats + 1)]
-                yield from _in_order(helpers, len(parts))
+            for wanted in range(len(parts)):
+                while wanted not in outcomes:
+                    while waiting and self._take_seat(other_seats):
+                        for _ in range(1 if helpers else 2):
+                            helpers.append(stack.enter_context(self._helper(work, parts)))
+                            helpers[-1].send(waiting.popleft())
+                            self._alone_until_s += WORK_A_HELPER_S
+                    if not helpers:
+                        return
+                    for helper in filter(wait(helpers).__contains__, helpers):
+                        index, outcomes[index] = helper.recv()
+                        if waiting:
+                            helper.send(waiting.popleft())
+                yield outcomes.pop(wanted)
 
-    def _take_seats(self, wanted: int) -> int:
-        taken = 0
-        for seat in range(self._seats):
-            if taken < wanted:
-                with contextlib.suppress(OSError):
-                    fcntl.lockf(self._locks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, seat)
-                    taken += 1
-        return taken
+    def _take_seat(self, seats: list[int]) -> bool:
+        """Lock one of them, and strike it from the list."""
+        for seat in seats:
+            with contextlib.suppress(OSError):
+                fcntl.lockf(self._locks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, seat)
+                seats.remove(seat)
+                return True
+        return False
 
     @contextlib.contextmanager
     def _helper(
@@ -142,18 +162,3 @@ class Crew:
                 if helper.pid:
                     helper.kill()
                     helper.join()
-
-
-def _in_order(helpers: list[Connection], count: int) -> Iterator[Any]:
-    """Give each helper the next part whenever it is free."""
-    waiting, outcomes = iter(range(count)), {}
-    for helper in helpers:
-        helper.send(next(waiting))
-    for wanted in range(count):
-        while wanted not in outcomes:
-            ready = wait(helpers)
-            for helper in filter(ready.__contains__, helpers):
-                index, outcomes[index] = helper.recv()
-                if (following := next(waiting, None)) is not None:
-                    helper.send(following)
-        yield outcomes.pop(wanted)
