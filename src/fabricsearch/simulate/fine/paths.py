@@ -105,7 +105,7 @@ def flow_name(seed: int, salt: int, source: int, target: int, share: float) -> n
 
 
 @inner_kernel
-def _weighed_link(paths: Paths, at: int, bits: np.uint64) -> np.uint32:
+def _weighed_link(paths: Paths, at: np.uint32, bits: np.uint64) -> np.uint32:
     """A slower link turns down some of the flows that draw it, and they draw again."""
     top_gbps = paths.pool[np.uint64(at + _TOP_GBPS)]
     while True:
@@ -116,10 +116,11 @@ def _weighed_link(paths: Paths, at: int, bits: np.uint64) -> np.uint32:
 
 
 @inner_kernel
-def _drawn_link(pool: Indices, at: int, bits: np.uint64) -> np.uint32:
+def _drawn_link(pool: Indices, at: np.uint32, bits: np.uint64) -> np.uint32:
     """Unsigned indices spare numba a test for negatives."""
-    choice = np.int64(bits >> np.uint64(32)) * pool[np.uint64(at + _SIZE)] >> 32
-    return np.uint32(pool[np.uint64(at + _HEADER + choice)])
+    choices = np.uint32(pool[at + np.uint64(_SIZE)])
+    choice = (bits >> np.uint64(32)) * choices >> np.uint64(32)
+    return np.uint32(pool[at + np.uint64(_HEADER) + choice])
 
 
 @kernel
@@ -177,12 +178,14 @@ def draw_links(paths: Paths, wave: Wave, count: int) -> None:
     nodes, leaves, names, _, bits, links = wave
     for flow in range(count):
         bits[flow] = mix(names[flow], nodes[flow])
-    for flow in range(count):
-        links[flow] = paths.onward[np.uint32(leaves[flow]), np.uint32(nodes[flow])]
-    for flow in range(count * paths.even):
-        links[flow] = _drawn_link(paths.pool, links[flow], bits[flow])
-    for flow in range(count * (not paths.even)):
-        links[flow] = _weighed_link(paths, links[flow], bits[flow])
+    if paths.even:
+        for flow in range(count):
+            at = np.uint32(paths.onward[np.uint32(leaves[flow]), np.uint32(nodes[flow])])
+            links[flow] = _drawn_link(paths.pool, at, bits[flow])
+    else:
+        for flow in range(count):
+            at = np.uint32(paths.onward[np.uint32(leaves[flow]), np.uint32(nodes[flow])])
+            links[flow] = _weighed_link(paths, at, bits[flow])
 
 
 @inner_kernel
