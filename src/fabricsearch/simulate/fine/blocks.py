@@ -1,12 +1,12 @@
 """A transfer's messages, gathered by the two servers that they run between."""
 
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.screen.keys import number_keys, row_keys
 from fabricsearch.simulate.workload.traffic import Traffic
 
 
@@ -32,13 +32,6 @@ class Blocks(NamedTuple):
 
 def server_blocks(traffic: Traffic, gpus_per_server: int) -> Blocks:
     """The blocks of one stage's traffic."""
-    teams: dict[tuple[int, ...], int] = {}
-
-    def team_ids(gpus: Indices, starts: NDArray[np.intp]) -> Indices:
-        local = (gpus % gpus_per_server).tolist()
-        runs = (tuple(local[a:b]) for a, b in pairwise([*starts.tolist(), len(local)]))
-        return np.array([teams.setdefault(run, len(teams)) for run in runs], np.int32)
-
     width = traffic.senders.shape[1]
     senders, receivers = traffic.senders.ravel(), traffic.receivers.ravel()
     if width == 1:
@@ -49,18 +42,31 @@ def server_blocks(traffic: Traffic, gpus_per_server: int) -> Blocks:
     begins[::width] |= width > 1
     starts = np.flatnonzero(begins)
     sending, receiving = _pairs_within(starts // width)
+    gpus = np.append(senders, receivers) % gpus_per_server
+    team, first_member, member = _teams(gpus, np.tile(begins, 2))
     return Blocks(
         source[starts][sending],
         target[starts][receiving],
-        team_ids(senders, starts)[sending],
-        team_ids(receivers, starts)[receiving],
-        np.cumsum([0, *map(len, teams)], dtype=np.int32),
-        np.array([gpu for team in teams for gpu in team], np.int32),
+        team[sending],
+        team[len(starts) + receiving],
+        first_member,
+        member,
         width > 1,
         float(traffic.message_bytes.max(initial=1e-9)),
         max(1, width - 1),
         traffic,
     )
+
+
+def _teams(gpus: Indices, begins: NDArray[np.bool_]) -> tuple[Indices, Indices, Indices]:
+    """Number the distinct runs of `gpus`. Returns each run's number, and their members."""
+    run, starts = np.cumsum(begins) - 1, np.flatnonzero(begins)
+    sizes = np.diff(starts, append=len(gpus))
+    members = np.full((len(starts), sizes.max(initial=0)), NONE, np.int32)
+    members[run, np.arange(len(gpus)) - starts[run]] = gpus
+    team, example = number_keys(row_keys(members))
+    members = members[example]
+    return team, np.cumsum([0, *sizes[example]], dtype=np.int32), members[members != NONE]
 
 
 def _pairs_within(row: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
