@@ -38,10 +38,11 @@ def pytest_collection_modifyitems(items):
     """Group the tests for `--dist loadgroup`. A file stays together, to share its fixtures.
 
     A fault run's load goes on for as long as it lasts, so runs that slow each other down also cost
-    more. They go first, in as many queues as the machine has room for.
+    more. They go first, in as many queues as the machine has room for. Real evaluators give way to
+    every other process, so their run ends its queue, by when the other tests are over.
     """
     queues = itertools.cycle(range(max(1, usable_cores() // _CORES_A_FAULT_RUN)))
-    items.sort(key=lambda item: item.path.name != _FAULT_RUNS)
+    items.sort(key=lambda item: (item.path.name != _FAULT_RUNS, "real agents" in item.name))
     for item in items:
         if item.path.name == _FAULT_RUNS:
             item.add_marker(pytest.mark.xdist_group(f"faults-{next(queues)}"))

@@ -245,4 +245,4 @@ def _segment(text: str) -> str:
 def _setting(name: str, meaning: str) -> str:
     if value := os.environ.get(name):
         return value
-    raise InputError(f"Set {name} to {meaning}. After `cluster up`, cluster.json has them.")
+    raise InputError(f"Set {name} to {meaning}. A cluster's client.env sets them all.")
