@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.front import points_of
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.rivals import rivals_of
@@ -22,10 +23,14 @@ class Handover(Struct, frozen=True):
 
     @classmethod
     def of(cls, front: Sequence[Result], queued: Sequence[Task]) -> "Handover":
-        """An even sample of the front, and the re-checks that will be the last to start."""
+        """An even sample of the front, and the re-checks that will be the last to start.
+
+        Cable lists are left out, as they may be large.
+        """
         parents = front[:: 1 + len(front) // MOST_OF_EACH]
         lean = [replace(parent, workloads={}, needs=b"") for parent in parents]
-        return cls(lean, list(queued[-MOST_OF_EACH:]))
+        rechecks = [task for task in queued[-MOST_OF_EACH:] if isinstance(task.design, Genome)]
+        return cls(lean, rechecks)
 
 
 class Stopgap:
