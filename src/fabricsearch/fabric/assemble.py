@@ -29,15 +29,15 @@ class Candidate(NamedTuple):
     bill: Bill
 
 
-def assemble(design: Design, campaign: Campaign) -> Candidate:
-    """Build, check, key and price a design.
+def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = None) -> Candidate:
+    """Build, check, key and price a design. For many, keep the campaign's `catalogue` and pass it.
 
     Raises Unbuildable unless its ports fit, its cables reach, every limit holds, its routes cannot
     deadlock, and any GPU can reach any other with at most one scale-up hop at each end.
     """
     graph = graph_of(design, campaign.cluster.gpus)
     check_limit(campaign.limits, "max_switches", graph.switches)
-    catalogue = Catalogue(campaign)
+    catalogue = catalogue or Catalogue(campaign)
     gpus, switches = _fitted_devices(graph, catalogue)
     tiers = _checked_tiers(graph, campaign)
     _check_reach(graph, campaign)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.catalogue import Catalogue, Ports
-from fabricsearch.fabric.graph import Graph, Integers
+from fabricsearch.fabric.graph import Graph, Integers, gpu_rows
 from fabricsearch.fabric.needs import Length, Needs, tally_lengths
 from fabricsearch.fabric.shape import ceil_div
 
@@ -103,11 +103,11 @@ class _Upgrader:
         self, graph: Graph, kind: Integers, kinds: Sequence[_Kind], catalogue: Catalogue
     ) -> None:
         self._graph, self._row_kind, self._kinds, self._catalogue = graph, kind, kinds, catalogue
-        size = (graph.gpus + graph.switches) * len(kinds)
-        a, b = (
-            np.bincount(end * len(kinds) + kind, graph.links, size) for end in (graph.a, graph.b)
-        )
-        self._counts = (a + b).astype(np.intp).reshape(-1, len(kinds))
+        self._counts = np.zeros((graph.gpus + graph.switches, len(kinds)), np.int32)
+        """By node and kind. Only the switches' are right."""
+        for first, end in ((gpu_rows(graph), graph.a), (0, graph.b)):
+            cell = end[first:] * np.intp(len(kinds)) + kind[first:]
+            np.add.at(self._counts.reshape(-1), cell, graph.links[first:])
         self._move = cache(self._next_move)
 
     def run(self) -> list[Upgrade]:

@@ -77,12 +77,17 @@ def count_ports(graph: Graph, catalogue: Catalogue) -> PortCounts:
 
 def tally_devices(ports: PortCounts, start: int, stop: int) -> Devices:
     """The nodes from `start` up to `stop`, grouped by their ports."""
-    counts = ports.counts[:, start:stop]
-    counts = counts[:, np.lexsort(counts)]
-    firsts = np.flatnonzero(np.append(True, (counts[:, 1:] != counts[:, :-1]).any(axis=0)))
-    distinct = PortCounts(ports.speeds, counts[:, firsts])
-    sizes = np.diff(firsts, append=stop - start).tolist()
-    return tuple((distinct.of(index), size) for index, size in enumerate(sizes))
+    counts, sizes = _runs(ports.counts[:, start:stop], np.ones(stop - start, np.intp))
+    order = np.lexsort(counts)
+    counts, sizes = _runs(counts.take(order, axis=1), sizes[order])
+    distinct = PortCounts(ports.speeds, counts)
+    return tuple((distinct.of(index), size) for index, size in enumerate(sizes.tolist()))
+
+
+def _runs(columns: Integers, sizes: Integers) -> tuple[Integers, Integers]:
+    """One of each run of equal columns, and the sum of the run's sizes."""
+    firsts = np.flatnonzero(np.append(True, (columns[:, 1:] != columns[:, :-1]).any(axis=0)))
+    return columns.take(firsts, axis=1), np.add.reduceat(sizes, firsts)
 
 
 def tally_lengths(graph: Graph, steps: Integers, catalogue: Catalogue) -> Iterator[Length]:

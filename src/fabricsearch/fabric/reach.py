@@ -71,8 +71,13 @@ def connectivity(graph: Graph, campaign: Campaign) -> Connectivity:
 
 def unreachable_gpus(graph: Graph, server_gpus: int, forwarding: bool) -> tuple[int, int] | None:
     """Two GPUs that cannot reach each other, or None if all can."""
+    component = components(graph.switches, *_edges(graph, forwarding))
+    split = gpu_rows(graph)
+    touched = component.take(graph.b[:split] - np.intp(graph.gpus))
+    if _serves_all(graph.a[:split][touched == touched[0]], graph.gpus, server_gpus):
+        return None
     network = _network(graph, server_gpus, forwarding)
-    servers = _parted_servers(network.servers, _contacts(network, _components(network)))
+    servers = _parted_servers(network.servers, _contacts(network, component))
     return servers and (servers[0] * server_gpus, servers[1] * server_gpus)
 
 
@@ -93,16 +98,27 @@ def gpus_cut_off(graph: Graph, server_gpus: int, forwarding: bool) -> Integers:
     return cut_off * server_gpus
 
 
-def _network(graph: Graph, server_gpus: int, forwarding: bool) -> _Network:
+def _serves_all(gpu: Integers, gpus: int, server_gpus: int) -> bool:
+    """Whether every server has one of these GPUs, which are in order."""
+    return bool(np.diff(np.searchsorted(gpu, np.arange(0, gpus + 1, server_gpus, gpu.dtype))).all())
+
+
+def _edges(graph: Graph, forwarding: bool) -> tuple[Integers, Integers]:
     split = gpu_rows(graph)
-    gpu, leaf = graph.a[:split].astype(np.intp), graph.b[:split].astype(np.intp) - graph.gpus
-    a, b = graph.a[split:].astype(np.intp) - graph.gpus, graph.b[split:] - np.intp(graph.gpus)
-    if forwarding:
-        # A ring through each GPU's switches stays connected when any one of them fails.
-        following = np.arange(1, split + 1)
-        last = np.flatnonzero(np.append(gpu[1:] != gpu[:-1], True))
-        following[last] = np.append(0, last[:-1] + 1)
-        a, b = np.concatenate((a, leaf)), np.concatenate((b, leaf[following]))
+    a, b = graph.a[split:] - np.intp(graph.gpus), graph.b[split:] - np.intp(graph.gpus)
+    if not forwarding:
+        return a, b
+    # A ring through each GPU's switches stays connected when any one of them fails.
+    gpu, leaf = graph.a[:split], graph.b[:split] - np.intp(graph.gpus)
+    following = np.arange(1, split + 1)
+    last = np.flatnonzero(np.append(gpu[1:] != gpu[:-1], True))
+    following[last] = np.append(0, last[:-1] + 1)
+    return np.concatenate((a, leaf)), np.concatenate((b, leaf[following]))
+
+
+def _network(graph: Graph, server_gpus: int, forwarding: bool) -> _Network:
+    split, (a, b) = gpu_rows(graph), _edges(graph, forwarding)
+    gpu, leaf = graph.a[:split].astype(np.intp), graph.b[:split] - np.intp(graph.gpus)
     pairs, _ = count_distinct(gpu // server_gpus * graph.switches + leaf)
     server = pairs // graph.switches
     return _Network(

@@ -9,6 +9,7 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.baselines import KnownWirings
+from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.reach import connectivity
@@ -38,11 +39,11 @@ class Evaluator:
     def __init__(self, campaign: Campaign, spread: Spread = map) -> None:
         self.campaign = campaign
         self._spread = spread
-        self._loads = Loads(campaign)
+        self._loads, self._catalogue = Loads(campaign), Catalogue(campaign)
 
     def prepare(self, design: Design) -> Candidate:
         """Build, check, key and price a design. Raises Unbuildable."""
-        return assemble(design, self.campaign)
+        return assemble(design, self.campaign, self._catalogue)
 
     def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None = None) -> Result:
         """The candidate's result, which depends on its key and the campaign alone.
