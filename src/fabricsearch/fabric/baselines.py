@@ -2,15 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import groupby
 from typing import NamedTuple
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
+from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.fabric.graph import Wiring, gpu_rows
+from fabricsearch.fabric.graph import Graph, Wiring, gpu_rows
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.textbook import FAMILIES, Build, textbook_builds
@@ -86,6 +88,7 @@ class KnownWirings:
     def __init__(self, campaign: Campaign) -> None:
         self._campaign = campaign
         self._unbuilt: dict[tuple[int, int], list[Build]] = defaultdict(list)
+        self._unkeyed: dict[tuple[int, ...], list[Build]] = defaultdict(list)
         self._families: dict[str, str] = {}
         gpus = campaign.cluster.gpus
         for build in textbook_builds(campaign):
@@ -95,10 +98,24 @@ class KnownWirings:
 
     def family_of(self, wiring: Wiring) -> str | None:
         """The first family that has this wiring among its builds."""
-        builds = self._unbuilt.pop((wiring.graph.switches, gpu_rows(wiring.graph)), [])
-        for baseline in _fitting(builds, self._campaign):
+        for build in self._unbuilt.pop((wiring.graph.switches, gpu_rows(wiring.graph)), []):
+            with suppress(Unbuildable):
+                graph = build_graph(build.genome, self._campaign.cluster.gpus)
+                self._unkeyed[_outline(graph)].append(build)
+        for baseline in _fitting(self._unkeyed.pop(_outline(wiring.graph), []), self._campaign):
             self._families.setdefault(baseline.candidate.wiring.key, baseline.family)
         return self._families.get(wiring.key)
+
+
+def _outline(graph: Graph) -> tuple[int, ...]:
+    """Equal for equal wirings, and much quicker to find than a key."""
+    return (
+        graph.switches,
+        gpu_rows(graph),
+        len(graph.a),
+        int(graph.links.sum()),
+        int(graph.gbps.sum()),
+    )
 
 
 def _fitting(builds: Iterable[Build], campaign: Campaign) -> Iterator[Baseline]:

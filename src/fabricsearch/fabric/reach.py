@@ -100,7 +100,8 @@ def gpus_cut_off(graph: Graph, server_gpus: int, forwarding: bool) -> Integers:
 
 def _serves_all(gpu: Integers, gpus: int, server_gpus: int) -> bool:
     """Whether every server has one of these GPUs, which are in order."""
-    return bool(np.diff(np.searchsorted(gpu, np.arange(0, gpus + 1, server_gpus, gpu.dtype))).all())
+    firsts = np.arange(0, gpus + 1, server_gpus, dtype=np.int32)
+    return bool(np.diff(np.searchsorted(gpu, firsts)).all())
 
 
 def _edges(graph: Graph, forwarding: bool) -> tuple[Integers, Integers]:

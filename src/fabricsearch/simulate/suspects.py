@@ -11,15 +11,14 @@ from math import inf
 import numpy as np
 
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.failures import few_unlike
 from fabricsearch.simulate.screen.jobs import ScreenedJob
-from fabricsearch.simulate.screen.leaves import Failure
+from fabricsearch.simulate.screen.leaves import NEAR, Failure, few_unlike
 from fabricsearch.simulate.screen.stage import Screen
 
 _CLOSE = 0.01
 """The screen's runner-up is always failed if its step time is within this share of the worst."""
-_NEAR, _MOST_NEAR, _NEAR_GPUS = 0.03, 8, 16_384
-"""Within this share, up to so many are, while that number times the GPUs is within the third."""
+_MOST_NEAR, _NEAR_GPUS = 8, 16_384
+"""Of those `NEAR` it, up to so many are, while that number times the GPUs is within the second."""
 _DIGITS = 9
 
 
@@ -36,7 +35,7 @@ def suspects(screen: Screen, job: ScreenedJob, failures: Sequence[Failure]) -> d
 def _close(screen: Screen, failures: Sequence[Failure]) -> list[int]:
     """The worst, the runner-up, the worst switch with no GPUs, and as many more as are cheap."""
     (graph, network, _), worst_s = screen.fabric, failures[0].step_s
-    near = [failure for failure in failures if failure.step_s >= worst_s * (1 - _NEAR)]
+    near = [failure for failure in failures if failure.step_s >= worst_s * (1 - NEAR)]
     distinct = sorted({round(f.step_s, _DIGITS): f for f in near[::-1]}.values(), reverse=True)
     close = [failure for failure in distinct[:2] if failure.step_s >= worst_s * (1 - _CLOSE)]
     close += [failure for failure in near if failure.node >= network.leaves][:1]

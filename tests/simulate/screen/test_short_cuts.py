@@ -4,7 +4,7 @@ import pytest
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.network import network_of_edges
-from fabricsearch.simulate.screen import held, outage
+from fabricsearch.simulate.screen import held, leaves, outage
 from fabricsearch.simulate.screen.failures import worst_failures
 from fabricsearch.simulate.screen.jobs import Load
 from fabricsearch.simulate.screen.stages import Stages
@@ -26,10 +26,10 @@ def opened(genome, routing="ecmp"):
     return screen, job.on(screen.pace)
 
 
-def leaf_paces(screen, job, leaves):
-    leaves = np.array(leaves, np.int32)
-    wanted = dict.fromkeys(job.loads, np.arange(len(leaves), dtype=np.int32))
-    return np.hstack(list(screen.paces_without(leaves, wanted).values()))
+def leaf_paces(screen, job, failed):
+    failed = np.array(failed, np.int32)
+    wanted = dict.fromkeys(job.loads, np.arange(len(failed), dtype=np.int32))
+    return np.hstack(list(screen.paces_without(failed, wanted).values()))
 
 
 @WIRINGS
@@ -39,6 +39,21 @@ def test_putting_lone_stages_off_finds_the_same_worst_failure_with_less_work(gen
     worst = worst_failures(lazy, [job])[0][0]
     assert worst.step_s == worst_failures(eager, [same_job], runners_up=True)[0][0].step_s
     assert sum(lazy.work_s.values()) < sum(eager.work_s.values())
+
+
+@WIRINGS
+@pytest.mark.parametrize("listed", [1, 2, 5])
+def test_no_runner_up_is_lost_by_putting_lone_stages_off(genome, listed, monkeypatch):
+    def runners_up():
+        screen, job = opened(genome)
+        [found] = worst_failures(screen, [job], runners_up=True)
+        near = [each for each in found if each.step_s >= found[0].step_s * (1 - leaves.NEAR)]
+        return leaves.few_unlike(found), near
+
+    monkeypatch.setattr(leaves, "_MOST_LISTED", listed)
+    lazy = runners_up()
+    monkeypatch.setattr(leaves, "_least_runner_up_s", lambda _: 0.0)
+    assert lazy == runners_up()
 
 
 @WIRINGS

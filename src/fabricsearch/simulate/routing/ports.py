@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.graph import Graph, gpu_rows
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
 from fabricsearch.simulate.workload.costs import Floats
@@ -30,15 +30,27 @@ class Ports(NamedTuple):
 
 def gpu_ports(graph: Graph, network: Network, gpus_per_server: int) -> Ports:
     """One port for each link of each GPU."""
-    row = np.arange(np.searchsorted(graph.a, graph.gpus))
-    row = np.repeat(row, graph.links[row])
-    gpu = graph.a[row]
-    counts = np.bincount(gpu, minlength=graph.gpus)
-    port = np.arange(len(row)) - (np.cumsum(counts) - counts)[gpu]
-    leaf = np.full((graph.gpus, max(1, counts.max())), NONE, np.int32)
-    gbps = np.zeros_like(leaf)
-    leaf[gpu, port], gbps[gpu, port] = network.node_of[graph.b[row]], graph.gbps[row]
+    rows = gpu_rows(graph)
+    leaf, gbps = _port_tables(graph.gpus, network.node_of, *(column[:rows] for column in graph[2:]))
     return Ports(gpus_per_server, bool(network.node_of[0] != NONE), leaf, gbps)
+
+
+@kernel
+def _port_tables(
+    gpus: int, node_of: Indices, gpu: Indices, switch: Indices, speed: Indices, links: Indices
+) -> tuple[Indices, Indices]:
+    most = count = 0
+    for row in range(len(gpu)):
+        count = links[row] + (count if row and gpu[row] == gpu[row - 1] else 0)
+        most = max(most, count)
+    leaf = np.full((gpus, max(1, most)), NONE, np.int32)
+    gbps = np.zeros_like(leaf)
+    for row in range(len(gpu)):
+        count = count if row and gpu[row] == gpu[row - 1] else 0
+        for port in range(count, count + links[row]):
+            leaf[gpu[row], port], gbps[gpu[row], port] = node_of[switch[row]], speed[row]
+        count += links[row]
+    return leaf, gbps
 
 
 def host_gbps(ports: Ports, cluster: Cluster) -> int:

@@ -127,19 +127,22 @@ def add_server_peaks(
     Where GPUs forward, any stage may be using a host link.
     """
     gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
+    speeds = ports.gbps.reshape(-1, gpus * count)
     for row in range(loads.used[0]):
-        server, sums = loads.items[row], loads.sums[row]
+        server, sums = at(loads.items[row]), loads.sums[row]
         for way in range(2):
-            port = host = scale_up = 0.0
-            for gpu in range(gpus):
+            port, host, scale_up, first = 0.0, 0.0, 0.0, way * gpus * (count + 2)
+            for slot in range(gpus * count):
+                load, gbps = sums[at(first + slot)], speeds[server, slot]
+                if load > port * gbps and gbps:
+                    port = load / gbps
+            for gpu in range(gpus if host_gbps < np.inf else 0):
                 total = 0.0
                 for i in range(count):
-                    load = sums[way * gpus * (count + 2) + gpu * count + i]
-                    gbps = ports.gbps[server * gpus + gpu, i]
-                    total += load
-                    if gbps and load > port * gbps:
-                        port = load / gbps
-                host, scale_up = max(host, total), max(scale_up, sums[gpus * (count + way) + gpu])
+                    total += sums[at(first + gpu * count + i)]
+                host = max(host, total)
+            for gpu in range(gpus):
+                scale_up = max(scale_up, sums[at(gpus * (count + way) + gpu)])
             raise_to(peaks, stages.masks[server, way], max(port, host / host_gbps))
             either_way = stages.masks[server, 0] | stages.masks[server, 1]
             raise_to(peaks, either_way, scale_up / scale_up_gbps)

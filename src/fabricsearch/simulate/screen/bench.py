@@ -42,6 +42,7 @@ class Scratch(NamedTuple):
     front: Front
     servers: Rows
     links: Rows
+    orbit_links: Rows
     no_links: Table
     no_outage: Outage
     many_kinds: int
@@ -73,6 +74,7 @@ def bench_of(
         front=empty_front(network),
         servers=no_rows(len(servers.class_of), plans.width),
         links=no_rows(edges, MOMENTS),
+        orbit_links=no_rows(edges, MOMENTS),
         no_links=blank_table(edges, MOMENTS),
         no_outage=no_outage(distance),
         many_kinds=_MANY_KINDS,

@@ -18,10 +18,9 @@ from fabricsearch.simulate.explanation import (
     WorkloadExplanation,
 )
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.failures import few_unlike
 from fabricsearch.simulate.screen.held import opened
 from fabricsearch.simulate.screen.jobs import ScreenedJob
-from fabricsearch.simulate.screen.leaves import Failure
+from fabricsearch.simulate.screen.leaves import Failure, few_unlike
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN
 from fabricsearch.simulate.screen.phase import Phase
 from fabricsearch.simulate.screen.stage import Screen

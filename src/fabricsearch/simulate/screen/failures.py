@@ -23,9 +23,6 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.symmetry import joined_in_cells, marked
 from fabricsearch.simulate.workload.costs import Floats
 
-_MOST_LISTED = 5
-_ALIKE = 1e-3
-"""Failures whose step times differ by less than this share are listed once."""
 _SLACK = 0.1
 """A switch with no GPUs is a runner-up if its delay is within this share of the worst leaf's."""
 _GROWTH_STEPS = 64
@@ -39,16 +36,17 @@ def worst_failures(
     spread: Spread = map,
     runners_up: bool = False,
 ) -> list[list[Failure]]:
-    """For each job, its worst failure, and with `runners_up` all that were simulated after it.
+    """For each job, its worst failure, and with `runners_up` some after it, in order.
 
-    No switch may cut GPUs off.
+    No leaf is missing from `few_unlike` of those, nor from those that are `NEAR` the worst. No
+    switch may cut GPUs off.
     """
     leaves, loads = screen.fabric.network.leaves, dict.fromkeys(k for j in jobs for k in j.loads)
     if not loads:
         return [[Failure(job.step_s(screen.pace), 0)] for job in jobs]
     orbits = {load: screen.symmetries.orbits(load.rotations) for load in loads}
     pacer = Pacer(warn, spread)
-    found = Leaves(screen, orbits, pacer).failures(jobs, every=runners_up)
+    found = Leaves(screen, orbits, pacer).failures(jobs, runners_up)
     if screen.fabric.graph.switches > leaves:
         uppers = _UpperSwitches(screen, orbits, pacer)
         limits_s = pacer.worst_s = [max(failures).step_s for failures in found]
@@ -60,15 +58,6 @@ def worst_failures(
             failures += uppers.simulated(job, limit_s, places)
     ranked = (sorted(failures, key=lambda each: (-each.step_s, each.node)) for failures in found)
     return [failures if runners_up else failures[:1] for failures in ranked]
-
-
-def few_unlike(failures: Sequence[Failure]) -> list[Failure]:
-    """The first few of `worst_failures` whose step times differ."""
-    unlike: list[Failure] = []
-    for failure in failures:
-        if not unlike or failure.step_s < unlike[-1].step_s * (1 - _ALIKE):
-            unlike.append(failure)
-    return unlike[:_MOST_LISTED]
 
 
 class _UpperSwitches:

@@ -13,7 +13,7 @@ from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.routing.network import Indices, Network
 from fabricsearch.simulate.screen.keys import join_orbits
 from fabricsearch.simulate.screen.links import edge_between
-from fabricsearch.simulate.screen.rows import Rows, at, no_rows, row_for
+from fabricsearch.simulate.screen.rows import Rows, at, clear, row_for
 
 
 class Folding(NamedTuple):
@@ -57,16 +57,15 @@ def _edge_images(network: Network, image: Indices) -> Indices:
 
 
 @kernel
-def orbit_means(folding: Folding, folded: Rows) -> Rows:
-    """For the lowest edge of each orbit, its share of the orbit's loads, and all their stages."""
-    means = no_rows(*folded.sums.shape)
+def orbit_means(folding: Folding, folded: Rows, means: Rows) -> None:
+    """Give the lowest edge of each orbit its share of the orbit's loads, and all their stages."""
+    clear(means)
     for row in range(folded.used[0]):
         orbit = at(folding.edge_orbit[at(folded.items[row])])
         mean, share = row_for(means, orbit), 1 / folding.edge_count[orbit]
         means.stages[mean] |= folded.stages[row]
         for column in range(means.sums.shape[1]):
             means.sums[mean, column] += folded.sums[row, column] * share
-    return means
 
 
 @kernel

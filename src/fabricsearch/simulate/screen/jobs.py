@@ -11,6 +11,7 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.held import Held
+from fabricsearch.simulate.screen.keys import number_keys, row_keys
 from fabricsearch.simulate.screen.loading import Sent, held_sent
 from fabricsearch.simulate.screen.pattern import Pattern, make_pattern
 from fabricsearch.simulate.screen.phase import Pace
@@ -24,6 +25,7 @@ from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
 
 _GIGABITS_PER_BYTE = 8e-9
+_MANY_CASES = 4
 
 
 class Load:
@@ -123,7 +125,11 @@ class ScreenedJob(NamedTuple):
 
     def steps_s(self, pace_of: Callable[[Load], Pace], cases: int) -> Floats:
         """The step's time in each case. It never falls when any part of a pace rises."""
-        return step_times_s(self.job, self.phase_times_s(pace_of, cases))
+        times_s = self.phase_times_s(pace_of, cases)
+        if cases < _MANY_CASES:
+            return step_times_s(self.job, times_s)
+        number, unlike = number_keys(row_keys(times_s.reshape(cases, -1).view(np.int32)))
+        return step_times_s(self.job, times_s.take(unlike, axis=0)).take(number)
 
     def step_s(self, pace_of: Callable[[Load], Pace]) -> float:
         """The step's time in one case."""

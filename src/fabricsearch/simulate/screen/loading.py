@@ -72,7 +72,7 @@ def route(
 ) -> tuple[Held[Routed], Floats, Indices]:
     """Route a pattern. Also returns its pace, and its needs as in `Plans`."""
     (core, scratch), (pattern, stages, flows) = lent(bench), lent(sent)
-    plans, front, servers, links, no_links, whole, many_kinds, _ = scratch
+    plans, front, servers, links, orbit_links, no_links, whole, many_kinds, _ = scratch
     clear(servers)
     clear(links)
     network, ports, distance = core.network, core.ports, whole.distance
@@ -87,7 +87,8 @@ def route(
     nowhere = int(np.int64(NONE))  # As a literal, it would compile `spread` again.
     spread(network, core.merged, distance, demand, 1.0, flows > 0, front, links, nowhere)
     if len(folding.edge_orbit):
-        links = orbit_means(folding, links)
+        orbit_means(folding, links, orbit_links)
+        links = orbit_links
         if ports.forwarding:
             unfold(folding, links)
         else:

@@ -8,26 +8,33 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
-from fabricsearch.simulate.screen.rows import more_rows
+from fabricsearch.simulate.screen.rows import at, more_rows
 
 _WORTH_KEEPING, _ROWS_KEPT, _ROWS_AT_ONCE = 1_000, 2_000_000, 2_000_000
 
 
 class Outage(NamedTuple):
-    """The failure of `node`. There is one table of distances, which trades cells with the rest."""
+    """The failure of `node`. There is one table of distances, which trades cells with the rest.
+
+    A leaf's distances are healthy until it is told, by `tell`.
+    """
 
     node: int
     distance: Distances
     changes: Indices
     """The node's rows of `Detours`."""
-    first: Indices
-    """By leaf: where its changes begin."""
+    span: Indices
+    """By leaf: where its changes begin and end."""
     to_node: Distances
     from_node: Distances
     stretched: Indices
-    """1 for each leaf that the failure takes farther from another live leaf."""
+    """The leaves that the failure takes farther from another live leaf."""
     farther: NDArray[np.int64]
-    """While the node is down, bit i of `[leaf, word]` says so of leaf 64 word + i."""
+    """Once a leaf is told, bit i of `[leaf, word]` says so of leaf 64 word + i."""
+    told: Indices
+    """How many leaves have been told, and then which."""
+    knows: NDArray[np.bool_]
+    """By leaf: whether it is one of them."""
 
 
 class Detours(NamedTuple):
@@ -237,47 +244,67 @@ def no_outage(distance: Distances) -> Outage:
         node=NONE,
         distance=distance,
         changes=np.zeros((0, 3), np.int32),
-        first=np.zeros(leaves + 1, np.int32),
+        span=np.zeros((leaves, 2), np.int32),
         to_node=np.full(leaves, UNREACHABLE, np.int16),
         from_node=np.full(nodes, UNREACHABLE, np.int16),
         stretched=np.zeros(leaves, np.int32),
         farther=np.zeros((leaves, (leaves + 63) // 64), np.int64),
+        told=np.zeros(leaves + 1, np.int32),
+        knows=np.zeros(leaves, np.bool_),
     )
 
 
 @inline_kernel
 def outage_of(failures: Detours, index: int, spare: Outage) -> Outage:
-    """One of the failures, in the tables of `spare`. Its node is up until it is toggled."""
-    _, distance, _, first, to_node, from_node, stretched, farther = spare
-    changes, row = failures.changes[failures.first[index] : failures.first[index + 1]], 0
-    for leaf in range(len(distance)):
-        stretched[leaf] = 0
+    """One of the failures, in the tables of `spare`, which are in use until it is ended."""
+    _, distance, _, span, to_node, from_node, stretched, farther, told, knows = spare
+    changes = failures.changes[failures.first[index] : failures.first[index + 1]]
+    row = count = 0
+    while row < len(changes):
+        leaf, nearest = changes[row, 0], len(distance)
+        span[leaf, 0] = row
         while row < len(changes) and changes[row, 0] == leaf:
-            stretched[leaf] |= changes[row, 1] < len(distance)
-            row += 1
-        first[leaf + 1] = row
-    node = failures.nodes[index] + 0
-    return Outage(node, distance, changes, first, to_node, from_node, stretched, farther)
+            nearest, row = min(nearest, changes[row, 1]), row + 1
+        span[leaf, 1], stretched[count] = row, leaf
+        count += nearest < len(distance)
+    node, stretched = failures.nodes[index] + 0, stretched[:count]
+    return Outage(
+        node, distance, changes, span, to_node, from_node, stretched, farther, told, knows
+    )
+
+
+@inner_kernel
+def tell(outage: Outage, leaf: int) -> None:
+    """Write the failure into one leaf's distances, unless it is there already."""
+    if not outage.knows[at(leaf)]:
+        outage.knows[at(leaf)], outage.told[0] = True, outage.told[0] + 1
+        outage.told[at(outage.told[0])] = leaf
+        toggle(outage, leaf)
+
+
+@inner_kernel
+def end_outage(outage: Outage) -> None:
+    """Leave the tables as they were."""
+    for index in range(outage.told[0]):
+        toggle(outage, outage.told[index + 1])
+        outage.knows[at(outage.told[index + 1])] = False
+    outage.told[0] = row = 0
+    while row < len(outage.changes):
+        leaf = at(outage.changes[row, 0])
+        row, outage.span[leaf, 0], outage.span[leaf, 1] = outage.span[leaf, 1], 0, 0
 
 
 @inner_kernel
 def toggle(outage: Outage, leaf: int) -> None:
     """Write the failure into one leaf's distances, or take it out again."""
-    node, distance, changes, first, to_node, from_node, _, farther = outage
+    node, distance, changes, span, to_node, from_node, _, farther, _, _ = outage
     if leaf == node:
         for other in range(len(from_node)):
             distance[leaf, other], from_node[other] = from_node[other], distance[leaf, other]
         return
     distance[leaf, node], to_node[leaf] = to_node[leaf], distance[leaf, node]
-    for row in range(first[leaf], first[leaf + 1]):
+    for row in range(span[leaf, 0], span[leaf, 1]):
         other = changes[row, 1]
         distance[leaf, other], changes[row, 2] = changes[row, 2], distance[leaf, other]
         if other < len(distance):
             farther[leaf, other >> 6] ^= 1 << (other & 63)
-
-
-@inner_kernel
-def toggle_all(outage: Outage) -> None:
-    """Take the node down, or bring it up again."""
-    for leaf in range(len(outage.distance)):
-        toggle(outage, leaf)

@@ -1,8 +1,10 @@
 """Fail switches in batches, with a warning after each of how much work the whole will be."""
 
 from collections.abc import Callable, Collection
+from itertools import pairwise, starmap
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.simulate.parts import Spread
 from fabricsearch.simulate.routing.network import Indices
@@ -40,18 +42,26 @@ class Pacer:
             load: np.empty((len(chosen), load.stages.lanes + 1)) for load, chosen in wanted.items()
         }
 
-        def places(batch: Indices) -> list[Indices]:
+        sizes = np.cumsum([0, *map(len, wanted.values())]).tolist()
+        spans, every = [*starmap(slice, pairwise(sizes))], np.concatenate([*wanted.values()])
+
+        def places(batch: Indices) -> tuple[Indices, NDArray[np.bool_]]:
             place = np.full(len(nodes), -1, np.int32)
             place[batch] = np.arange(len(batch))
-            return [place[chosen] for chosen in wanted.values()]
+            return (found := place.take(every)), found >= 0
 
         def fail(batch: Indices) -> list[Floats]:
-            now = {load: some[some >= 0] for load, some in zip(wanted, places(batch), strict=True)}
+            place, inside = places(batch)
+            now = {k: place[span][inside[span]] for k, span in zip(wanted, spans, strict=True)}
             return list(screen.paces_without(nodes[batch], now, put_off).values())
 
         def keep(batch: Indices, found: list[Floats]) -> None:
-            for load, some, rows in zip(wanted, places(batch), found, strict=True):
-                paces[load][some >= 0] = rows
+            if len(batch) == len(nodes):
+                paces.update(zip(wanted, found, strict=True))
+                return
+            _, inside = places(batch)
+            for load, span, rows in zip(wanted, spans, found, strict=True):
+                paces[load][inside[span]] = rows
 
         left = np.argsort(np.arange(len(nodes)) * _SHUFFLE % 1, kind="stable").astype(np.int32)
         each_s = self._first_guess_s(wanted, put_off) / len(nodes)

@@ -139,20 +139,22 @@ def _distances_key(servers: Servers, distance: Distances, source: int, target: i
 
 @kernel
 def disturbed_pairs(servers: Servers, pairs: Pairs, outage: Outage) -> tuple[Indices, Keys]:
-    """The pairs whose routes an outage may change, and keys that are equal if they change alike."""
+    """The pairs whose routes an outage may change, and keys that are equal if they change alike.
+
+    The leaves that it stretches must have been told of it.
+    """
     (classes, width), (first, members) = servers.leaves.shape, servers.on_leaf
     place, stretched = np.zeros(classes, np.int32), np.zeros(classes, np.int32)
-    for leaf in range(len(outage.stretched)):
-        if leaf == outage.node or outage.stretched[leaf]:
-            for index in range(first[leaf], first[leaf + 1]):
-                if leaf == outage.node:
-                    place[members[index] // width] = members[index] % width + 1
-                else:
-                    stretched[members[index] // width] = 1
+    if outage.node < len(outage.distance):
+        for index in range(first[outage.node], first[outage.node + 1]):
+            place[members[index] // width] = members[index] % width + 1
+    for leaf in outage.stretched:
+        for index in range(at(first[leaf]), at(first[leaf + 1])):
+            stretched[at(members[index]) // at(width)] = 1
     chosen, keys = np.empty(len(pairs.source), np.int32), np.empty(len(pairs.source), np.int64)
     count = 0
     for pair in range(len(pairs.source)):
-        source, target = pairs.source[pair], pairs.target[pair]
+        source, target = at(pairs.source[pair]), at(pairs.target[pair])
         lengths = 0
         if stretched[source] and stretched[target]:
             lengths = _stretch_key(servers, outage, source, target)
@@ -168,9 +170,9 @@ def _stretch_key(servers: Servers, outage: Outage, source: int, target: int) -> 
     """A key for how much farther apart two classes' live leaves are, and 0 if none is."""
     key = 0
     for i in range(servers.places[source]):
-        start = servers.leaves[source, i]
-        for j in range(servers.places[target] * outage.stretched[start]):
+        start = at(servers.leaves[source, i])
+        for j in range(servers.places[target] * outage.knows[start]):
             end = servers.leaves[target, j]
-            if outage.farther[start, end >> 6] >> (end & 63) & 1:
+            if outage.farther[start, at(end >> 6)] >> (end & 63) & 1:
                 key = plus(key, mix(i * servers.places[target] + j, outage.distance[start, end]))
     return key

@@ -16,7 +16,7 @@ from fabricsearch.simulate.screen.loading import Loaded, Sent, keep, route
 from fabricsearch.simulate.screen.outage import Detours
 from fabricsearch.simulate.screen.plans import LONGEST
 from fabricsearch.simulate.screen.rerouting import failed_paces
-from fabricsearch.simulate.screen.rows import no_rows
+from fabricsearch.simulate.screen.rows import clear
 from fabricsearch.simulate.workload.costs import Floats
 
 Pace = Floats
@@ -65,12 +65,10 @@ def _pooled(bench: Held[Bench], sent: Held[Sent], loaded: Held[Loaded]) -> float
         highest[0] = max(highest[0], peak)
     for kind in range(len(stages)):
         lane[kind] = stages[kind] != 0
-    tally, unchanged = (
-        Tally(highest, keys, lane, sums, kind_of),
-        no_rows(*scratch.no_links.sums[:0].shape),
-    )
+    clear(scratch.links)
+    tally, flows = Tally(highest, keys, lane, sums, kind_of), lent(sent).flows
     tally, _ = retallied(
-        tally, core.network, core.leaf_gbps, scratch.no_links, unchanged, lent(sent).flows
+        tally, core.network, core.leaf_gbps, scratch.no_links, scratch.links, flows
     )
     return float(expected_peaks(tally, len(highest), 1.0)[0])
 

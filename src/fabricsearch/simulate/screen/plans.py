@@ -11,10 +11,10 @@ from fabricsearch.simulate.routing.ports import (
     ServerPair,
     carriers,
     gpu_distances,
-    pair_ports,
 )
 from fabricsearch.simulate.screen.keys import Keys
-from fabricsearch.simulate.screen.outage import Outage, toggle
+from fabricsearch.simulate.screen.outage import Outage, tell, toggle
+from fabricsearch.simulate.screen.pairings import Pairings, no_pairings, paired
 from fabricsearch.simulate.screen.pairs import Pairs
 from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.rows import Rows, clear, no_rows, row_for
@@ -69,6 +69,7 @@ class Plans(NamedTuple):
     """By entry: the sum of the flows' sizes, and for a term that of their squares."""
     draft: Rows
     """The plan being made. Its items are the source's columns, the target's, and the terms."""
+    pairings: Pairings
 
 
 class _Flows(NamedTuple):
@@ -108,6 +109,7 @@ def no_plans(ports: Ports, servers: Servers) -> Plans:
         item=np.empty(_ENTRIES + 2 * items, np.int32),
         sizes=np.empty((_ENTRIES + 2 * items, 2)),
         draft=no_rows(items, 2),
+        pairings=no_pairings(ports),
     )
 
 
@@ -127,6 +129,9 @@ def make_plan(wired: Wired, outage: Outage, pair: int, key: int, plans: Plans) -
         plans.used[0] = plans.used[1] = 0
         plans.key.fill(0)
     work, healthy = 0, wired.pairs.signature[pair]
+    source = wired.pairs.source[pair]
+    for place in range(wired.servers.places[source] * (outage.node != NONE)):
+        tell(outage, wired.servers.leaves[source, place])
     for failed in range(2 if outage.node != NONE else 1):
         slot = slot_of(plans, key if failed else healthy)
         if not plans.key[slot]:
@@ -206,7 +211,7 @@ def _route(wired: Wired, distance: Distances, exchange: int, plans: Plans, slot:
             if flows.of_kinds[one, other, 0]:
                 out = source * ports.gpus_per_server + pair.example[0, one]
                 into = target * ports.gpus_per_server + pair.example[1, other]
-                gbps = pair_ports(ports, distance, out, into, NONE, shares)
+                gbps = paired(ports, distance, out, into, plans.pairings, shares)
                 pairing = _Pairing(out, into, one, other, gbps, shares)
                 _add_terms(wired, distance, pairing, flows, plans, needs)
                 work += _ROUTE_WORK * count * count

@@ -20,7 +20,7 @@ from fabricsearch.simulate.screen.forwarding import join_forwarded
 from fabricsearch.simulate.screen.held import Held, lent
 from fabricsearch.simulate.screen.links import spread
 from fabricsearch.simulate.screen.loading import Flags, Loaded, Sent
-from fabricsearch.simulate.screen.outage import Detours, Outage, outage_of, toggle_all
+from fabricsearch.simulate.screen.outage import Detours, Outage, end_outage, outage_of, tell
 from fabricsearch.simulate.screen.pairs import disturbed_pairs
 from fabricsearch.simulate.screen.plans import LONGEST, Wired
 from fabricsearch.simulate.screen.rows import add_table, clear
@@ -83,18 +83,23 @@ def _fail(
     pace: Floats,
 ) -> int:
     """Raise the parts of a healthy pace that an outage raises. Returns the work."""
-    plans, front, servers, links, _, _, many_kinds, _ = scratch
+    plans, front, servers, links, _, _, _, many_kinds, _ = scratch
     network, before = core.network, healthy.routed.tally
     clear(servers)
     clear(links)
     lifted = _lift_demand(core, healthy.routed.demand, outage, flows > 0, scratch)
-    toggle_all(outage)
+    if outage.node < network.leaves:
+        tell(outage, outage.node)
+    for leaf in outage.stretched:
+        tell(outage, leaf)
     pairs, keys = disturbed_pairs(wired.servers, wired.pairs, outage)
     change, needs = access_loads(wired, plans, pairs, keys, outage, servers, many_kinds)
     moved = _put_back(lifted, change)
+    for row in range(len(moved.rows)):
+        tell(outage, unpacked(moved, row)[2])
     nowhere = int(np.int64(NONE))  # As a literal, it would compile `spread` again.
     spread(network, core.merged, outage.distance, moved, 1.0, flows > 0, front, links, nowhere)
-    toggle_all(outage)
+    end_outage(outage)
     if wired.ports.forwarding:
         join_forwarded(network, wired.ports, wired.stages, servers, links)
     tally, stages = retallied(before, network, core.leaf_gbps, healthy.links, links, flows)
@@ -122,7 +127,7 @@ def _lift_demand(
     network, merged, front, links = core.network, core.merged, scratch.front, scratch.links
     distance, node, rows = outage.distance, outage.node, np.empty((2, len(demand.rows)), np.int64)
     away = distance[node] if node < len(distance) else distance[:, node].copy()
-    passers, count = _crossing(demand, away, outage.first, rows[0], rows[1])
+    passers, count = _crossing(demand, away, outage.span, rows[0], rows[1])
     if passers:
         passing = with_rows(demand, rows[0, :passers])
         spread(network, merged, distance, passing, 1.0, hashed, front, links, node)
@@ -147,7 +152,7 @@ def _put_back(lifted: Demand, change: Demand) -> Demand:
 
 @inner_kernel
 def _crossing(
-    demand: Demand, away: Distances, first_change: Indices, passing: Words, lifted: Words
+    demand: Demand, away: Distances, changed: Indices, passing: Words, lifted: Words
 ) -> tuple[int, int]:
     """Sort and count the rows that meet a node, given its distances.
 
@@ -157,7 +162,7 @@ def _crossing(
     for row in range(len(demand.rows)):
         kind, start, end = unpacked(demand, row)
         if away[start] + away[end] == demand.length[kind]:
-            if away[start] and away[end] and first_change[end] == first_change[end + 1]:
+            if away[start] and away[end] and not changed[end, 1]:
                 passing[passers], passers = demand.rows[row], passers + 1
             else:
                 lifted[count], count = demand.rows[row], count + 1

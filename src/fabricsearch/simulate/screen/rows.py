@@ -14,7 +14,7 @@ _MANY_ROWS = 1 << 18
 
 
 class Rows(NamedTuple):
-    """`sums[i]` belongs to `items[i]`, for i below `used[0]`."""
+    """`sums[i]` belongs to `items[i]`, for i below `used[0]`. Later rows are zeros."""
 
     used: NDArray[np.int64]
     """The rows in use, and the work spent on them, in units of about a nanosecond."""
@@ -85,11 +85,10 @@ def blank_table(items: int, width: int) -> Table:
     return Table(np.zeros(items, np.int32), np.zeros(1, np.int32), np.zeros((1, width)))
 
 
-@kernel
 def no_rows(items: int, width: int) -> Rows:
     """An empty table."""
     used, row_of = np.zeros(2, np.int64), np.zeros(items, np.int32)
-    columns = np.empty(items, np.int32), np.empty(items, np.int32), np.empty((items, width))
+    columns = np.empty(items, np.int32), np.zeros(items, np.int32), np.zeros((items, width))
     return Rows(used, row_of, *columns)
 
 
@@ -115,9 +114,6 @@ def row_for(rows: Rows, item: int) -> int:
     if row < 0:
         row = rows.used[0]
         rows.items[at(row)], rows.row_of[at(item)], rows.used[0] = item, row + 1, row + 1
-        rows.stages[at(row)] = 0
-        for column in range(rows.sums.shape[1]):
-            rows.sums[at(row), column] = 0.0
     return at(row)
 
 
@@ -125,7 +121,10 @@ def row_for(rows: Rows, item: int) -> int:
 def clear(rows: Rows) -> None:
     """Empty the table."""
     for row in range(rows.used[0]):
-        rows.row_of[at(rows.items[row])] = 0
+        rows.row_of[at(rows.items[row])] = rows.stages[row] = 0
+    sums = rows.sums.reshape(-1)
+    for cell in range(rows.used[0] * rows.sums.shape[1]):
+        sums[cell] = 0.0
     rows.used[0] = rows.used[1] = 0
 
 

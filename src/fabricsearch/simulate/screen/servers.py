@@ -7,7 +7,7 @@ import numpy as np
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.routing.network import NONE, Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
-from fabricsearch.simulate.screen.keys import Keys, number_keys, row_keys
+from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, plus, row_keys
 
 
 class Servers(NamedTuple):
@@ -33,7 +33,7 @@ def server_classes(ports: Ports, leaves: int) -> Servers:
     """Sort the servers into classes."""
     servers = len(ports.leaf) // ports.gpus_per_server
     leaf, gbps = ports.leaf.reshape(servers, -1), ports.gbps.reshape(servers, -1)
-    class_of, example = number_keys(row_keys(np.hstack([leaf, gbps])))
+    class_of, example = number_keys(_server_keys(leaf, gbps))
     count, listed, place = _list_leaves(leaf[example], leaves)
     listed = np.ascontiguousarray(listed[:, : count.max()])
     in_use = np.arange(listed.shape[1]) < count[:, None]
@@ -41,6 +41,20 @@ def server_classes(ports: Ports, leaves: int) -> Servers:
     shape = row_keys(np.hstack([place, gbps[example]]))
     tokens = row_keys(np.arange(2 * listed.shape[1], dtype=np.int32).reshape(-1, 1)) | 1
     return Servers(class_of, count, listed, place, shape, on_leaf, tokens)
+
+
+@kernel
+def _server_keys(leaf: Indices, gbps: Indices) -> Keys:
+    """A sum, unlike `row_keys`, need not wait for each port in turn."""
+    keys = np.empty(len(leaf), np.int64)
+    for server in range(len(leaf)):
+        key = 0
+        for port in range(leaf.shape[1]):
+            key = plus(
+                key, mix(port + 1, int(np.int64(leaf[server, port])) << 32 | gbps[server, port])
+            )
+        keys[server] = key
+    return keys
 
 
 @kernel

@@ -16,6 +16,7 @@ from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.keys import Keys, join_orbits, mix, number_keys, plus, row_keys
 from fabricsearch.simulate.screen.merging import Merged, link_keys, refined
 from fabricsearch.simulate.screen.pattern import Pattern
+from fabricsearch.simulate.screen.rows import at
 from fabricsearch.simulate.screen.stages import Stages
 
 _MAX_GUESSES = 64
@@ -185,16 +186,19 @@ def _pattern_key(pattern: Pattern, gpus_per_server: int, rotation: Rotation) -> 
 @kernel
 def _leaf_colours(ports: Ports, rotation: Rotation, blank: Keys) -> Keys:
     """Add to each leaf's colour a key for its GPUs, after a rotation, and their links' speeds."""
-    colours, gpus = blank.copy(), ports.gpus_per_server
-    for server in range(len(ports.leaf) // gpus):
+    colours, gpus, count = blank.copy(), ports.gpus_per_server, ports.leaf.shape[1]
+    leaves, speeds = ports.leaf.reshape(-1, gpus * count), ports.gbps.reshape(-1, gpus * count)
+    turned, links = np.empty(gpus * count, np.int64), np.empty(gpus * count, np.int64)
+    for slot in range(len(turned)):
+        turned[slot] = (slot // count + rotation.turn) % gpus
+    for server in range(len(leaves)):
         moved = _rotated(server, rotation.block, rotation.step) * gpus
-        for gpu in range(gpus):
-            turned = moved + gpu + rotation.turn - gpus * (gpu + rotation.turn >= gpus)
-            for port in range(ports.leaf.shape[1]):
-                leaf = ports.leaf[server * gpus + gpu, port]
-                if leaf != NONE:
-                    link = mix(turned, ports.gbps[server * gpus + gpu, port])
-                    colours[leaf] = plus(colours[leaf], link)
+        for slot in range(len(links)):
+            links[slot] = mix(moved + turned[slot], speeds[server, slot])
+        for slot in range(len(links)):
+            if leaves[server, slot] != NONE:
+                leaf = at(leaves[server, slot])
+                colours[leaf] = plus(colours[leaf], links[slot])
     return colours
 
 

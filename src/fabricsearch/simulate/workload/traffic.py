@@ -155,11 +155,12 @@ def _exchanges(rings: Gpus, algorithm: str) -> list[_Exchange]:
 def bytes_within_servers(traffic: Traffic, stages: int, gpus_per_server: int) -> Floats:
     """For each stage, the most that one GPU sends to others of its own server."""
     most = np.zeros(stages)
-    if traffic.senders.shape[1] == 1:
-        peers = (traffic.senders // gpus_per_server == traffic.receivers // gpus_per_server).ravel()
-        np.maximum.at(most, traffic.stage, peers * traffic.message_bytes)
+    servers = traffic.senders // gpus_per_server
+    if servers.shape[1] == 1:
+        peers = (servers == traffic.receivers // gpus_per_server).ravel()
     else:
-        for group, stage, size_bytes in zip(traffic.senders, *traffic[2:], strict=True):
-            members = np.unique(group // gpus_per_server, return_counts=True)[1].max()
-            most[stage] = max(most[stage], (members - 1) * size_bytes)
+        member = np.arange(servers.shape[1])
+        begins = np.diff(np.sort(servers, axis=1), prepend=-1) != 0
+        peers = (member - np.maximum.accumulate(member * begins, axis=1)).max(axis=1)
+    np.maximum.at(most, traffic.stage, peers * traffic.message_bytes)
     return most
