@@ -129,11 +129,14 @@ def test_stand_in_flows_keep_the_mean_and_the_spread(monkeypatch):
     assert thinned_s.std() == pytest.approx(exact_s.std(), rel=0.25)
 
 
-def test_flows_routed_again_to_save_memory_give_the_same_bits(monkeypatch):
-    kept_s = all_to_all("dragonfly").fine_s()
-    monkeypatch.setattr(loads_module, "_KEPT_BUNDLES", 0)
+@pytest.mark.parametrize("seed", range(12))
+def test_the_ways_of_saving_memory_give_the_same_bits(seed, monkeypatch):
+    usual = random_case(seed)[1]
+    usual_s, bundles = usual.fine_s(), sum(usual.routed.bundles)
+    monkeypatch.setattr(loads_module, "_KEPT_BUNDLES", bundles * (seed % 3) // 3)
+    monkeypatch.setattr(loads_module, "_BATCH_BUNDLES", bundles // 5)
     monkeypatch.setattr(fixed, "_PLAIN_USES", 0)
-    assert all_to_all("dragonfly").fine_s() == kept_s
+    assert random_case(seed)[1].fine_s() == usual_s
 
 
 @pytest.mark.skipif(not shutil.which("g++"), reason="the ns-3 driver needs g++")

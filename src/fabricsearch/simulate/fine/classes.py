@@ -92,11 +92,7 @@ def _map(routed: RoutedJob, spots: HotSpots) -> Map:
 
 @kernel
 def _classes(
-    messages: Messages,
-    where: Map,
-    hashing: Hashing,
-    appetite: Floats,
-    most: int,
+    messages: Messages, where: Map, hashing: Hashing, appetite: Floats, most: int
 ) -> tuple[Indices, Indices, Floats, Indices, bool]:
     """One transfer's uses, each class's longest path, and whether they are within `most` uses."""
     classes, count = sort_flows(messages, where, hashing, most)

@@ -25,7 +25,7 @@ from fabricsearch.simulate.workload.traffic import Gpus
 
 OWN_STEPS = 8
 """A leg's first steps are in its GPUs: a scale-up hop at each end, two host links and two ports."""
-_REMEMBERED_ROUTES = 1 << 15
+_REMEMBERED_ROUTES = 1 << 13
 
 
 class Messages(NamedTuple):
@@ -66,7 +66,7 @@ class Routes(NamedTuple):
 
 
 def no_routes(servers: Servers) -> Routes:
-    """For servers that keep their `turn`."""
+    """An empty memory, for one fabric and one routing."""
     gpus, width = servers.ports.leaf.shape
     return Routes(
         np.zeros(_REMEMBERED_ROUTES, np.int64),
@@ -80,7 +80,7 @@ def no_routes(servers: Servers) -> Routes:
 
 @inner_kernel
 def messages_a_sender(messages: Messages) -> int:
-    """How many each sends."""
+    """Counting only those that the stride picks."""
     return max(0, messages.senders.shape[1] - 2) // messages.stride + 1
 
 
@@ -110,10 +110,8 @@ def spell_legs(
             return count
         source, target = sender // size, receiver // size
         if measured != (source, target):
-            measured, pair = (
-                (source, target),
-                gpu_distances(servers.ports, distance, source, target),
-            )
+            measured = source, target
+            pair = gpu_distances(servers.ports, distance, source, target)
         gpus = sender - source * size, receiver - target * size
         relays = route_message(servers, distance, pair, measured, gpus, shares)
         key = plus(routes.signed[target, 1], gpus[0] * size + gpus[1])

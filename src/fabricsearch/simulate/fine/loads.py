@@ -33,6 +33,7 @@ HASHED_FLOWS_PER_PORT = 256
 """Beyond this many flows from a port in one transfer, fewer flows stand in for them."""
 _KEPT_BUNDLES = 4_000_000
 _BATCH_BUNDLES = 200_000
+"""One call hashes a batch. Its bundles are copied, so a large one would be held twice over."""
 _SCANNED_AT_ONCE = 16
 
 
@@ -92,6 +93,7 @@ class RoutedJob:
         self._sender_bytes = np.array([b.message_bytes * b.messages_per_sender for b in transfers])
         self._message_bytes = np.array([blocks.message_bytes for blocks in transfers])
         self._batches: list[_Batch] = []
+        self._batched = 0
         self.hashed_flows = 0
         """Flows that a seed must hash. With none, every seed gives the same loads."""
         self.servers = fabric.ends.servers(routing == "ecmp")
@@ -105,7 +107,7 @@ class RoutedJob:
         self.scanned_resources = len(transfers) * fabric.varying
         fixed = FixedLoads(fabric.bytes_per_s, fabric.links, len(self.servers.leaf))
         waiting: list[Bundles] = []
-        for index, blocks in enumerate(transfers):
+        for blocks in transfers:
             routed = fabric.ends.route(blocks, routing == "ecmp")
             hashed, sprayed = self._split(routed, routing)
             on_links = np.zeros(fabric.links if len(sprayed.flows) else 0)
@@ -119,9 +121,9 @@ class RoutedJob:
             fabric.bundles += len(hashed.flows)
             if fabric.bundles <= _KEPT_BUNDLES:
                 waiting.append(hashed)
-            if sum(self.bundles[self._kept :]) > _BATCH_BUNDLES or index + 1 == len(transfers):
-                self._batches += [_batch(self._kept, waiting)] if waiting else []
-                waiting = []
+                if sum(self.bundles[self._batched :]) > _BATCH_BUNDLES:
+                    self._keep(waiting)
+        self._keep(waiting)
         self._latency_s = np.array(self.longest) * fabric.hop_latency_s
         self._varying = fabric.varying if self.hashed_flows or len(fabric.forwarded) else 0
         self._fixed = fixed.merged(self._varying)
@@ -133,15 +135,17 @@ class RoutedJob:
         fabric, fixed, transfers = self.fabric, self._fixed, len(self.transfers)
         most = len(fixed.messages.resource) + transfers * self._varying + _SCANNED_AT_ONCE
         busy_s = Uses(np.zeros(transfers + 1, np.int32), np.empty(most, np.int32), np.empty(most))
-        for batch in chain(self._batches, map(self._routed_again, range(self._kept, transfers))):
-            on_fabric = fabric.paths, fabric.forwarded, self._varying
+        on_fabric = fabric.paths, fabric.forwarded, self._varying
+        for batch in chain(self._batches, map(self._routed_again, range(self._batched, transfers))):
             _load(*on_fabric, batch, seed, fixed, self._message_bytes, busy_s)
         return Loads(busy_s, len(fixed.bytes_per_s), self._sender_bytes, self._latency_s)
 
-    @property
-    def _kept(self) -> int:
-        """How many transfers have their bundles in a batch."""
-        return self._batches[-1].start + len(self._batches[-1].first) - 1 if self._batches else 0
+    def _keep(self, waiting: list[Bundles]) -> None:
+        """Move the next transfers' bundles to a batch."""
+        if waiting:
+            self._batches.append(_batch(self._batched, waiting))
+            self._batched += len(waiting)
+            waiting.clear()
 
     def _routed_again(self, index: int) -> _Batch:
         routed = self.fabric.ends.route(self.transfers[index], True)
