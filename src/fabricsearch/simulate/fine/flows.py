@@ -31,7 +31,8 @@ from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.keys import Keys, empty_table
 from fabricsearch.simulate.workload.costs import Floats
 
-_LEGS_AT_ONCE = 336
+_LEGS_AT_ONCE = 2064
+"""No power of two, or the rows of a table would compete for the same places in the cache."""
 _ODD = 0x5851F42D4C957F2D
 
 
