@@ -4,9 +4,10 @@ import pytest
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.seeds import RATIOS, TARGET_ERROR, Run, Samples
-from fabricsearch.simulate.fine.stage import FineStage
+from fabricsearch.simulate.fine.stage import FineStage, PlannedJob
 from validation.fine.cases import network_and_ports, small_campaign, textbook
 from validation.fine.failures import overstated_resilience
+from validation.fine.short_cuts import random_case
 
 DENSE = {"layers": 16, "hidden": 4096, "seq_len": 4096}
 PIPELINED = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 128}
@@ -115,3 +116,10 @@ def test_the_luck_of_the_replays_is_part_of_the_error():
     assert run.variance(RATIOS) == pytest.approx(0.01**2, rel=0.01)
     run.samples = paced, Samples([0.99, 1.01] * 256, 1)
     assert run.variance(RATIOS) == pytest.approx(0.01**2 / 511)
+
+
+def test_a_workload_has_the_same_plans_in_every_placement():
+    for seed in range(20):
+        case = random_case(seed)[1]
+        packed, scattered = (PlannedJob(case.workload, case.campaign.cluster, s) for s in (None, 1))
+        np.testing.assert_equal(packed.lengths, scattered.lengths)

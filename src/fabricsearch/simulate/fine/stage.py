@@ -10,7 +10,7 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.fine.blocks import Blocks, server_blocks
-from fabricsearch.simulate.fine.lengths import step_lengths
+from fabricsearch.simulate.fine.lengths import Lengths, step_lengths
 from fabricsearch.simulate.fine.loads import RoutedFabric, RoutedJob
 from fabricsearch.simulate.fine.plan import transfers
 from fabricsearch.simulate.fine.seeds import (
@@ -45,10 +45,17 @@ class FineTimes(NamedTuple):
 class PlannedJob:
     """A placed workload as the fine stage needs it, whatever the wiring."""
 
-    def __init__(self, workload: Workload, cluster: Cluster, shuffle: int | None = None) -> None:
+    def __init__(
+        self,
+        workload: Workload,
+        cluster: Cluster,
+        shuffle: int | None = None,
+        lengths: Lengths | None = None,
+    ) -> None:
+        """`lengths` may come from another placement, since they are the same for all."""
         job = place_job(workload, cluster, shuffle)
         self.flows_per_pair = workload.flows_per_pair
-        self.lengths = step_lengths(job, cluster)
+        self.lengths = lengths or step_lengths(job, cluster)
         self.transfers: list[Blocks] = [
             server_blocks(traffic, cluster.gpus_per_server) for traffic in transfers(job)
         ]
@@ -61,9 +68,11 @@ class FineStage:
         self._campaign, self._spread = campaign, spread
         cluster, workloads = campaign.cluster, campaign.workloads
         share, total = cluster.scattered_share, math.fsum(w.weight for w in workloads)
-        placements = [(None, 1 - share), (shuffle, share)][: 2 if share else 1]
-        self._jobs = [PlannedJob(w, cluster, placed) for placed, _ in placements for w in workloads]
-        self._weights = [part * w.weight / total for _, part in placements for w in workloads]
+        packed = [PlannedJob(w, cluster) for w in workloads]
+        scattered = zip(workloads, packed, strict=True) if share else ()
+        self._jobs = packed + [PlannedJob(w, cluster, shuffle, job.lengths) for w, job in scattered]
+        parts = [1 - share, share][: 2 if share else 1]
+        self._weights = [part * w.weight / total for part in parts for w in workloads]
 
     def times(
         self, network: Network, ports: Ports, key: str, failures: Sequence[Mapping[int, float]]
