@@ -11,7 +11,7 @@ The fine stage's flow-by-flow replay was about to have the same loop.
 
 | | That phase | All six |
 | --- | --- | --- |
-| Solve afresh (`maxmin.py`) | 1,698 ms | 1,943 ms |
+| Solve afresh | 1,698 ms | 1,943 ms |
 | Mend from the lowest level up (`shares.py`), with one pass over the running flows at each completion | 40 ms | 77 ms |
 | The same, with a list of changed flows and a heap of finishing times | 14 ms | 35 ms |
 
@@ -26,8 +26,8 @@ progressive filling. That has to visit every resource of every such variable. Gi
 new level at once is simpler, and only a resource that this overloads needs a look.
 
 In the replay it gave the same times to seven digits, 3 to 7 times faster on six of nine cases, and
-1.2 to 2.7 times on the rest. `maxmin.py` stays: it paces a few dozen weighted transfers over changing
-resources, and is the plain twin in the tests.
+1.2 to 2.7 times on the rest. The fresh solver went on pacing until [pacing got its own](event-loops.md).
+It is now the plain twin, `validation/fine/max_min.py`.
 
 ## Where mending lost
 
