@@ -39,4 +39,4 @@ clean:
 .venv/installed .venv/installed-dev: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable '.$(EXTRAS)'
-	touch .venv/installed $@
+	touch $(sort .venv/installed $@)

@@ -68,6 +68,11 @@ def test_examples_fit_the_schema_and_survive_storage(path):
     assert parse_campaign(stored.encode()).model_dump_json() == stored
 
 
+def test_a_name_may_have_the_escapes_that_json_writes():
+    name = "Zoë \N{ROCKET}"
+    assert parse_campaign(edited(("small", json.dumps(name)))).name == name
+
+
 def test_the_starter_shows_the_true_defaults():
     text = starter_campaign()
     uncommented = re.sub(r"(?m)^( +)# (\w+: )", r"\1\2", text)

@@ -31,6 +31,12 @@ def test_the_schema_is_json(command):
     assert "hardware" in command("schema").json["required"]
 
 
+def test_extending_a_folder_points_to_run(tmp_path, command):
+    outcome = command("extend", tmp_path)
+    assert outcome.status == 2
+    assert "more --evaluations" in outcome.err
+
+
 def test_a_mistake_is_plain_text_on_standard_error(tmp_path, command):
     file = write_campaign(tmp_path / "c.yaml", small(**{"\x1b[2J[bold]": 1}))
     outcome = command("check", file, "--json")

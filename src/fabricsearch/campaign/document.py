@@ -71,7 +71,7 @@ class Document:
             for index, item in enumerate(node.value):
                 self._lines[*path, index] = item.start_mark.line + 1
             return [self._value(item, (*path, i), depth + 1) for i, item in enumerate(node.value)]
-        return None if node.tag == _NULL else node.value.strip()
+        return None if node.tag == _NULL else _with_pairs_joined(node.value.strip())
 
     def _mapping(self, node: MappingNode, path: FieldPath, depth: int) -> dict[str, object]:
         values: dict[str, object] = {}
@@ -92,6 +92,11 @@ class Document:
             own_lines[name] = self._lines[*path, name] = line
             values[name] = self._value(value, (*path, name), depth + 1)
         return values
+
+
+def _with_pairs_joined(text: str) -> str:
+    """JSON escapes an emoji as two UTF-16 halves, which a YAML parser leaves apart."""
+    return text.encode("utf-16", "surrogatepass").decode("utf-16", "surrogatepass")
 
 
 def _key_name(key: Node) -> str:

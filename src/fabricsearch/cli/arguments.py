@@ -46,6 +46,11 @@ def remote(campaign_id: str) -> "Remote":
     """A campaign on the service that the environment names."""
     from fabricsearch.cli.client.remote import Client
 
+    if Path(campaign_id).is_dir() and not _may_be_id(campaign_id):
+        raise InputError(
+            f"{campaign_id} is a folder, and this command needs a campaign on a service."
+            " To search on in a run's folder, repeat its `run` with more --evaluations."
+        )
     return Client().campaign(campaign_id)
 
 
