@@ -42,3 +42,20 @@ Counting processor time by test showed that the dearest, at 119 of 946 core-seco
 installs the wheel elsewhere: numba names its cache folder after the source's path, so each virtual
 environment compiled everything again. Our folder is already named by a digest of all the source that
 a kernel can reach, so the path added nothing. A locator of our own now leaves it out.
+
+## Types from elsewhere
+
+The digest covers the source that a kernel imports, and that was enough until a kernel took any type at
+all (`held.opened`). Its folder was then the same in every release, while numba's index in it pickles
+each argument's class. Two checkouts that shared a cache showed it: one had moved a class, and the other
+died with `ModuleNotFoundError`. A small trial showed worse. With two fields of one type swapped, numba
+found the old code, and silently read the wrong field.
+
+| Option | Why not |
+| --- | --- |
+| One digest of the whole package | Any edit would compile everything again, for two core-minutes |
+| Take an unreadable index for an empty one | It mends the crash, but not the wrong field |
+| Forbid such kernels | Nothing would enforce it |
+
+Each index is now also named by the source of the modules that the pickled argument types name. That
+adds 30 ms to loading all the kernels.

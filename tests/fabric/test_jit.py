@@ -22,21 +22,46 @@ def caller():
     return callee()
 """
 RUN = "from fabricsearch.fabric.caller import caller as c; print(c(), len(c.stats.cache_hits))"
+READER = """
+from fabricsearch.fabric.jit import kernel
+@kernel
+def left(pair):
+    return pair.left
+"""
+PAIR = "from collections import namedtuple; Pair = namedtuple('Pair', {fields!r})"
+READ = """
+from fabricsearch.fabric.{module} import Pair
+from fabricsearch.fabric.reader import left
+print(left(Pair(left=1, right=2)), len(left.stats.cache_hits))
+"""
 
 
-def answer_and_cache_hits(site, cache, answer):
+def answer_and_cache_hits(site, script, **modules):
     package = site / "fabricsearch/fabric"
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
     shutil.copy(Path(jit.__file__), package)
-    (package / "callee.py").write_text(CALLEE.format(answer=answer))
-    (package / "caller.py").write_text(CALLER)
+    for name, source in modules.items():
+        (package / f"{name}.py").write_text(source)
+    cache = site.parent / "cache"
     environment = os.environ | {"PYTHONPATH": str(site), "FABRICSEARCH_CACHE": str(cache)}
-    return subprocess.check_output([sys.executable, "-c", RUN], env=environment, text=True).split()
+    command = [sys.executable, "-c", script]
+    return subprocess.check_output(command, env=environment, text=True).split()
 
 
 def test_installs_share_kernels_unless_a_callee_differs(tmp_path):
-    cache = tmp_path / "cache"
-    assert answer_and_cache_hits(tmp_path / "first", cache, 7) == ["7", "0"]
-    assert answer_and_cache_hits(tmp_path / "second", cache, 7) == ["7", "1"]
-    assert answer_and_cache_hits(tmp_path / "changed", cache, 8) == ["8", "0"]
+    for site, answer, hits in [("first", "7", "0"), ("second", "7", "1"), ("changed", "8", "0")]:
+        modules = {"callee": CALLEE.format(answer=answer), "caller": CALLER}
+        assert answer_and_cache_hits(tmp_path / site, RUN, **modules) == [answer, hits]
+
+
+def test_a_release_may_change_or_move_a_type_that_a_kernel_does_not_import(tmp_path):
+    for site, module, fields, hits in [
+        ("first", "pairs", "left right", "0"),
+        ("second", "pairs", "left right", "1"),
+        ("reordered", "pairs", "right left", "0"),
+        ("moved", "couples", "left right", "0"),
+    ]:
+        modules = {"reader": READER, module: PAIR.format(fields=fields)}
+        script = READ.format(module=module)
+        assert answer_and_cache_hits(tmp_path / site, script, **modules) == ["1", hits]

@@ -5,12 +5,13 @@ import hashlib
 import os
 import re
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.core.caching import UserProvidedCacheLocator
+from numba.core import serialize
+from numba.core.caching import FunctionCache, IndexDataCacheFile, UserProvidedCacheLocator
 from platformdirs import user_cache_path
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -18,6 +19,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 _SAVE_WAIT_S = 30
 _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
+_MODULE = re.compile(rb"fabricsearch[\w.]*")
 
 
 def cache_root() -> Path:
@@ -52,41 +54,60 @@ class _Anywhere(UserProvidedCacheLocator):  # type: ignore[misc]
         return "kernels"
 
 
+class _Cache(FunctionCache):  # type: ignore[misc]
+    """One kernel's compiled code, apart for each version of the source of its arguments' types.
+
+    A kernel may be given a type from a module that it does not import. Another release's index
+    could then name a class that has gone, or hold code for fields that have changed places.
+    """
+
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        self._choose_index(signature)
+        return super().load_overload(signature, context)
+
+    def save_overload(self, signature: Any, code: Any) -> None:
+        # numba numbers a kernel's files without a lock, so two processes that save it for different
+        # argument types could leave one's entry pointing at the other's code.
+        from filelock import FileLock
+
+        self._choose_index(signature)
+        with contextlib.suppress(OSError), FileLock(cache_root() / "saving.lock", _SAVE_WAIT_S):
+            super().save_overload(signature, code)
+
+    def _choose_index(self, signature: Any) -> None:
+        modules = {name.decode() for name in _MODULE.findall(serialize.dumps(signature))}
+        name = f"{self._impl.filename_base}-{_fingerprint(*sorted(modules))}"
+        stamp = self._impl.locator.get_source_stamp()
+        self._cache_file = IndexDataCacheFile(self.cache_path, name, stamp)
+
+
 def _compile(function: F, inline: str) -> F:
     # numba checks only a kernel's own file, so it would keep a stale copy of a callee from another
     # file. Each module therefore caches under a digest of all the source that it can reach.
+    compiled = numba.njit(error_model="numpy", inline=inline)(function)
     config = numba.config
     previous = config.CACHE_DIR, config.CACHE_LOCATOR_CLASSES
     config.CACHE_DIR = str(cache_root() / _fingerprint(function.__module__))
     config.CACHE_LOCATOR_CLASSES = f"{__name__}._Anywhere,InTreeCacheLocator,UserWideCacheLocator"
     try:
-        compiled = numba.njit(cache=True, error_model="numpy", inline=inline)(function)
+        if not config.DISABLE_JIT:
+            compiled._cache = _Cache(function)
     finally:
         config.CACHE_DIR, config.CACHE_LOCATOR_CLASSES = previous
-    if hasattr(compiled, "_cache"):  # It has none under NUMBA_DISABLE_JIT.
-        compiled._cache.save_overload = partial(_save_in_turn, compiled._cache.save_overload)
     return cast(F, compiled)
 
 
-def _save_in_turn(save: Callable[[Any, Any], None], signature: Any, code: Any) -> None:
-    # numba numbers a kernel's files without a lock, so two processes that save it for different
-    # argument types could leave one's entry pointing at the other's code.
-    from filelock import FileLock
-
-    with contextlib.suppress(OSError), FileLock(cache_root() / "saving.lock", _SAVE_WAIT_S):
-        save(signature, code)
-
-
 @cache
-def _fingerprint(module: str) -> str:
+def _fingerprint(*modules: str) -> str:
     reached: set[str] = set()
-    pending = [module]
+    pending = list(modules)
     while pending:
         if (name := pending.pop()) not in reached:
             reached.add(name)
             for parent, names in _IMPORT.findall(_source(name)):
                 pending += [parent, *(f"{parent}.{child}" for child in re.findall(r"\w+", names))]
-    return hashlib.sha256("".join(map(_source, sorted(reached))).encode()).hexdigest()[:16]
+    sources = "".join(name + _source(name) for name in sorted(reached))
+    return hashlib.sha256(sources.encode()).hexdigest()[:16]
 
 
 @cache
