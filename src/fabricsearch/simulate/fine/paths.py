@@ -40,7 +40,7 @@ class Paths(NamedTuple):
     links: Links
     distance: Distances
     onward: Indices
-    """Indexed by leaf and node: where that set of links starts in `pool`."""
+    """At the `_place` of a leaf and a node: where that set of links starts in `pool`."""
     pool: Indices
     even: bool
     """Are the links of each set all of one speed?"""
@@ -85,7 +85,8 @@ def shortest_paths(network: Network, distance: Distances) -> Paths:
     head, gbps = np.repeat(network.head, network.links), np.repeat(network.gbps, network.links)
     links = Links(before[network.first], head, gbps)
     onward = np.empty(distance.shape, np.int32)
-    return Paths(links, distance, onward, *_onward_sets(links, distance.T.copy(), onward))
+    pool, even = _onward_sets(links, distance.T.copy(), onward)
+    return Paths(links, distance, onward.ravel(), pool, even)
 
 
 _splitmix = inner_kernel(splitmix)
@@ -105,6 +106,12 @@ def flow_name(seed: int, salt: int, source: int, target: int, share: float) -> n
 
 
 @inner_kernel
+def _place(paths: Paths, leaf: int, node: int) -> np.uint32:
+    """Unsigned indices spare numba a test for negatives."""
+    return np.uint32(np.uint32(leaf) * np.uint32(paths.distance.shape[1]) + np.uint32(node))
+
+
+@inner_kernel
 def _weighed_link(paths: Paths, at: np.uint32, bits: np.uint64) -> np.uint32:
     """A slower link turns down some of the flows that draw it, and they draw again."""
     top_gbps = paths.pool[np.uint64(at + _TOP_GBPS)]
@@ -117,7 +124,6 @@ def _weighed_link(paths: Paths, at: np.uint32, bits: np.uint64) -> np.uint32:
 
 @inner_kernel
 def _drawn_link(pool: Indices, at: np.uint32, bits: np.uint64) -> np.uint32:
-    """Unsigned indices spare numba a test for negatives."""
     choices = np.uint32(pool[at + np.uint64(_SIZE)])
     choice = (bits >> np.uint64(32)) * choices >> np.uint64(32)
     return np.uint32(pool[at + np.uint64(_HEADER) + choice])
@@ -178,14 +184,13 @@ def draw_links(paths: Paths, wave: Wave, count: int) -> None:
     nodes, leaves, names, _, bits, links = wave
     for flow in range(count):
         bits[flow] = mix(names[flow], nodes[flow])
+        links[flow] = _place(paths, leaves[flow], nodes[flow])
     if paths.even:
         for flow in range(count):
-            at = np.uint32(paths.onward[np.uint32(leaves[flow]), np.uint32(nodes[flow])])
-            links[flow] = _drawn_link(paths.pool, at, bits[flow])
+            links[flow] = _drawn_link(paths.pool, np.uint32(paths.onward[links[flow]]), bits[flow])
     else:
         for flow in range(count):
-            at = np.uint32(paths.onward[np.uint32(leaves[flow]), np.uint32(nodes[flow])])
-            links[flow] = _weighed_link(paths, at, bits[flow])
+            links[flow] = _weighed_link(paths, np.uint32(paths.onward[links[flow]]), bits[flow])
 
 
 @inner_kernel
@@ -254,7 +259,7 @@ def spray_inward(paths: Paths, spray: Spray, target: int, farthest: int) -> int:
     for length in range(farthest, 0, -1):
         node, nearer = first_at_length[length], first_at_length[length - 1]
         while node != NONE:
-            at = paths.onward[np.uint32(target), np.uint32(node)]
+            at = paths.onward[_place(paths, target, node)]
             each_gbps = held[np.uint32(node)] / pool[np.uint64(at + _TOTAL_GBPS)]
             for choice in range(at + _HEADER, at + _HEADER + pool[np.uint64(at + _SIZE)]):
                 link = np.uint32(pool[np.uint64(choice)])
@@ -288,7 +293,7 @@ def spray_keys(paths: Paths, labels: Indices) -> Indices:
     for target, lengths in enumerate(distance):
         reached = (lengths * (lengths != UNREACHABLE)).astype(np.int32)
         for node in group_by(reached, reached.max() + 1).members:
-            at, total = onward[target, node], np.uint64(0)
+            at, total = onward[_place(paths, target, node)], np.uint64(0)
             for choice in range(
                 at + _HEADER, at + _HEADER + pool[at + _SIZE] * (reached[node] > 0)
             ):
