@@ -20,7 +20,7 @@ step 510 times.
 
 | Idea | What it could save | Kept |
 | --- | --- | --- |
-| Remember whole replays or paced runs, across failures, workloads or wirings | No replay of any size ever repeated | No |
+| Remember whole replays or paced runs, across failures, workloads or wirings | Under 1% of the replay: only tiny ones repeat | No |
 | Take a seed's paced time from its replay, which has to pace it anyway | Up to 9% of pacing, and those seeds' hashing | Yes |
 | Remember the solver's answer for a state that it has met | 8% of the replay, before the cost of looking. Stages drift against each other, so states seldom return. | No |
 | The same, whatever the order of the claims, which would change bits | 15% | No |
@@ -29,7 +29,7 @@ step 510 times.
 
 ## Pacing: 4 to 7 times
 
-| Share of the old loop | Cause | Now |
+| Share of the old loop, on early proposals | Cause | Now |
 | --- | --- | --- |
 | 44% solving | A typical problem has 3 transfers and at most one resource that binds, and took a dozen allocations and a heap. Team 03's have 300 resources that bind. | A dense table of the watched resources, with no heap (`paces.py`) |
 | 22% checking | Each check summed whole rows, of which often six sevenths were zeros | A bound for each 16 columns rules most of them out (`overloads.py`) |
