@@ -25,6 +25,7 @@ from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.tuning import TUNED, Tuning
+from fabricsearch.service.breeder.assistant import STOCK
 from fabricsearch.simulate.result import Result
 
 POPULATION = 100
@@ -104,7 +105,7 @@ def taken_over(setting: Setting) -> Evaluations:
 
 
 class _Assisted(Proposer):
-    """From 1,000 results on, a second proposer breeds three children in four, in batches."""
+    """From 1,000 results on, a second proposer breeds four children in five, a stock at once."""
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting.space, setting.seed, setting.tuning)
@@ -117,8 +118,8 @@ class _Assisted(Proposer):
         self._assistant.tell(result)
 
     def propose(self) -> Genome | None:
-        if self._scored > 1000 and not next(self._turns) % 192:
-            self.offered += islice(iter(self._assistant.propose, None), 144)
+        if self._scored > 1000 and not next(self._turns) % (5 * STOCK // 4):
+            self.offered += islice(iter(self._assistant.propose, None), STOCK)
         return super().propose()
 
 

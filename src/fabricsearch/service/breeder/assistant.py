@@ -1,31 +1,32 @@
-"""A copy of a busy breeder's proposer, in a process of its own. Nothing ever waits for it."""
+"""A copy of a busy breeder's proposer, in a process of its own. Nothing ever waits for it.
 
+The two speak JSON lines. It is sent results, and an empty line for each batch of genomes wanted.
+"""
+
+import contextlib
 import os
-import select
 import signal
 import socket
 import time
 from itertools import islice
-from typing import BinaryIO
 
 import msgspec
 
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.proposer import Proposer
-from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.lifetime import die_with
 from fabricsearch.simulate.result import Result
 
 BUSY_SHARE = 0.6
 BUSY_TASKS_PER_S = 1000
 """A breeder gets an assistant once it uses that much of a core, and leases this many tasks."""
+BATCH = 32
+STOCK = 256
+"""The most that are offered or ordered. They are bred without the latest results."""
 _WATCH_S = 0.2
-_BATCH = 48
-_STOCK = 3 * _BATCH
-_PATIENCE_S = 0.5
-_MOST_UNTOLD_BYTES = 2**24
-_RESULTS = msgspec.json.Decoder(Result)
-_GENOMES = msgspec.msgpack.Decoder(list[Genome])
+_MOST_UNSENT_BYTES = 2**24
+_RESULT = msgspec.json.Decoder(Result)
+_GENOMES = msgspec.json.Decoder(Genome)
 
 
 class Assistant:
@@ -35,29 +36,28 @@ class Assistant:
         self.process = 0
         self._proposer = proposer
         self._watched = time.monotonic(), time.process_time()
-        self._leased = 0
-        self._untold = bytearray()
-        self._is_asked = False
+        self._leased = self._ordered = 0
+        self._unsent, self._unread = bytearray(), b""
         self._socket: socket.socket
-        self._answers: BinaryIO
 
     def attend(self, results: bytes, leased: int) -> None:
         """Call it after each step, with the results that were told and the tasks leased in it."""
         try:
             if self.process:
-                self._exchange(results)
+                self._collect()
+                self._order(results)
             elif self._is_busy(leased):
                 self._fork()
-        except (OSError, msgspec.DecodeError):
+        except OSError:
             self.dismiss()
 
     def dismiss(self) -> None:
         if self.process:
             os.kill(self.process, signal.SIGKILL)
             os.waitpid(self.process, 0)
-            self._answers.close()
             self._socket.close()
-            self.process, self._untold, self._is_asked = 0, bytearray(), False
+            self.process = self._ordered = 0
+            self._unsent, self._unread = bytearray(), b""
 
     def _is_busy(self, leased: int) -> bool:
         self._leased += leased
@@ -69,16 +69,23 @@ class Assistant:
         self._leased = 0
         return share >= BUSY_SHARE and tasks_per_s >= BUSY_TASKS_PER_S
 
-    def _exchange(self, results: bytes) -> None:
-        self._untold += results and results + b"\n"
-        if self._is_asked and select.select([self._socket], [], [], 0)[0]:
-            self._proposer.offered += _GENOMES.decode(read_frame(self._answers))
-            self._is_asked = False
-        if len(self._untold) > _MOST_UNTOLD_BYTES:
-            self.dismiss()
-        elif not self._is_asked and len(self._proposer.offered) < _STOCK:
-            self._socket.sendall(frame(self._untold))
-            self._untold, self._is_asked = bytearray(), True
+    def _collect(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            if not (data := self._socket.recv(2**17)):
+                raise ConnectionResetError("the assistant has ended")
+            lines, _, self._unread = (self._unread + data).rpartition(b"\n")
+            self._proposer.offered += (genomes := _GENOMES.decode_lines(lines))
+            self._ordered -= len(genomes)
+
+    def _order(self, results: bytes) -> None:
+        batches = (STOCK - len(self._proposer.offered) - self._ordered) // BATCH
+        self._ordered += batches * BATCH
+        self._unsent += results + b"\n" * (bool(results) + batches)
+        if len(self._unsent) > _MOST_UNSENT_BYTES:
+            raise TimeoutError("the assistant has fallen behind")
+        if self._unsent:
+            with contextlib.suppress(BlockingIOError):
+                del self._unsent[: self._socket.send(self._unsent)]
 
     def _fork(self) -> None:
         ours, theirs = socket.socketpair()
@@ -90,15 +97,17 @@ class Assistant:
                     _assist(self._proposer, theirs)
                 finally:
                     os._exit(0)
-        ours.settimeout(_PATIENCE_S)
-        self.process, self._socket, self._answers = process, ours, ours.makefile("rb")
+        ours.setblocking(False)
+        self.process, self._socket = process, ours
 
 
 def _assist(proposer: Proposer, breeder: socket.socket) -> None:
     proposer.part_ways()
-    requests = breeder.makefile("rb")
-    while not proposer.exhausted and (request := read_frame(requests)):
-        for result in _RESULTS.decode_lines(msgspec.msgpack.decode(request, type=bytes)):
-            if result.stage == "screen":
-                proposer.tell(result)
-        breeder.sendall(frame(list(islice(iter(proposer.propose, None), _BATCH))))
+    encoder = msgspec.json.Encoder()
+    for line in breeder.makefile("rb", 2**17):
+        if line == b"\n":
+            breeder.sendall(encoder.encode_lines(list(islice(iter(proposer.propose, None), BATCH))))
+        elif (result := _RESULT.decode(line)).stage == "screen":
+            proposer.tell(result)
+        if proposer.exhausted:
+            return
