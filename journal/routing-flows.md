@@ -62,4 +62,4 @@ of the seven campaigns that had any. The result does not depend on the order.
 Old and new gave the same bits on 330 front wirings of the eleven campaigns, and on three textbook builds
 at 131,072 GPUs. On 400 generated cases, with bounds checked, they also gave the same classes of flows for
 six choices of hot spots, at each limit of a bisection for the least that fits: 40,800 calls, many of them with
-a table just full.
+a table just full. `validation.same_bits --wirings 300` gave the old digest, with bounds checked.
