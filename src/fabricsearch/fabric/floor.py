@@ -6,6 +6,7 @@ Prices play no part, so a new quote moves nothing.
 
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -78,8 +79,7 @@ def place(graph: Graph, tiers: Integers, floor: Floor) -> Places:
         column, column_span = _median_and_span(switch, places.column.take(below))
         span_mm = row_span * floor.row_pitch_mm + column_span * floor.rack_pitch_mm
         order = np.argsort(span_mm, kind="stable")
-        wanted = list(zip(row[order].tolist(), column[order].tolist(), strict=True))
-        chosen = np.array(room.take(wanted, server_racks=tier == 1))
+        chosen = room.take(row[order], column[order], server_racks=tier == 1)
         places.row[switches[order]], places.column[switches[order]] = chosen.T
     return places
 
@@ -103,7 +103,10 @@ def stock_steps(run_mm: Integers) -> Integers:
 def _median_and_span(group: Integers, values: Integers) -> tuple[Integers, Integers]:
     least = values.min()
     width = int(values.max() - least) + 1
-    ordered = np.sort(group * np.int64(width) + (values - least), kind="stable")
+    keys = group * np.int64(width) + (values - least)
+    if keys.max() < 2**16:  # numpy has a radix sort for these.
+        keys = keys.astype(np.uint16)
+    ordered = np.sort(keys, kind="stable").astype(np.int64, copy=False)
     groups = np.arange(int(ordered[-1]) // width + 2)
     bounds = np.searchsorted(ordered, groups * width)
     first, last = bounds[:-1], bounds[1:] - 1
@@ -120,26 +123,40 @@ class _Room:
         self._moves = _moves_by_distance(floor, self._rows, 1 << depth.bit_length())
         self._taken: dict[_Rack, int] = {}
 
-    def take(self, wanted: list[_Rack], server_racks: bool) -> list[_Rack]:
-        """Take, in turn, the free slot nearest each wanted rack."""
-        slots = {rack: self._slots_near(rack, server_racks) for rack in set(wanted)}
-        return [next(slots[rack]) for rack in wanted]
+    def take(self, rows: Integers, columns: Integers, server_racks: bool) -> Integers:
+        """Take, in turn, the free slot nearest each wanted rack. Returns a row and column each."""
+        firsts = np.flatnonzero(
+            np.append(True, (rows[1:] != rows[:-1]) | (columns[1:] != columns[:-1]))
+        )
+        runs = zip(rows[firsts].tolist(), columns[firsts].tolist(), strict=True)
+        nearby: dict[_Rack, Iterator[tuple[_Rack, int]]] = {}
+        nearest: dict[_Rack, tuple[_Rack, int]] = {}
+        taken, shares = self._taken, []
+        for wanted, (first, end) in zip(runs, pairwise([*firsts.tolist(), len(rows)]), strict=True):
+            if wanted not in nearby:
+                nearby[wanted] = self._racks_near(wanted, server_racks)
+                nearest[wanted] = next(nearby[wanted])
+            while first < end:
+                rack, slots = nearest[wanted]
+                if count := min(end - first, slots - (used := taken.get(rack, 0))):
+                    taken[rack], first = used + count, first + count
+                    shares += *rack, count
+                else:
+                    nearest[wanted] = next(nearby[wanted])
+        table = np.array(shares).reshape(-1, 3)
+        return np.repeat(table[:, :2], table[:, 2], axis=0)
 
-    def _slots_near(self, wanted: _Rack, server_racks: bool) -> Iterator[_Rack]:
-        floor, taken = self._floor, self._taken
+    def _racks_near(self, wanted: _Rack, server_racks: bool) -> Iterator[tuple[_Rack, int]]:
+        """From the nearest on, each with its slots."""
+        floor = self._floor
         for rows, columns in self._moves:
             row, column = rack = wanted[0] + rows, wanted[1] + columns
             if not 0 <= row < self._rows:
                 continue
             if not 0 <= column < floor.racks_per_row:
-                slots = floor.network_rack_slots
+                yield rack, floor.network_rack_slots
             elif server_racks and row * floor.racks_per_row + column < floor.racks:
-                slots = floor.server_rack_slots
-            else:
-                continue
-            while (used := taken.get(rack, 0)) < slots:
-                taken[rack] = used + 1
-                yield rack
+                yield rack, floor.server_rack_slots
 
 
 @lru_cache(maxsize=16)

@@ -4,11 +4,13 @@ One plan serves all the pairs that have its key. For an outage, a plan is the di
 """
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Groups, Indices, group_by
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.screen.demand import Demand
+from fabricsearch.simulate.screen.held import uncounted
 from fabricsearch.simulate.screen.keys import Keys, number_keys
 from fabricsearch.simulate.screen.ledger import (
     Ledger,
@@ -42,6 +44,7 @@ def access_loads(
 
     Likewise for the servers, whose `loads` it adds to. These and the needs are as in `Plans`.
     """
+    wired, plans, outage, loads = uncounted((wired, plans, outage, loads))
     ledger = empty_ledger(len(outage.distance))
     number, example = number_keys(keys)
     first, members = group_by(number, len(example))
@@ -111,11 +114,9 @@ def _add_loads(proxies: Groups, alike: Indices, plans: Plans, slot: int, loads: 
 @inner_kernel
 def raise_to(peaks: Floats, stages: int, load: float) -> None:
     """Raise the peak of each stage in a mask to at least `load`."""
-    lane = 0
     while stages:
-        if stages & 1:
-            peaks[at(lane)] = max(peaks[at(lane)], load)
-        lane, stages = lane + 1, stages >> 1
+        lane = at(trailing_zeros(stages))
+        peaks[lane], stages = max(peaks[lane], load), stages & stages - 1
 
 
 @kernel
@@ -126,6 +127,7 @@ def add_server_peaks(
 
     Where GPUs forward, any stage may be using a host link.
     """
+    ports, stages, loads, peaks = uncounted((ports, stages, loads, peaks))
     gpus, count = ports.gpus_per_server, ports.leaf.shape[1]
     speeds = ports.gbps.reshape(-1, gpus * count)
     for row in range(loads.used[0]):

@@ -12,6 +12,7 @@ import numpy as np
 from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, Indices, Network
 from fabricsearch.simulate.screen.access import raise_to
+from fabricsearch.simulate.screen.held import uncounted
 from fabricsearch.simulate.screen.keys import Keys, empty_table, mix
 from fabricsearch.simulate.screen.links import CERTAIN, MEAN, SQUARE, SQUARED_MEAN
 from fabricsearch.simulate.screen.rows import Rows, Table, at
@@ -60,6 +61,7 @@ def retallied(
     `old` is the table that was last tallied. Floors never fall, and no link loses a stage. Each
     message is `flows` flows, and 0 is spraying.
     """
+    tally, network, old, change = uncounted((tally, network, old, change))
     room = len(tally.keys) + (change.used[0] if flows else 0)
     keys, stages, sums = np.empty(room, np.int64), np.empty(room, np.int32), np.empty((room, 5))
     kind_of = np.empty(change.used[0] if flows else 0, np.int32)
@@ -180,6 +182,7 @@ def expected_peaks(tally: Tally, stages: int, growth: float) -> Floats:
     function, by the factor (P(count < k) / P(count <= k)) ^ links. Steps are gathered into cells,
     from the lowest that the peak can be to the highest, rather than sorted.
     """
+    tally = uncounted(tally)
     floor, ceiling = tally.floor.copy(), tally.floor.copy()
     for kind in range(len(tally.sums)):
         if tally.sums[kind, _LINKS] > 0.5 and tally.stages[kind] & stages:

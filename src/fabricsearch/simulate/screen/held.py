@@ -36,11 +36,16 @@ def hold(value: T) -> Held[T]:
 
 
 def lent(held: Held[T]) -> T:
-    """For kernels: the value, with arrays whose references are not counted.
+    """For kernels: the value of one of their arguments, `uncounted`."""
+    return held.value
+
+
+def uncounted(arguments: T) -> T:
+    """For kernels: some of their arguments, with arrays whose references are not counted.
 
     That makes them cheap to pass on. None of them, nor a view of one, may be returned or held.
     """
-    return held.value
+    return arguments
 
 
 @kernel
@@ -64,13 +69,23 @@ def _hold(value: Any) -> Any:
 @overload(lent, jit_options={"forceinline": True})  # type: ignore[untyped-decorator]
 def _lent(held: Any) -> Any:
     def compiled(held: Any) -> Any:
-        return _uncounted(held)
+        return _stripped(held)
+
+    return compiled
+
+
+@overload(uncounted, jit_options={"forceinline": True})  # type: ignore[untyped-decorator]
+def _uncounted(arguments: Any) -> Any:
+    def compiled(arguments: Any) -> Any:
+        return _stripped(arguments)
 
     return compiled
 
 
 @intrinsic  # type: ignore[untyped-decorator]
-def _uncounted(_: Any, held: Any) -> Any:
+def _stripped(_: Any, given: Any) -> Any:
+    is_held = isinstance(given, HeldType)
+
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         def stripped(kind: Any, value: Any) -> Any:
             if isinstance(kind, types.Array):
@@ -82,7 +97,9 @@ def _uncounted(_: Any, held: Any) -> Any:
                 value = builder.insert_value(value, field, index)
             return value
 
-        fields = structref._Utils(context, builder, held).get_data_struct(arguments[0])
-        return stripped(signature.return_type, fields.value)
+        [value] = arguments
+        if is_held:
+            value = structref._Utils(context, builder, given).get_data_struct(value).value
+        return stripped(signature.return_type, value)
 
-    return held.field_dict["value"](held), generate
+    return (given.field_dict["value"] if is_held else given)(given), generate

@@ -20,6 +20,7 @@ from fabricsearch.simulate.routing.network import (
     group_by,
 )
 from fabricsearch.simulate.screen.demand import Demand, unpacked
+from fabricsearch.simulate.screen.held import uncounted
 from fabricsearch.simulate.screen.rows import Rows, at, row_for
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -98,6 +99,7 @@ def spread(
     If a node is `avoided`, add only what changes when the traffic goes round it. Then it must be
     on a path of every demand, but at neither end, and no node's only way.
     """
+    network, demand, front, loads = uncounted((network, demand, front, loads))
     earlier = np.empty(len(demand.rows), np.int32)
     for row in range(len(earlier)):
         leaf = unpacked(demand, row)[2]

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
+from fabricsearch.simulate.screen.held import uncounted
 from fabricsearch.simulate.screen.rows import at, more_rows
 
 _WORTH_KEEPING, _ROWS_KEPT, _ROWS_AT_ONCE = 1_000, 2_000_000, 2_000_000
@@ -142,6 +143,7 @@ class Detourer:
 def _detours(
     network: Network, distance: Distances, ways: _Ways, nodes: Indices, walk: _Walk, enough: int
 ) -> tuple[Indices, Indices]:
+    network, distance, ways, walk = uncounted((network, distance, ways, walk))
     first, changes, used = np.zeros(len(nodes) + 1, np.int32), np.empty((0, 3), np.int32), 0
     for index, node in enumerate(nodes):
         for leaf in range(len(distance)):

@@ -6,6 +6,7 @@ import numpy as np
 
 from fabricsearch.fabric.jit import inline_kernel, inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Distances, Groups, Indices, group_by
+from fabricsearch.simulate.screen.held import uncounted
 from fabricsearch.simulate.screen.keys import Keys, mix, number_keys, plus
 from fabricsearch.simulate.screen.outage import Outage
 from fabricsearch.simulate.screen.pattern import Pattern
@@ -48,6 +49,7 @@ def class_pairs(
     pattern: Pattern, stages: Stages, servers: Servers, distance: Distances, proxies: int
 ) -> Pairs:
     """Sort a pattern's exchanges into pairs of classes. `proxies` says which servers may share."""
+    pattern, stages, servers, distance = uncounted((pattern, stages, servers, distance))
     pair_of = np.empty(len(pattern.source), np.int32)
     columns = _number_pairs(pattern, stages.masks, servers, pair_of)
     source, target, example = columns[_SOURCE], columns[_TARGET], columns[_EXAMPLE]
@@ -143,6 +145,7 @@ def disturbed_pairs(servers: Servers, pairs: Pairs, outage: Outage) -> tuple[Ind
 
     The leaves that it stretches must have been told of it.
     """
+    servers, pairs, outage = uncounted((servers, pairs, outage))
     (classes, width), (first, members) = servers.leaves.shape, servers.on_leaf
     place, stretched = np.zeros(classes, np.int32), np.zeros(classes, np.int32)
     if outage.node < len(outage.distance):

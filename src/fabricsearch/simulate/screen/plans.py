@@ -12,6 +12,7 @@ from fabricsearch.simulate.routing.ports import (
     carriers,
     gpu_distances,
 )
+from fabricsearch.simulate.screen.held import uncounted
 from fabricsearch.simulate.screen.keys import Keys
 from fabricsearch.simulate.screen.outage import Outage, tell, toggle
 from fabricsearch.simulate.screen.pairings import Pairings, no_pairings, paired
@@ -125,6 +126,7 @@ def slot_of(plans: Plans, key: int) -> int:
 @kernel
 def make_plan(wired: Wired, outage: Outage, pair: int, key: int, plans: Plans) -> int:
     """Route a pair, or if a node is down, find how its routes change. Returns the work."""
+    wired, outage, plans = uncounted((wired, outage, plans))
     if plans.used[0] > _SLOTS // 2 or plans.used[1] > _ENTRIES:
         plans.used[0] = plans.used[1] = 0
         plans.key.fill(0)
