@@ -158,7 +158,10 @@ def carriers(pair: ServerPair, sender: int, receiver: int) -> tuple[int, int]:
     upwards, to the rail of the other end.
     """
     sender, receiver = pair.stand_in[0, sender] + 0, pair.stand_in[1, receiver] + 0
-    one, other = pair.kind[0, sender], pair.kind[1, receiver]
+    one, other = (
+        np.uint32(pair.kind[0, np.uint32(sender)]),
+        np.uint32(pair.kind[1, np.uint32(receiver)]),
+    )
     hop_first, hop_last = pair.nearest[1, other] + 1, pair.nearest[0, one] + 1
     best = min(pair.length[one, other], hop_first, hop_last, pair.shortest + 2)
     if pair.length[one, other] == best:

@@ -119,6 +119,29 @@ def raise_to(peaks: Floats, stages: int, load: float) -> None:
         peaks[lane], stages = max(peaks[lane], load), stages & stages - 1
 
 
+@inner_kernel
+def _busiest_port(loads: Floats, speeds: Indices) -> float:
+    """The load a Gbps. Looking for the next busier port in a loop of its own saves divisions."""
+    most, port = 0.0, 0
+    while True:
+        while port < len(speeds) and not (
+            loads[at(port)] > most * speeds[at(port)] and speeds[at(port)]
+        ):
+            port += 1
+        if port == len(speeds):
+            return most
+        most, port = loads[at(port)] / speeds[at(port)], port + 1
+
+
+@inner_kernel
+def _greatest(loads: Floats) -> float:
+    """Or 0. Positive numbers are in the order of their bits, and those can be compared in bulk."""
+    most = 0
+    for index in range(len(loads)):
+        most = max(most, int(np.float64(loads[index]).view(np.int64)))
+    return float(np.int64(most).view(np.float64))
+
+
 @kernel
 def add_server_peaks(
     ports: Ports, stages: Stages, loads: Rows, host_gbps: float, scale_up_gbps: float, peaks: Floats
@@ -133,18 +156,14 @@ def add_server_peaks(
     for row in range(loads.used[0]):
         server, sums = at(loads.items[row]), loads.sums[row]
         for way in range(2):
-            port, host, scale_up, first = 0.0, 0.0, 0.0, way * gpus * (count + 2)
-            for slot in range(gpus * count):
-                load, gbps = sums[at(first + slot)], speeds[server, slot]
-                if load > port * gbps and gbps:
-                    port = load / gbps
+            own = sums[way * gpus * (count + 2) :]
+            port, host = _busiest_port(own, speeds[server]), 0.0
             for gpu in range(gpus if host_gbps < np.inf else 0):
                 total = 0.0
                 for i in range(count):
-                    total += sums[at(first + gpu * count + i)]
-                host = max(host, total)
-            for gpu in range(gpus):
-                scale_up = max(scale_up, sums[at(gpus * (count + way) + gpu)])
+                    total += own[at(gpu * count + i)]
+                host = total if total > host else host
+            scale_up = _greatest(sums[gpus * (count + way) : gpus * (count + way + 1)])
             raise_to(peaks, stages.masks[server, way], max(port, host / host_gbps))
             either_way = stages.masks[server, 0] | stages.masks[server, 1]
             raise_to(peaks, either_way, scale_up / scale_up_gbps)

@@ -95,7 +95,7 @@ def route(
             leaves, node_of, first, tail, head, gbps, _ = network
             network = Network(leaves, node_of, first, tail, head, gbps, folding.links)
     if ports.forwarding:
-        join_forwarded(network, ports, stages, servers, links)
+        join_forwarded(network, front.opposite, ports, stages, servers, links)
     none = no_tally(stages.lanes)
     tally, busy = retallied(none, network, core.leaf_gbps, no_links, links, flows)
     routed = Routed(pairs, folding.weight, demand, tally, tally.floor.copy())

@@ -18,7 +18,7 @@ from fabricsearch.simulate.screen.outage import Outage, tell, toggle
 from fabricsearch.simulate.screen.pairings import Pairings, no_pairings, paired
 from fabricsearch.simulate.screen.pairs import Pairs
 from fabricsearch.simulate.screen.pattern import Pattern
-from fabricsearch.simulate.screen.rows import Rows, clear, no_rows, row_for
+from fabricsearch.simulate.screen.rows import Rows, at, clear, no_rows, row_for
 from fabricsearch.simulate.screen.servers import Servers
 from fabricsearch.simulate.screen.stages import Stages
 from fabricsearch.simulate.workload.costs import Floats
@@ -238,17 +238,18 @@ def _add_messages(
     wired: Wired, pair: ServerPair, first: int, end: int, flows: _Flows, plans: Plans
 ) -> None:
     ports, pattern, of_kinds = wired.ports, wired.pattern, flows.of_kinds
-    for message in range(first, end):
+    for message in range(at(first), at(end)):
         sender, receiver = pattern.sender[message], pattern.receiver[message]
-        (out, into), size = carriers(pair, sender, receiver), pattern.size[message]
+        (out, into), size = carriers(pair, at(sender), at(receiver)), pattern.size[message]
         hops = _hop(ports, plans, 0, sender, out, size)
         hops += _hop(ports, plans, 1, into, receiver, size)
-        one, other = pair.kind[0, out], pair.kind[1, into]
-        flows.sizes[0, out, other] += size
-        flows.sizes[1, into, one] += size
+        one, other = at(pair.kind[0, at(out)]), at(pair.kind[1, at(into)])
+        flows.sizes[0, at(out), other] += size
+        flows.sizes[1, at(into), one] += size
         of_kinds[one, other, 0] += size
         of_kinds[one, other, 1] += size * size
-        of_kinds[one, other, 2] = max(of_kinds[one, other, 2], hops)
+        if hops > of_kinds[one, other, 2]:
+            of_kinds[one, other, 2] = hops
 
 
 @inner_kernel
@@ -294,8 +295,8 @@ def _add_ports(ports: Ports, pair: ServerPair, flows: _Flows, plans: Plans) -> N
         first = side * (plans.width + gpus * (count + 2))
         for gpu in range(gpus):
             for facing in range(flows.sizes.shape[2]):
-                size, own = flows.sizes[side, gpu, facing], pair.kind[side, gpu]
+                size, own = flows.sizes[side, gpu, facing], at(pair.kind[side, gpu])
                 for port in range(count if size else 0):
-                    one, other = (facing, own + 0) if side else (own + 0, facing)
+                    one, other = (at(facing), own) if side else (own, at(facing))
                     row = row_for(plans.draft, first + gpu * count + port)
                     plans.draft.sums[row, 0] += size * flows.shares[side, one, other, port]

@@ -101,7 +101,7 @@ def _fail(
     spread(network, core.merged, outage.distance, moved, 1.0, flows > 0, front, links, nowhere)
     end_outage(outage)
     if wired.ports.forwarding:
-        join_forwarded(network, wired.ports, wired.stages, servers, links)
+        join_forwarded(network, front.opposite, wired.ports, wired.stages, servers, links)
     tally, stages = retallied(before, network, core.leaf_gbps, healthy.links, links, flows)
     add_table(servers, healthy.servers)
     add_server_peaks(
