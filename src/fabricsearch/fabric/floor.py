@@ -131,7 +131,8 @@ class _Room:
         runs = zip(rows[firsts].tolist(), columns[firsts].tolist(), strict=True)
         nearby: dict[_Rack, Iterator[tuple[_Rack, int]]] = {}
         nearest: dict[_Rack, tuple[_Rack, int]] = {}
-        taken, shares = self._taken, []
+        shares: list[int] = []
+        taken = self._taken
         for wanted, (first, end) in zip(runs, pairwise([*firsts.tolist(), len(rows)]), strict=True):
             if wanted not in nearby:
                 nearby[wanted] = self._racks_near(wanted, server_racks)

@@ -17,7 +17,10 @@ from fabricsearch.simulate.screen.stages import Stages
 NEVER, WHATEVER_FAILS, WHILE_HEALTHY = range(3)
 """When one server may be the proxy of another."""
 _SOURCE, _TARGET, _STAGES, _EXAMPLE, _EXCHANGES, _BEFORE = range(6)
+_STRETCHED, _ON_IT = 1, 2
+"""Flags for a class: a failure takes one of its leaves farther from another, or is one of them."""
 _ODD = 0x2545F4914F6CDD1D
+_BULK_GAIN = 4
 
 
 class Pairs(NamedTuple):
@@ -54,10 +57,11 @@ def class_pairs(
     columns = _number_pairs(pattern, stages.masks, servers, pair_of)
     source, target, example = columns[_SOURCE], columns[_TARGET], columns[_EXAMPLE]
     signature, token = np.empty(len(source), np.int64), np.empty(len(source), np.int64)
+    _key_distances(servers, distance, source, target, np.empty(len(distance), np.int64), signature)
     for pair in range(len(source)):
         one, other = at(source[pair]), at(target[pair])
         key = plus(pattern.motif_key[pattern.motif[example[pair]]], servers.shape[one], _ODD)
-        key = mix(mix(key, servers.shape[other]), _distances_key(servers, distance, one, other))
+        key = mix(mix(key, servers.shape[other]), signature[pair])
         signature[pair], token[pair] = key, key if proxies == WHILE_HEALTHY else mix(pair, pair)
     proxy = _first_alike(pattern, pair_of, token, stages.masks, proxies == NEVER)
     groups, exchanges = _proxies(pattern, pair_of, len(source), proxy), columns[_EXCHANGES]
@@ -129,6 +133,32 @@ def _proxies(pattern: Pattern, pair_of: Indices, pairs: int, proxy: Indices) -> 
 
 
 @inner_kernel
+def _key_distances(
+    servers: Servers, distance: Distances, source: Indices, target: Indices, sums: Keys, out: Keys
+) -> None:
+    """`_distances_key` of each pair. It is linear, so a busy source sums its rows once."""
+    first, most = 0, servers.leaves.shape[1]
+    while first < len(source):
+        one, end = at(source[first]), first
+        while end < len(source) and source[end] == one:
+            end += 1
+        in_bulk = (end - first) * most * _BULK_GAIN > len(sums)
+        for i in range(servers.places[one] * in_bulk):
+            away, token = distance[at(servers.leaves[one, i])], servers.tokens[most + i]
+            for leaf in range(len(sums)):
+                sums[leaf] = plus(sums[leaf] if i else 0, token, away[leaf])
+        for pair in range(at(first), at(end)):
+            other, key = at(target[pair]), 0
+            if in_bulk and servers.places[one] and servers.places[other] == most:
+                for j in range(most):
+                    key = plus(key, servers.tokens[j], sums[at(servers.leaves[other, j])])
+            else:
+                key = _distances_key(servers, distance, one, other)
+            out[pair] = key
+        first = end
+
+
+@inner_kernel
 def _distances_key(servers: Servers, distance: Distances, source: int, target: int) -> int:
     key, ends = 0, servers.leaves[target, : servers.places[target]]
     for i in range(servers.places[source]):
@@ -147,19 +177,23 @@ def disturbed_pairs(servers: Servers, pairs: Pairs, outage: Outage) -> tuple[Ind
     """
     servers, pairs, outage = uncounted((servers, pairs, outage))
     (classes, width), (first, members) = servers.leaves.shape, servers.on_leaf
-    place, stretched = np.zeros(classes, np.int32), np.zeros(classes, np.int32)
+    place, near = np.zeros(classes, np.int32), np.zeros(classes, np.uint8)
     if outage.node < len(outage.distance):
         for index in range(first[outage.node], first[outage.node + 1]):
             place[members[index] // width] = members[index] % width + 1
+            near[members[index] // width] = _ON_IT
     for leaf in outage.stretched:
         for index in range(at(first[leaf]), at(first[leaf + 1])):
-            stretched[at(members[index]) // at(width)] = 1
+            near[at(members[index]) // at(width)] |= _STRETCHED
     chosen, keys = np.empty(len(pairs.source), np.int32), np.empty(len(pairs.source), np.int64)
     count = 0
-    for pair in range(len(pairs.source)):
+    any_near = outage.node < len(outage.distance) or len(outage.stretched) > 0
+    for pair in range(len(pairs.source) * any_near):
         source, target = at(pairs.source[pair]), at(pairs.target[pair])
+        if near[source] + near[target] <= _STRETCHED:
+            continue
         lengths = 0
-        if stretched[source] and stretched[target]:
+        if near[source] & near[target] & _STRETCHED:
             lengths = _stretch_key(servers, outage, source, target)
         if lengths or place[source] or place[target]:
             key = mix(mix(pairs.signature[pair], place[source]), place[target])
