@@ -7,6 +7,8 @@ import sys
 from typing import BinaryIO, TypeVar
 
 import msgspec
+import zstandard
+from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.space.space import Space
@@ -19,12 +21,18 @@ from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.json_logs import configure_logging
 
 Message = TypeVar("Message")
+_DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 
 def _receive(pipe: BinaryIO, kind: type[Message]) -> Message:
     if not (message := read_frame(pipe)):
         sys.exit(0)
     return msgspec.msgpack.decode(message, type=kind)
+
+
+def _next_step(pipe: BinaryIO) -> Step:
+    step = _receive(pipe, Step)
+    return replace(step, results=step.results and _DECOMPRESSOR.decompress(step.results))
 
 
 def _keep_survivors(phase: str, _: object) -> None:
@@ -38,7 +46,7 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     gc.callbacks.append(_keep_survivors)
     start = _receive(inward, Start)
     configure_logging(f"breeder of {start.campaign}")
-    step = _receive(inward, Step)
+    step = _next_step(inward)
     try:
         campaign = Campaign.model_validate_json(start.campaign_json)
         proposer = Proposer(Space(campaign), campaign.search.seed)
@@ -52,7 +60,7 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
                 assistant.attend(step.results, leased)
             while not select.select([inward], [], [], 0)[0] and breeder.breed_ahead():
                 pass
-            step = _receive(inward, Step)
+            step = _next_step(inward)
     except (MemoryError, OSError):
         raise  # The machine's fault: a new breeder takes over.
     except Exception as error:

@@ -5,12 +5,15 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 import msgspec
+import zstandard
+from msgspec.structs import replace
 
 from fabricsearch.service.breeder.steps import Outcome, Start, Step, Stepper
 from fabricsearch.service.system.forks import Child, Forks, killed_if_stopped
 from fabricsearch.service.system.frames import frame, receive_frame
 
 _OUTCOME = msgspec.msgpack.Decoder(Outcome)
+_COMPRESSOR = zstandard.ZstdCompressor(1)
 
 
 class BreederProcesses:
@@ -35,5 +38,7 @@ class BreederProcesses:
 
 
 async def _step(child: Child, step: Step) -> Outcome:
-    child.writer.write(frame(step))
+    """Uncompressed, a page of results would take a dozen turns of the event loop to send."""
+    results = step.results and _COMPRESSOR.compress(step.results)
+    child.writer.write(frame(replace(step, results=results)))
     return _OUTCOME.decode(await receive_frame(child.reader))
