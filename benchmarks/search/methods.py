@@ -25,7 +25,7 @@ from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.tuning import TUNED, Tuning
-from fabricsearch.service.breeder.assistant import STOCK
+from fabricsearch.service.breeder.assistant import LEAST_RESULTS, STOCK
 from fabricsearch.simulate.result import Result
 
 POPULATION = 100
@@ -105,7 +105,7 @@ def taken_over(setting: Setting) -> Evaluations:
 
 
 class _Assisted(Proposer):
-    """From 1,000 results on, a second proposer breeds four children in five, a stock at once."""
+    """After a while, a second proposer breeds four children in five, a stock at once."""
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting.space, setting.seed, setting.tuning)
@@ -118,7 +118,7 @@ class _Assisted(Proposer):
         self._assistant.tell(result)
 
     def propose(self) -> Genome | None:
-        if self._scored > 1000 and not next(self._turns) % (5 * STOCK // 4):
+        if self.scored >= LEAST_RESULTS and not next(self._turns) % (5 * STOCK // 4):
             self.offered += islice(iter(self._assistant.propose, None), STOCK)
         return super().propose()
 

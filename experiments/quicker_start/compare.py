@@ -97,7 +97,7 @@ class Sweeping(Scripted):
     def tell(self, result):
         super().tell(result)
         self.front.add(result)
-        if self._scored > SWEEP_FROM and not self.script:
+        if self.scored > SWEEP_FROM and not self.script:
             members = {member.design for member in self.front.members()} - self.swept
             self.swept |= members
             self.script = [wish for g in sorted(members, key=repr) for wish in neighbours(g)]

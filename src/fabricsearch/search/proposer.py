@@ -47,7 +47,7 @@ class Proposer:
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
         self._sweep = space.everything()
         self._brood: list[Genome] = []
-        self._scored = 0
+        self.scored = 0
         self._arrivals: list[tuple[Genome, Point]] = []
         self._backlog: list[tuple[Genome, Point]] = []
 
@@ -81,9 +81,9 @@ class Proposer:
             and isinstance(design, Genome)
             and (result.source == "search" or self._space.allows(design))
         ):
-            self._scored += 1
+            self.scored += 1
             self._arrivals.append((design, point))
-            if not self._scored % _SIFT_EVERY:
+            if not self.scored % _SIFT_EVERY:
                 self._sift()
 
     def propose(self) -> Genome | None:
@@ -113,7 +113,7 @@ class Proposer:
     def _candidates(self) -> Iterator[Genome | None]:
         while self.offered:
             yield self.offered.popleft()
-        tuning, scored = self._tuning, self._scored
+        tuning, scored = self._tuning, self.scored
         waning = min(1, max(1 / 4, tuning.late_after / (scored + 1)))
         draw_share = max(tuning.draw_share * waning, 1 - scored / tuning.first_draws)
         for _ in range(_ROUNDS):
@@ -141,7 +141,7 @@ class Proposer:
 
     def _breed(self) -> Genome | None:
         tuning, chance = self._tuning, self._dice.random
-        variation = self._early if self._scored < tuning.late_after else self._late
+        variation = self._early if self.scored < tuning.late_after else self._late
         mother = self._mother()
         if chance() < tuning.crossover_share:
             wish = variation.cross(mother, self._archive.tournament().genome)

@@ -27,6 +27,9 @@ def assistant(proposer, monkeypatch):
     monkeypatch.setattr(module, "BUSY_SHARE", 0)
     monkeypatch.setattr(module, "_WATCH_S", 0)
     assistant = Assistant(proposer)
+    assistant.attend(b"", leased=10**9)
+    assert not assistant.process
+    monkeypatch.setattr(module, "LEAST_RESULTS", 0)
     assistant.attend(b"", leased=0)
     assert not assistant.process
     assistant.attend(b"", leased=10**9)

@@ -20,6 +20,8 @@ from fabricsearch.simulate.result import Result
 BUSY_SHARE = 0.6
 BUSY_TASKS_PER_S = 1000
 """A breeder gets an assistant once it uses that much of a core, and leases this many tasks."""
+LEAST_RESULTS = 10_000
+"""While the front moves quickly, a stock of children that are bred ahead would slow the search."""
 BATCH = 32
 STOCK = 256
 """The most that are offered or ordered. They are bred without the latest results."""
@@ -46,7 +48,7 @@ class Assistant:
             if self.process:
                 self._collect()
                 self._order(results)
-            elif self._is_busy(leased):
+            elif self._is_busy(leased) and self._proposer.scored >= LEAST_RESULTS:
                 self._fork()
         except OSError:
             self.dismiss()
