@@ -6,7 +6,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate import effort
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.fabric import fabric_of
@@ -44,6 +44,19 @@ def screened(campaign, graph):
     return Screen(fabric, cluster), Loads(campaign).screened(
         place_job(campaign.workloads[0], cluster)
     )
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+def test_no_failure_slows_a_workload_that_stays_in_its_servers(stage):
+    local = MOE | {"name": "local", "copies": 16, "parallel": {"tp": 8}, "global_batch": 8}
+    campaign = campaign_of(
+        {"gpus": 128}, MOE, workloads=[MOE, local], limits={"lossless_classes": 0}
+    )
+    ring_with_a_hub = Attached(400, 8, copies=2, dimensions=(Dimension("ring", 400, 32),))
+    evaluator = Evaluator(campaign)
+    candidate = evaluator.prepare(Genome((ring_with_a_hub, Upper(0, 400, uplinks=1, switches=1))))
+    score = evaluator.score(candidate, stage).workloads["local"]
+    assert score.failure_s == pytest.approx(score.packed_s)
 
 
 def test_a_gigabyte_over_400_gbps_takes_20_ms_plus_latency():

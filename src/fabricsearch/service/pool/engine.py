@@ -19,6 +19,8 @@ _GENOME_KEY_LIMIT_S = 60
 """For 16,384 GPUs. It is short, since a genome that hangs BLISS holds its campaign open."""
 _CACHED_SIZE = 50 * _USUAL_SIZE
 _CACHED_CAMPAIGNS = 64
+_MANY_SWITCHES = 5_500
+"""The rare wiring with more, and with few GPUs to each, needs the room of the other campaigns."""
 
 
 def prove() -> None:
@@ -46,7 +48,12 @@ class ScoringEngine:
 
     def build(self, job: Job) -> Candidate:
         """The job's wiring, with its key and its bill."""
-        return self._evaluator(job).prepare(job.design)
+        evaluator = self._evaluator(job)
+        candidate = evaluator.prepare(job.design)
+        graph = candidate.wiring.graph
+        if graph.switches > max(_MANY_SWITCHES, graph.gpus // 3):
+            self._evaluators = {job.campaign_json: evaluator}
+        return candidate
 
     def best_case(self, job: Job, candidate: Candidate) -> Scores:
         """Scores that the wiring's screen cannot better."""

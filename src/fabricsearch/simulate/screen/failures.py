@@ -108,7 +108,7 @@ class _UpperSwitches:
 
     def simulated(self, job: ScreenedJob, limit_s: float, places: Indices) -> list[Failure]:
         """Simulate the most exposed load first, and the next only where bounds leave a doubt."""
-        if not len(places):
+        if not len(places) or not job.loads:
             return []
         factors, level = np.unique(self._growth[places], return_inverse=True)
         paces = {
