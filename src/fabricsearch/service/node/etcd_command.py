@@ -28,7 +28,7 @@ TUNING = {
     "max-wals": 2,  # A start reads every old log file that is kept, 64 MB each.
     "backend-batch-interval": "25ms",  # All calls wait while a batch is synced, so keep it small.
     "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "1m",
+    "auto-compaction-retention": "10s",  # At full speed, a minute leaves 3 GB of old batches.
     "logger": "zap",
     "log-level": "error",
 }
@@ -36,6 +36,8 @@ ENVIRONMENT = {
     # A peer is known by its certificate, whichever of its addresses it calls from.
     "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",  # The default from 3.5 on.
+    # All calls wait while a step rewrites its pages. Much smaller steps would not keep up.
+    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "500",
 }
 """Not flags, since etcd ignores a variable that its version lacks, but refuses such a flag.
 

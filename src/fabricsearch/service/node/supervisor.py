@@ -14,6 +14,7 @@ from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import SUPERVISOR, server_offsets
 from fabricsearch.service.node.member import MemberKeeper
+from fabricsearch.service.node.old_logs import OldLogs
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.upkeep import Upkeep
@@ -45,6 +46,11 @@ async def _supervise(site: Site, lock: int) -> None:
             async with _refusing(site, keeper):
                 tasks.create_task(keeper.run())
                 tasks.create_task(upkeep.run())
+                tasks.create_task(
+                    OldLogs(keeper.disk.etcd).run(
+                        lambda: keeper.serving and not keeper.disk.is_short()
+                    )
+                )
                 told = [asyncio.Future[ServerConfig]() for _ in site.server_configs(())]
                 for awaited in told:
                     tasks.create_task(children.keep_running(SERVER_MODULE, awaited, lock))
