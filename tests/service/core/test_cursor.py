@@ -15,6 +15,7 @@ from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, encode
 from fabricsearch.service.log.repack import repack
 from fabricsearch.service.reader.coalesced import Coalesced
+from fabricsearch.service.reader.tails import Tails
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Transaction
 from tests.service.simulation.loop import run_virtually
@@ -59,6 +60,22 @@ async def keep_reading(store, link, random, begin_s):
         await asyncio.sleep(random.uniform(0, 0.2))
 
 
+async def keep_tailing(store, tails, random):
+    """Asks from where it, or anyone, had got to. Returns how many results it was spared."""
+    after = spared = 0
+    for _ in range(20):
+        saved_before, cursor = len(store.results["c"]), tails.cursor("c", LANES, after)
+        seen = [json.loads(line) async for page in cursor.catch_up() for line in page.lines()]
+        tails.remember(cursor)
+        old = [r for r in store.results["c"] if r["position"] <= after]
+        new = [r for r in seen if r["position"] > after]
+        assert old + new == store.results["c"][: max(saved_before, len(old + new))]
+        spared += len(old + new) - len(seen)
+        after = max(0, max([after] + [r["position"] for r in new]) - random.choice([0, 0, 1, 9]))
+        await asyncio.sleep(random.uniform(0, 0.1))
+    return spared
+
+
 @pytest.mark.parametrize("seed", range(15))
 def test_every_page_extends_a_whole_prefix(seed, monkeypatch):
     random = Random(seed)
@@ -74,7 +91,10 @@ def test_every_page_extends_a_whole_prefix(seed, monkeypatch):
             Transaction(puts=[(b"c/c", encode(Control(version=1, state="running", budget=1)))])
         )
         readers = [keep_reading(store, link, random, begin_s) for begin_s in (0, 0.3, 0.7)]
+        tails = Tails(link)
+        followers = asyncio.gather(*(keep_tailing(store, tails, random) for _ in range(2)))
         await asyncio.gather(write(link, random), keep_repacking(link, random), *readers)
+        assert min(await followers) > len(store.results["c"])
 
     run_virtually(scenario())
 
@@ -98,3 +118,7 @@ async def test_a_refresh_is_shared_only_with_requests_that_came_before_it_began(
     assert len(runs) == 1
     await coalesced(runs[0])
     assert len(runs) == 2
+    arrived_at = time.monotonic()
+    await coalesced.begin()
+    await coalesced(arrived_at)
+    assert len(runs) == 3

@@ -103,6 +103,8 @@ class Cursor:
         self.marks = marks
         self.revision = 0
         """The store's revision when the last `catch_up` began."""
+        self.newest_read = 0
+        """The greatest position that it has read, which it may not have handed out yet."""
         self.control: Control
         """As of that revision, unless the campaign has been archived since."""
         self.control_guard: Guard
@@ -163,6 +165,7 @@ class Cursor:
             mark.next_sequence = lane.next_sequence
             mark.complete_to = new[-1].position if lane.has_more else snapshot.revision
             if new:
+                self.newest_read = max(self.newest_read, new[-1].position)
                 mark.repeated = new[-1].batch.repeated
                 mark.disagreements = new[-1].batch.disagreements
         if landed:

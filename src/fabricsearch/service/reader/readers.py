@@ -18,6 +18,7 @@ from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor
 from fabricsearch.service.log.records import Control, Header, Progress, decode
 from fabricsearch.service.reader.index import Wanted, find_in_store
+from fabricsearch.service.reader.tails import Tails
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View, Views, read_header
 from fabricsearch.simulate.result import STAGES, Stage
@@ -40,6 +41,7 @@ class Readers:
         self._store = context.store
         self._headers: dict[str, Header] = {}
         self._views = views
+        self._tails = Tails(self._store)
 
     def read_ahead(self, campaign: str) -> None:
         """Begin what `status` or `front_parts` will wait for, if they are told `asked_at`."""
@@ -131,12 +133,14 @@ class Readers:
     ) -> AsyncGenerator[bytes, None]:
         """JSON lines in position order, in pages that end at whole positions."""
         header = await self._header(team, campaign)
-        async for page in Cursor.at_start(self._store, campaign, header.partitions).catch_up():
+        cursor = self._tails.cursor(campaign, header.partitions, after)
+        async for page in cursor.catch_up():
             wanted = page.rows["position"] > after
             if stage is not None:
                 wanted &= page.rows["stage"] == STAGES.index(stage)
             if wanted.any():
                 yield b"\n".join([*page[wanted].lines(), b""])
+        self._tails.remember(cursor)
 
     async def lookup(self, team: str | None, campaign: str, stage: Stage, key: str) -> bytes | None:
         """The saved result as JSON."""
