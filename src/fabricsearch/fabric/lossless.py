@@ -121,14 +121,24 @@ class _Hop:
     """Carries sets of leaves along the edges of one direction."""
 
     def __init__(self, tail: Integers, head: Integers) -> None:
-        order = np.argsort(head, kind="stable")
-        self._tail, self._head = tail[order], head[order]
+        tail, count = tail[np.argsort(head, kind="stable")], np.bincount(head)
+        first, size = np.cumsum(count) - count, np.frexp(np.maximum(count - 1, 0))[1]
+        self._groups = []
+        """Heads of like degree, and a column of tails for each, which repeats the last to fill up.
+
+        numpy joins whole rows of sets several times as fast as it joins runs of them.
+        """
+        for each in np.unique(size[count > 0]):
+            heads = np.flatnonzero((size == each) & (count > 0))
+            turn = np.minimum(np.arange(count[heads].max())[:, None], count[heads] - 1)
+            self._groups.append((heads, tail.take(first[heads] + turn)))
 
     def carry(self, sets: _LeafSets) -> _LeafSets:
-        busy = sets.any(axis=1).take(self._tail)
-        tail, head, carried = self._tail[busy], self._head[busy], np.zeros_like(sets)
-        first = np.flatnonzero(np.diff(head, prepend=-1))
-        carried[head[first]] = np.bitwise_or.reduceat(sets.take(tail, axis=0), first)
+        busy, carried = sets.any(axis=1), np.zeros_like(sets)
+        for heads, tails in self._groups:
+            reached = busy.take(tails).any(axis=0)
+            offered = sets.take(tails.compress(reached, axis=1), axis=0)
+            carried[heads[reached]] = np.bitwise_or.reduce(offered, axis=0)
         return carried
 
 
