@@ -1,8 +1,9 @@
 """How long one wiring that hangs holds up a real campaign, with the real limits.
 
-python -m benchmarks.hang failures|healthy|key|nowhere [--evaluators 4] [--evaluations 2000]
+python -m benchmarks.hang failures|healthy|key|nowhere [--with ring] [--evaluations 2000]
 
 The first wiring that is built after nine tenths of the budget spins for ever in that place.
+With `--with`, it is the first whose genome has that word.
 """
 
 import argparse
@@ -41,7 +42,8 @@ class HangingEngine(ScoringEngine):
 
     def _hang(self, job, *places):
         folder, design = Path(os.environ["HANG_FOLDER"]), msgspec.json.encode(job.design)
-        if os.environ["HANG_IN"] in places and (folder / "armed").exists() and job.step != "fine":
+        is_apt = job.step != "fine" and os.environ["HANG_WITH"].encode() in design
+        if is_apt and os.environ["HANG_IN"] in places and (folder / "armed").exists():
             with contextlib.suppress(FileExistsError), (folder / "stuck").open("xb") as stuck:
                 stuck.write(design)
             while (folder / "stuck").read_bytes() == design:
@@ -71,11 +73,12 @@ async def measure(cluster, folder, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("place", choices=["failures", "healthy", "key", "nowhere"])
+    parser.add_argument("--with", dest="word", default="")
     parser.add_argument("--evaluators", type=int, default=4)
     parser.add_argument("--evaluations", type=int, default=2000)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, rig.local_cluster(1, servers=2) as cluster:
-        os.environ.update(HANG_FOLDER=folder, HANG_IN=options.place)
+        os.environ.update(HANG_FOLDER=folder, HANG_IN=options.place, HANG_WITH=options.word)
         print(json.dumps(uvloop.run(measure(cluster, Path(folder), options))))
 
 

@@ -20,6 +20,11 @@ was judged from its design rather than measured. An evaluator at 16,384 GPUs has
 which 53 MB are its own. Every process asks Linux to kill it when its parent dies, since compiled code
 never looks at a socket.
 
+Breeders and API children came to be forked in the same way, by a second template with a simpler protocol:
+it could not say how a child had ended, and blame needs that. Now the one template sends every child's ending
+down a second socket, and the pool only supplies what to prepare. That is 102 lines fewer. The pool also
+gained the other's cure for a paused template, which would have held its next fork up for good.
+
 ## One job at a time, from the agent
 
 Queueing jobs inside an evaluator would hide the round trip to the agent, but a crash could then not

@@ -102,8 +102,8 @@ its turn. A queue of the nodes that have just gained replaced the sweeps, with t
 wiring is now put off after 8 s.
 
 This is the third time that one candidate has held a job open, each time for another reason.
-A hang still costs three tries of 120 s or more, and so the goal. We kept that, since a shorter limit
-would fail valid wirings on slow machines. The job was not run again.
+A hang then cost three tries of 120 s or more, and so the goal. [stuck-wirings.md](stuck-wirings.md) has
+what was done about that. The job was not run again.
 
 `python -m benchmarks.slow_screens TEAM --seconds 330` then bred genomes for a slow screen, in ten hunts on
 seven teams. Of 4,264 the slowest took 42 s, on a busy machine, and none hung. A hunt of that size would

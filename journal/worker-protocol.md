@@ -41,7 +41,8 @@ re-checks of seconds. Each time its use fell to the common level it took another
 it stood half a lump above the rest, and fading forgave that for ever. A longer memory would shrink
 the error, but let a new team starve an old one for as long.
 
-So it is fair queueing after all, with the floor 2 s of the machine behind whoever is *being served*.
+So it is fair queueing after all, with the floor a little behind whoever is *being served*
+([spare-time.md](spare-time.md) says how far).
 A debt is then never forgiven, and nothing pins the floor. In the simulation a team with long tasks
 went from 1.33 times its share to within 10% of it, and the team with 40 campaigns got 1.09 (one run). A task is charged when it is asked for, so
 that a burst of asks does not all go to one campaign. Several asks may be out to one breeder: with

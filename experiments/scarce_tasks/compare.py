@@ -22,7 +22,7 @@ def doubling_back_off():
     back_off_s = {}
 
     def answered(self, campaign, ask, tasks, now):
-        self._settle(ask)
+        self._settle(ask, now)
         supply = self.supplies[campaign]
         wait_s = back_off_s.get(supply, 0.01)
         supply.slow_until = now if tasks else now + wait_s
