@@ -13,7 +13,7 @@ from random import Random
 from unittest import mock
 
 from benchmarks.service.fleet import screen_seconds
-from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.demand import Demand, Turn
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -27,6 +27,7 @@ def doubling_back_off():
         wait_s = back_off_s.get(supply, 0.01)
         supply.slow_until = now if tasks else now + wait_s
         back_off_s[supply] = 0.01 if tasks else min(2 * wait_s, 0.25)
+        return Turn.FAIR
 
     return mock.patch.object(Demand, "answered", answered)
 

@@ -1,9 +1,10 @@
 """Which campaigns a worker asks for tasks, and in which order it starts them."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import NamedTuple
 
 from fabricsearch.service.common.timing import RENEW_S
@@ -49,12 +50,21 @@ class Supply:
         return bool(self.breeder) and now >= max(self.slow_until, self.ran_short_at + back_off_s)
 
 
+class Turn(Enum):
+    """Why a campaign was asked."""
+
+    FAIR = auto()
+    SPARE = auto()
+    """No other team wanted the time."""
+    TRICKLE = auto()
+
+
 class _Asked(NamedTuple):
     supply: Supply
     ask: Ask
     at: float
     charged_s: float
-    is_spare: bool
+    turn: Turn
 
 
 class Demand:
@@ -70,6 +80,8 @@ class Demand:
         self._asked: dict[int, _Asked] = {}
         self._asks = 0
         self._trickle_at: dict[str, float] = {}
+        self._rechecks: defaultdict[str, Mean] = defaultdict(lambda: Mean(0))
+        """By team."""
 
     def supply(self, campaign: str, team: str) -> Supply:
         if campaign not in self.supplies:
@@ -86,11 +98,21 @@ class Demand:
                 supply.breeder, supply.slow_until = url, -math.inf
         self.shares.divide(self.supplies[campaign].account for campaign in breeders)
 
-    def next_job(self, fits: Callable[[Job], bool], now: float) -> Job | None:
+    def next_job(self, fits: Callable[[Job], bool]) -> Job | None:
         waiting = (each for each in self.supplies.values() if each.queue and each.text is not None)
         ready = [each for each in waiting if fits(each.queue[0])]
-        ready = [each for each in ready if now > each.queue[0].due_at] or ready
         return min(ready, key=self._rank).queue.popleft() if ready else None
+
+    def learn(self, job: Job) -> None:
+        """Note what a task took. Until a campaign has had a re-check here, its team's stand in."""
+        account = self.supplies[job.campaign].account
+        account.expected[job.task.stage].add(job.cpu_s)
+        self.mean.add(job.cpu_s)
+        if job.task.stage == "fine":
+            self._rechecks[account.team].add(job.cpu_s)
+            for other in (supply.account for supply in self.supplies.values()):
+                if other.team == account.team and not other.expected["fine"].samples:
+                    other.expected["fine"].seconds = self._rechecks[account.team].seconds
 
     def is_quick(self, job: Job) -> bool:
         """Whether it would spend far longer behind the usual task than it takes itself."""
@@ -115,20 +137,17 @@ class Demand:
             silent = [s for s in open_now if now > self._trickle_at.get(s.account.team, math.inf)]
             if silent and supply not in silent:
                 supply = min(silent, key=self._rank)
-                ask = self._ask(supply, 1, 0, False, now)
+                ask = self._ask(supply, 1, 0, Turn.TRICKLE, now)
             else:
-                count, is_spare = (
-                    min(wanted, math.ceil(target / 2)),
-                    self.shares.serve(supply.account),
-                )
-                ask = self._ask(supply, count, max(0, min(count, fine)), is_spare, now)
+                count = min(wanted, math.ceil(target / 2))
+                turn = Turn.SPARE if self.shares.serve(supply.account) else Turn.FAIR
+                ask = self._ask(supply, count, max(0, min(count, fine)), turn, now)
             wanted, fine = wanted - ask.count, fine - ask.fine
             asks.append((supply.breeder, ask))
         return asks
 
-    def answered(self, campaign: str, ask: int, tasks: int, now: float) -> bool:
-        """Whether those tasks fill spare time."""
-        is_spare = ask in self._asked and self._asked[ask].is_spare
+    def answered(self, campaign: str, ask: int, tasks: int, now: float) -> Turn:
+        turn = self._asked[ask].turn if ask in self._asked else Turn.FAIR
         self._settle(ask, now)
         if supply := self.supplies.get(campaign):
             supply.slow_until = now
@@ -136,7 +155,7 @@ class Demand:
                 supply.supplied_at = now
             else:
                 supply.ran_short_at = now
-        return is_spare
+        return turn
 
     def tick(self, now: float) -> None:
         """A breeder that is slow to answer is left alone for a while, and others are asked."""
@@ -145,12 +164,12 @@ class Demand:
                 asked.supply.slow_until = now + RENEW_S
                 self._settle(number, now)
 
-    def _ask(self, supply: Supply, count: int, fine: int, is_spare: bool, now: float) -> Ask:
+    def _ask(self, supply: Supply, count: int, fine: int, turn: Turn, now: float) -> Ask:
         self._asks += 1
         ask, account = Ask(supply.campaign, self._asks, count, fine), supply.account
         screen_s = account.expected["screen"].seconds
-        self.shares.charge(account, count * screen_s, is_spare)
-        self._asked[ask.ask] = _Asked(supply, ask, now, count * screen_s, is_spare)
+        self.shares.charge(account, count * screen_s, turn is Turn.SPARE)
+        self._asked[ask.ask] = _Asked(supply, ask, now, count * screen_s, turn)
         pause_s = screen_s / (_TRICKLE_SHARE * self.shares.share)
         self._trickle_at[account.team] = now + max(_TRICKLE_S, pause_s)
         return ask
@@ -158,7 +177,7 @@ class Demand:
     def _settle(self, ask: int, now: float) -> None:
         if asked := self._asked.pop(ask, None):
             self._answer.add(min(now - asked.at, _SLOW_ANSWER_S))
-            self.shares.charge(asked.supply.account, -asked.charged_s, asked.is_spare)
+            self.shares.charge(asked.supply.account, -asked.charged_s, asked.turn is Turn.SPARE)
 
     def _rank(self, supply: Supply) -> tuple[float, float]:
         return self.shares.rank(supply.account)

@@ -40,8 +40,6 @@ class Job:
     granted: bool = False
     """Whether it holds the claim on its key."""
     result: Result | None = None
-    due_at: float = math.inf
-    """When it stops waiting for teams that have used less: its own charge may be the difference."""
     sent_at: float = -math.inf
     retry_at: float = math.inf
     stranded_at: float = math.inf

@@ -31,7 +31,7 @@ from fabricsearch.service.wire.protocol import (
     ToServer,
     ToWorker,
 )
-from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.simulate.result import SIMULATOR, Rivals
 
@@ -39,7 +39,6 @@ STRIKES = 3
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 _URGENT_ROOM = 2
-_QUEUED_S = 0.5
 _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
@@ -74,7 +73,7 @@ class Worker:
         self._pooled: dict[int, Job] = {}
         """By the number of each try."""
         self._urgent: list[Job] = []
-        """Users' jobs and those that hold a claim, which go before any campaign's queue."""
+        """Users' jobs, trickles and those that hold a claim go before any campaign's queue."""
         self._fine_held = 0
         self._renewed_at = -math.inf
 
@@ -137,7 +136,7 @@ class Worker:
 
     def advance(self, now: float) -> None:
         """Fill the pool, and ask for more."""
-        while job := self._next_job(now):
+        while job := self._next_job():
             job.phase = Phase.KEYING
             self._begin_try(job, self._is_urgent(job))
         if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
@@ -168,18 +167,17 @@ class Worker:
         self._demand.route(breeders)
 
     def _take_tasks(self, url: str, tasks: Tasks, now: float) -> None:
-        is_spare = False
+        turn = Turn.FAIR
         if tasks.ask is not None:
-            is_spare = self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
+            turn = self._demand.answered(tasks.campaign, tasks.ask, len(tasks.leases), now)
         for lease, task in tasks.leases.items():
             supply = self._demand.supply(tasks.campaign, tasks.team)
             attempt = next(self._attempts)
-            job = Job(attempt, tasks.campaign, url, lease, task, task.design, is_spare)
-            job.due_at = math.inf if is_spare else now + _QUEUED_S
+            job = Job(attempt, tasks.campaign, url, lease, task, task.design, turn is Turn.SPARE)
             self._charge(job, supply.account.expected[task.stage].seconds)
             self._jobs[job.attempt] = job
             self._fine_held += task.stage == "fine"
-            if tasks.ask is None or _missing_cables(job):
+            if tasks.ask is None or turn is Turn.TRICKLE or _missing_cables(job):
                 self._urgent.append(job)
             else:
                 supply.queue.append(job)
@@ -284,7 +282,7 @@ class Worker:
         job.phase = Phase.WAITING
         self._urgent.append(job)
 
-    def _next_job(self, now: float) -> Job | None:
+    def _next_job(self) -> Job | None:
         """A full pool still has a little room for urgent jobs."""
         room = self._pool.capacity - len(self._pooled)
         if room <= -_URGENT_ROOM:
@@ -297,7 +295,7 @@ class Worker:
             if self._demand.supplies[job.campaign].text is not None and not _missing_cables(job):
                 self._urgent.remove(job)
                 return job
-        return self._demand.next_job(fits, now)
+        return self._demand.next_job(fits)
 
     def _is_urgent(self, job: Job) -> bool:
         return job.lease.startswith(USER_LEASE) or self._demand.is_quick(job)
@@ -316,11 +314,9 @@ class Worker:
         """Replace what the job was expected to take by what it took."""
         if job.is_settled:
             return
-        account = self._demand.supplies[job.campaign].account
         self._charge(job, job.cpu_s)
         if job.result:
-            account.expected[job.task.stage].add(job.cpu_s)
-            self._demand.mean.add(job.cpu_s)
+            self._demand.learn(job)
         self._fine_held -= job.task.stage == "fine"
         job.is_settled = True
 
