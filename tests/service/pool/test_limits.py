@@ -14,7 +14,8 @@ from fabricsearch.service.pool.engine import ScoringEngine
 from fabricsearch.service.pool.job import Job
 from fabricsearch.service.pool.pool import EvaluatorPool
 from fabricsearch.service.wire.protocol import Submit, Tasks, Text
-from fabricsearch.service.worker.machine import STRIKES, Worker
+from fabricsearch.service.worker.machine import Worker
+from fabricsearch.service.worker.tries import STRIKES
 from fabricsearch.simulate.result import Result
 from tests.fabric.test_canonical import UNLIKE_PARTS
 

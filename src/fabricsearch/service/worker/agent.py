@@ -9,7 +9,8 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from fabricsearch.service.pool.events import Event
 from fabricsearch.service.wire.outbox import Outbox
 from fabricsearch.service.wire.protocol import ToServer, WorkerFrame
-from fabricsearch.service.worker.machine import Pool, Worker
+from fabricsearch.service.worker.machine import Worker
+from fabricsearch.service.worker.tries import Pool
 
 log = logging.getLogger(__name__)
 

@@ -26,7 +26,7 @@ from fabricsearch.service.wire.protocol import (
     WorkerFrame,
 )
 from fabricsearch.service.worker.agent import Agent
-from fabricsearch.service.worker.machine import Pool
+from fabricsearch.service.worker.tries import Pool
 from fabricsearch.simulate.result import SIMULATOR
 
 log = logging.getLogger(__name__)

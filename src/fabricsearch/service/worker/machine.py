@@ -3,15 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Protocol
 
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Refused, Scored, Stalled
-from fabricsearch.service.pool.job import Scoring
 from fabricsearch.service.wire.protocol import (
     CLOSED,
     USER_LEASE,
@@ -33,9 +31,9 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
-from fabricsearch.simulate.result import SIMULATOR, Rivals
+from fabricsearch.service.worker.tries import STRIKES, Pool, Tries
+from fabricsearch.simulate.result import SIMULATOR
 
-STRIKES = 3
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 _URGENT_ROOM = 2
@@ -43,17 +41,6 @@ _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
 """Stops work piling up while nothing can be saved."""
-
-
-class Pool(Protocol):
-    """The evaluators. These calls only give orders: outcomes come back later as events."""
-
-    processes: int
-    capacity: int
-
-    def key(self, task: int, campaign_json: bytes, design: Design, urgent: bool) -> None: ...
-    def score(self, task: int, step: Scoring, rivals: Rivals | None) -> None: ...
-    def drop(self, task: int) -> None: ...
 
 
 class Worker:
@@ -70,8 +57,7 @@ class Worker:
         self._demand = Demand(pool.processes)
         self._connected: set[str] = set()
         self._jobs: dict[int, Job] = {}
-        self._pooled: dict[int, Job] = {}
-        """By the number of each try."""
+        self._tries = Tries(pool, attempts, lambda campaign: self._demand.supplies[campaign].text)
         self._urgent: list[Job] = []
         """Users' jobs, trickles and those that hold a claim go before any campaign's queue."""
         self._fine_held = 0
@@ -97,7 +83,7 @@ class Worker:
             self._take_answer(job, message, now)
 
     def evaluated(self, event: Event, now: float) -> None:
-        job = self._pooled[event.task]
+        job = self._tries.jobs[event.task]
         if isinstance(event, Stalled):
             self._stalled(job, event)
             return
@@ -105,7 +91,7 @@ class Worker:
         if isinstance(event, Keyed):
             self._keyed(job, event, now)
             return
-        self._end_try(job, event.task)
+        self._tries.ended(event.task)
         if isinstance(event, Refused):
             refusal = event.limit, event.problem, event.best_case
             self._end(job, Report(job.campaign, job.lease, "", *refusal))
@@ -116,9 +102,9 @@ class Worker:
         elif isinstance(event, Crashed) and job.strikes >= STRIKES:
             job.fail(event.reason)
         else:
-            (self._try_side_by_side if job.tries else self._start_again)(job)
+            (self._tries.begin_the_rest if job.tries else self._start_again)(job)
             return
-        self._leave_pool(job)
+        self._tries.drop(job)
         self._settle_account(job)
         self._tell_partition(job, now)
 
@@ -127,7 +113,7 @@ class Worker:
         self._demand.tick(now)
         for job in self._jobs.values():
             if job.phase is Phase.CLAIMING and now > job.sent_at + PARK_S:
-                self._leave_pool(job)
+                self._tries.drop(job)
             if now >= job.retry_at:
                 self._tell_partition(job, now)
         if now >= self._renewed_at + RENEW_S:
@@ -138,14 +124,14 @@ class Worker:
         """Fill the pool, and ask for more."""
         while job := self._next_job():
             job.phase = Phase.KEYING
-            self._begin_try(job, self._is_urgent(job))
+            self._tries.begin(job, self._is_urgent(job))
         if len(self._jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
-            self.outgoing += self._demand.asks(len(self._pooled), self._fine_held, now)
+            self.outgoing += self._demand.asks(len(self._tries.jobs), self._fine_held, now)
 
     def abandon(self) -> None:
         """Take every job out of the pool, for good."""
         for job in self._jobs.values():
-            self._leave_pool(job)
+            self._tries.drop(job)
 
     def _take_routes(self, routes: Routes, now: float) -> None:
         if routes.revision <= self.routes.revision:
@@ -225,10 +211,10 @@ class Worker:
         job.granted = go
         if not go:
             self._charge(job, job.cpu_s)  # The other attempt will probably do the work.
-            self._leave_pool(job)
+            self._tries.drop(job)
             job.retry_at = now + _BUSY_AGAIN_S
         elif job.tries:
-            self._score(job, *job.tries)
+            self._tries.score(job, *job.tries)
         else:
             account = self._demand.supplies[job.campaign].account
             self._charge(job, account.expected[job.task.stage].seconds)
@@ -236,19 +222,15 @@ class Worker:
 
     def _keyed(self, job: Job, keyed: Keyed, now: float) -> None:
         if job.phase is Phase.KEYING:
-            self._leave_pool(job, but_for=keyed.task)
+            self._tries.drop(job, but_for=keyed.task)
         if job.granted:
-            self._score(job, keyed.task)
+            self._tries.score(job, keyed.task)
             return
         job.key, job.phase = keyed.key, Phase.CLAIMING
         if job.task.key not in (None, job.key):
-            self._leave_pool(job)
+            self._tries.drop(job)
             job.fail(f"its design was built again with another key, {job.key}")
         self._tell_partition(job, now)
-
-    def _score(self, job: Job, number: int) -> None:
-        job.phase = Phase.SCORING
-        self._pool.score(number, "best_case" if job.is_put_off else job.task.stage, job.task.rivals)
 
     def _stalled(self, job: Job, event: Stalled) -> None:
         """A search's screen is put off. Any other step goes on, with its further tries beside it.
@@ -258,25 +240,10 @@ class Worker:
         if job.phase is Phase.SCORING and job.task.rivals is not None and not job.is_put_off:
             job.is_put_off = True
             job.cpu_s += event.cpu_s
-            self._leave_pool(job)
+            self._tries.drop(job)
             self._start_again(job)
         else:
-            self._try_side_by_side(job)
-
-    def _try_side_by_side(self, job: Job) -> None:
-        while job.strikes + len(job.tries) < STRIKES:
-            self._begin_try(job, urgent=False)
-
-    def _begin_try(self, job: Job, urgent: bool) -> None:
-        text, number = self._demand.supplies[job.campaign].text, next(self._attempts)
-        assert text is not None
-        job.tries.append(number)
-        self._pooled[number] = job
-        self._pool.key(number, text, job.design, urgent)
-
-    def _end_try(self, job: Job, number: int) -> None:
-        job.tries.remove(number)
-        del self._pooled[number]
+            self._tries.begin_the_rest(job)
 
     def _start_again(self, job: Job) -> None:
         job.phase = Phase.WAITING
@@ -284,7 +251,7 @@ class Worker:
 
     def _next_job(self) -> Job | None:
         """A full pool still has a little room for urgent jobs."""
-        room = self._pool.capacity - len(self._pooled)
+        room = self._pool.capacity - len(self._tries.jobs)
         if room <= -_URGENT_ROOM:
             return None
 
@@ -299,11 +266,6 @@ class Worker:
 
     def _is_urgent(self, job: Job) -> bool:
         return job.lease.startswith(USER_LEASE) or self._demand.is_quick(job)
-
-    def _leave_pool(self, job: Job, but_for: int | None = None) -> None:
-        for number in [number for number in job.tries if number != but_for]:
-            self._end_try(job, number)
-            self._pool.drop(number)
 
     def _charge(self, job: Job, total_s: float) -> None:
         account = self._demand.supplies[job.campaign].account
@@ -326,7 +288,7 @@ class Worker:
         self._end(job, closed if job.task.source == "user" and not job.task.key else None)
 
     def _end(self, job: Job, report: Report | None) -> None:
-        self._leave_pool(job)
+        self._tries.drop(job)
         self._settle_account(job)
         del self._jobs[job.attempt]
         if job.phase is Phase.WAITING:
