@@ -39,6 +39,8 @@ async def measure(run: Saved, processes: int, tasks: int, campaigns: int) -> dic
             pool.score(event.task, "screen")
             continue
         assert isinstance(event, Scored), event
+        if not done:
+            first_score_s = time.monotonic() - started_s
         done += 1
         for task, design in itertools.islice(waiting, 1):
             pool.key(task, next(texts), design)
@@ -49,6 +51,7 @@ async def measure(run: Saved, processes: int, tasks: int, campaigns: int) -> dic
     await pool.close()
     return {
         "start_s": start_s,
+        "first_score_s": first_score_s,
         "scoring_ms_a_task": 1000 * reported_s / tasks,
         "system_ms_a_task": 1000 * sum(t.system for t in times) / tasks,
         "evaluator_overhead_ms_a_task": 1000

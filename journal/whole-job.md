@@ -111,5 +111,4 @@ probably not have found the rings either.
 
 ## What is next
 
-Re-checks are half of the job. A hang's three tries could run at
-once on different evaluators, which would cut its cost to a third.
+Re-checks are half of the job.

@@ -40,7 +40,7 @@ class Tries:
         self._pool.key(number, text, job.design, urgent)
 
     def begin_the_rest(self, job: Job) -> None:
-        """None replaces one that crashed, so the last is never blamed for crowding by the others."""
+        """None replaces one that crashed, so the last is never crowded out by the others."""
         while job.strikes + len(job.tries) < STRIKES:
             self.begin(job, urgent=False)
 
