@@ -133,9 +133,11 @@ class Rig:
         for node in self.nodes:
             node.start()
 
-    async def endure(self, name: str, until: Awaitable[None], cut_off: Iterable[Node] = ()) -> None:
-        """Records the fault that has just been made, waits, and then mends everything."""
-        began, hosts = time.time(), [node.host for node in cut_off]
+    async def endure(
+        self, name: str, until: Awaitable[None], cut_off: Iterable[Node] = (), began: float = 0.0
+    ) -> None:
+        """Records a fault, made just now if no time is given, waits, and mends everything."""
+        began, hosts = began or time.time(), [node.host for node in cut_off]
         print(f"{began:.1f} {name}", flush=True)
         try:
             await asyncio.gather(until, asyncio.sleep(self.shape.hold_s))

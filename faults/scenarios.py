@@ -187,33 +187,35 @@ async def forgetful_majority(rig: Rig) -> None:
     await rig.endure("an old disk and laggards form a majority", rig.refusing(LAPSE_S), rig.nodes)
 
 
-async def cut_power(rig: Rig, nodes: list[Node]) -> None:
-    """They fall silent first, so that nobody sees their connections close."""
+async def cut_power(rig: Rig, nodes: list[Node]) -> float:
+    """They fall silent first, so that nobody sees their connections close. Returns when."""
     rig.network.cut(hosts(nodes), [*hosts(rig.nodes), ROUTER])
+    began = time.time()
     await asyncio.gather(*(node.reboot() for node in nodes))
+    return began
 
 
 async def power_follower(rig: Rig) -> None:
     followers = rig.others([await rig.leader()])
-    await cut_power(rig, [max(followers, key=lambda node: len(node.processes(BREEDER)))])
-    await rig.endure("the follower with most breeders loses power", rig.saving())
+    began = await cut_power(rig, [max(followers, key=lambda node: len(node.processes(BREEDER)))])
+    await rig.endure("the follower with most breeders loses power", rig.saving(), began=began)
 
 
 async def power_minority(rig: Rig) -> None:
-    await cut_power(rig, await rig.minority())
-    await rig.endure("the leader's minority loses power", rig.saving())
+    began = await cut_power(rig, await rig.minority())
+    await rig.endure("the leader's minority loses power", rig.saving(), began=began)
 
 
 async def power_and_disk(rig: Rig) -> None:
     leader = await rig.leader()
-    await cut_power(rig, [leader])
+    began = await cut_power(rig, [leader])
     leader.empty_disk()
-    await rig.endure("the leader loses power, and gets a new disk", rig.saving())
+    await rig.endure("the leader loses power, and gets a new disk", rig.saving(), began=began)
 
 
 async def power_all(rig: Rig) -> None:
-    await cut_power(rig, rig.nodes)
-    await rig.endure("all lose power", asyncio.sleep(0), rig.nodes)
+    began = await cut_power(rig, rig.nodes)
+    await rig.endure("all lose power", asyncio.sleep(0), rig.nodes, began)
 
 
 async def power_while_rejoining(rig: Rig) -> None:
@@ -225,8 +227,8 @@ async def power_while_rejoining(rig: Rig) -> None:
     node.start()
     await rig.until("a rejoining member", lambda: node.processes(ETCD))
     await asyncio.sleep(rig.dice.uniform(0, 1))
-    await cut_power(rig, rig.nodes)
-    await rig.endure("all lose power while one rejoins", asyncio.sleep(0), rig.nodes)
+    began = await cut_power(rig, rig.nodes)
+    await rig.endure("all lose power while one rejoins", asyncio.sleep(0), rig.nodes, began)
 
 
 async def flicker(rig: Rig) -> None:

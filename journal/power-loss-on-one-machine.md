@@ -52,8 +52,12 @@ that. With 39 takeovers, five campaigns of 6,000 ended complete, and 4 to 132 re
 No broken promise. The likeliest place seemed to be the supervisor's files during a rejoin, so `flicker` cuts the power at random
 moments of a recovery. Three nodes and five each came through 36 cuts by themselves.
 
-One fault was the harness's own: a traced process holds its files for a moment after it has left the list of processes, so the
-disk was still busy.
+Two faults were the harness's own. A disk was still busy for a moment after its traced processes had died, so unmounting now waits.
+And a loss of power was timed from when the disk was mounted again. At full size a count of saves by second showed the silence
+beginning over a second before the recorded fault, which flattered every such figure. They are now timed from the cut.
+
+Readers that ask for the results after a position made servers read the whole log each time. Seven such requests a second on a campaign
+of 60,000 took 2 to 14 s each, and kept a hounded breeder from finishing its replay for minutes. A server now starts where its last such read ended.
 
 At 20,000 results a campaign, on four busy cores, release 0.2.0 took 11.3 s to resume after a node's loss and 24.3 s after all lost power.
 Separate machines had taken 6.9 to 10.9 s and 23.0 s, so one machine does show the misses.
