@@ -14,7 +14,7 @@ from ruamel.yaml import YAML
 from faults import relay as relaying
 from faults.access import Access
 from faults.checker import PROMISES, no_waste, same_scores, violations
-from faults.clients import Api, Clients, Load
+from faults.clients import REQUEST_TIMEOUT_S, Api, Clients, Load
 from faults.figures import summary
 from faults.history import History
 from faults.needs import lacking
@@ -22,7 +22,7 @@ from faults.network import isolated
 from faults.record import Json, Recorder, pack, read_record
 from faults.rig import HARNESS, Rig, Shape, StalledError
 from faults.scenarios import GROUPS, SCENARIOS
-from faults.trial import REQUEST_TIMEOUT_S, run_trial, small_campaign
+from faults.trial import run_trial, small_campaign
 from faults.worker import SLOTS, Worker
 
 LARGE_RESULTS = 5000

@@ -23,6 +23,9 @@ Answer = TypeVar("Answer")
 POLL_S = 0.3
 CANCEL_WITHIN_S = 5
 ENDLESS_BUDGET = 1_000_000
+REQUEST_TIMEOUT_S = 15
+WHILE_FLOWING = aiohttp.ClientTimeout(connect=3, sock_read=REQUEST_TIMEOUT_S)
+"""A whole log takes as long as it is large."""
 
 
 @dataclass(frozen=True)
@@ -131,7 +134,8 @@ class Api:
     async def results(
         self, server: str, campaign: str, after: int = 0, final: bool = False
     ) -> list[Json] | None:
-        if not (reply := await self.call(server, campaign, "GET results", params={"after": after})):
+        options: Json = {"params": {"after": after}} | ({"timeout": WHILE_FLOWING} if final else {})
+        if not (reply := await self.call(server, campaign, "GET results", **options)):
             return None
         results = [msgspec.json.decode(line) for line in reply.body.split(b"\n")[:-1]]
         rows = [Row.of(result) for result in results]

@@ -7,12 +7,12 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from faults.backups import read_backup
-from faults.clients import Api, Clients, Load
+from faults.clients import REQUEST_TIMEOUT_S, Api, Clients, Load
 from faults.record import Json, Recorder
-from faults.rig import Rig, StalledError
+from faults.rig import PATIENCE_S, Rig, StalledError
 from faults.scenarios import Scenario
 
-REQUEST_TIMEOUT_S = 15
+FINAL_RESULTS_PER_S = 2000
 FIRST_RESULT_S = 600
 """Real agents may have to compile their kernels first."""
 
@@ -40,7 +40,9 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: i
                 await running
         except StalledError:
             running.cancel()
-        async with rig.patience("the final log"):
+        async with rig.patience(
+            "the final log", PATIENCE_S + api.spent.total() / FINAL_RESULTS_PER_S
+        ):
             if not clients.ended.is_set():
                 await clients.abandon()
             await clients.read_everything()
