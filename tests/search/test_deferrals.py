@@ -1,8 +1,11 @@
 import msgspec
 import pytest
 
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.search.deferrals import Deferrals
 from fabricsearch.search.evidence import Unscored
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.store.base import MAX_COMMIT_BYTES
 from tests.search.world import World, small_campaign
 
 HOPELESS = 1e12, 1e3, 0
@@ -78,3 +81,21 @@ def test_a_slow_wiring_holds_up_the_end_after_the_budget_is_spent_and_comes_agai
     assert (retry.design, retry.rivals, successor.stopped_because) == (slow.design, None, None)
     assert world.run(successor)[0] == retry
     assert (successor.stopped_because, successor.trust().too_slow) == ("budget", 0)
+
+
+def test_the_record_fits_a_commit_and_a_wiring_stays_in_it_from_its_naming_to_its_screen():
+    deferrals, named, screened = Deferrals(), set(), set()
+    designs = [Genome((Attached(400, group),)) for group in range(10_000)]
+    for cheaper, design in enumerate(designs):
+        scores = {"cost": 1e9 - cheaper, "step_time_s": 1, "resilience": 1}
+        deferrals.add(Unscored(family="slow", design=design, **scores))
+    for _ in range(5):
+        rows = deferrals.rows()
+        assert len(msgspec.msgpack.encode(rows)) < MAX_COMMIT_BYTES / 4
+        assert named - screened <= {row.design for row in rows}
+        named |= {row.design for row in rows}
+        for design in (rows[0].design, *(task.design for task in deferrals.release())):
+            assert named - screened <= {row.design for row in deferrals.rows()}
+            assert deferrals.settle(design)
+            screened.add(design)
+    assert deferrals.waiting == len(designs) - len(screened)
