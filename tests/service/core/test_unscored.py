@@ -1,10 +1,13 @@
 """What the search puts off as too slow outlives its breeder."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 
+from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import Result
+from fabricsearch.store.base import Span
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
 from tests.service.simulation.world import campaign_named
@@ -35,3 +38,15 @@ async def test_wirings_that_were_put_off_are_named_or_scored_after_every_server_
     assert waiting <= {result.design for result in saved}
     assert matched <= {(row.family, row.known_as) for row in after.unscored}
     assert all(row.matched for row in after.unscored)
+
+
+@simulated()
+async def test_notes_that_land_late_do_not_replace_newer_ones(world):
+    name, store = await world.submit(campaign_named("late", 1000)), world.store
+    key = layout.named(layout.PROGRESS, name)
+    with mock.patch.object(store, "apply", wraps=store.apply) as apply:
+        await asyncio.sleep(3)
+    early, *_ = (sent for [sent], _ in apply.call_args_list if key in dict(sent.puts))
+    newer = store.select(Span(key))
+    store.apply(early)
+    assert store.select(Span(key)) == newer

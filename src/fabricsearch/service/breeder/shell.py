@@ -175,13 +175,15 @@ class BreederShell:
         )
 
     async def _write_notes(self, view: View, progress: Progress, bookmark: Bookmark | None) -> None:
+        """Only over the notes last read. A commit that lands late could unname a slow wiring."""
         progress = self._merged(view, progress)
         if progress != self._progress:
+            last = Guard(self._progress_key, view.notes[0].value if view.notes else None)
             puts = [(self._progress_key, encode(progress))]
             if bookmark:
                 puts.append((layout.bookmark(self._campaign), encode(bookmark)))
-            await self._store.commit(Transaction([self._fence], puts))
-            self._progress = progress
+            if await self._store.commit(Transaction([self._fence, last], puts)) is not None:
+                self._progress = progress
 
     async def _finish(
         self, view: View, outcome: Outcome, control: Control, guards: list[Guard]
