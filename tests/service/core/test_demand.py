@@ -1,11 +1,18 @@
 """A worker keeps enough tasks coming, however long its breeders take to answer."""
 
 import heapq
+import itertools
+from unittest.mock import Mock
 
 import pytest
 
+from fabricsearch.search.task import Task
+from fabricsearch.service.wire.protocol import Active, Ask, Owner, Routes, Tasks
 from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.machine import Worker
 from fabricsearch.service.worker.shares import Account, Shares
+from fabricsearch.simulate.result import SIMULATOR
+from tests.search.world import GENOME
 
 EVALUATORS = 8
 SCREEN_S = 0.08
@@ -58,3 +65,26 @@ def test_a_team_pays_for_time_that_another_wanted_but_not_for_spare_time():
         shares.charge(busy, 1, spare[-1])
     assert spare == [False] * 4 + [True] * 96
     assert shares.rank(busy)[0] - shares.rank(idle)[0] == 4 and busy.used_s == 100
+
+
+def test_tasks_that_still_lack_their_campaign_when_it_stops_leave_room_for_others():
+    def routes(revision, campaign, url):
+        active = Active("team", SIMULATOR, Owner(url, 1))
+        return Routes(revision, [url], [Owner(url, 1)], {campaign: active})
+
+    def asks(now):
+        worker.outgoing.clear()
+        worker.tick(now)
+        worker.advance(now)
+        return [message for _, message in worker.outgoing if isinstance(message, Ask)]
+
+    worker = Worker(Mock(processes=EVALUATORS, capacity=2 * EVALUATORS), itertools.count())
+    worker.connection("dead", True, 0)
+    worker.receive("dead", routes(1, "cancelled", "dead"), 0)
+    for ask in asks(0):
+        leases = {f"{ask.ask}-{number}": Task("screen", GENOME) for number in range(ask.count)}
+        worker.receive("dead", Tasks("cancelled", "team", ask.ask, leases), 0)
+    worker.connection("dead", False, 1)
+    worker.connection("live", True, 1)
+    worker.receive("live", routes(2, "next", "live"), 1)
+    assert {ask.campaign for ask in asks(2)} == {"next"}

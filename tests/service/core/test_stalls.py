@@ -1,5 +1,7 @@
 """One wiring that gets nowhere holds its campaign for one limit at most, and is never lost."""
 
+import asyncio
+
 import pytest
 
 from tests.service.core.worlds import simulated
@@ -48,3 +50,16 @@ def test_a_stuck_wiring_is_named_scored_or_failed_in_time(kind, best_case, limit
         assert status.repeated == 0 and set(physics.computations.values()) == {1}
 
     scenario()
+
+
+@simulated(workers=1, evaluators=4)
+async def test_tries_that_crowd_each_other_out_of_memory_give_way_to_one(world):
+    pool, physics = world.workers[0].pool, world.physics
+    physics.limit_s, physics.kind_of = LIMIT_S, lambda key: "stalls in building"
+    campaign = await world.submit(campaign_named("large", 1))
+    for _ in range(4 * LIMIT_S):
+        await asyncio.sleep(1)
+        if len(pool.tasks) == 3:
+            pool.interrupt(min(pool.tasks))  # The oldest has grown the largest.
+    assert world.store.states[campaign] == "done"
+    assert [result["outcome"] for result in world.store.results[campaign]] == ["scored"] * 2

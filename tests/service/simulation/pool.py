@@ -79,24 +79,28 @@ class Pool:
         self.awake.set()
         self.used_s = Counter()
         self._physics, self._random, self._on_event = physics, random, on_event
-        self._tasks = {}
+        self.tasks = {}
         self._put_off = {}
         self._steps = deque()
         self._ready = asyncio.Semaphore(0)
 
     def key(self, task, campaign_json, design, urgent):
-        self._tasks[task] = [campaign_json, design]
-        (self._steps.appendleft if urgent else self._steps.append)((task, self._tasks[task], None))
+        self.tasks[task] = [campaign_json, design]
+        (self._steps.appendleft if urgent else self._steps.append)((task, self.tasks[task], None))
         self._ready.release()
 
     def score(self, task, stage, rivals):
-        if rivals is not None and (best_case := self._physics.best_case(self._tasks[task][1])):
+        if rivals is not None and (best_case := self._physics.best_case(self.tasks[task][1])):
             self._put_off[task] = best_case
-        self._steps.appendleft((task, self._tasks[task], stage))
+        self._steps.appendleft((task, self.tasks[task], stage))
         self._ready.release()
 
     def drop(self, task):
-        self._tasks.pop(task, None)
+        self.tasks.pop(task, None)
+
+    def interrupt(self, task):
+        self.drop(task)
+        self._on_event(Interrupted(task, 0))
 
     async def run(self):
         async with asyncio.TaskGroup() as group:
@@ -106,7 +110,7 @@ class Pool:
     async def _evaluate(self):
         while await self._ready.acquire():
             task, held, stage = self._steps.popleft()
-            if self._tasks.get(task) is not held:
+            if self.tasks.get(task) is not held:
                 continue
             key = self._physics.key_of(held[1])
             seconds = (
@@ -114,14 +118,14 @@ class Pool:
             )
             if stall_s := self._physics.stall_s(key, stage):
                 await self._stall(task, held, stall_s)
-            if self._tasks.get(task) is held:
+            if self.tasks.get(task) is held:
                 await asyncio.sleep(seconds)
             await self.awake.wait()
             self.used_s[held[0]] += seconds
-            if self._tasks.get(task) is held:
+            if self.tasks.get(task) is held:
                 event = self._event(task, seconds, key, stage, *held)
                 if not isinstance(event, Keyed):
-                    del self._tasks[task]
+                    del self.tasks[task]
                 self._on_event(event)
 
     async def _stall(self, task, held, seconds):
@@ -131,7 +135,7 @@ class Pool:
             await asyncio.sleep(look_s)
             await self.awake.wait()
             self.used_s[held[0]] += look_s
-            if self._tasks.get(task) is not held:
+            if self.tasks.get(task) is not held:
                 return
             if look == 0:
                 self._on_event(Stalled(task, look_s))

@@ -48,6 +48,8 @@ class Job:
     tries: list[int] = field(default_factory=list)
     """Its tasks in the pool: one, unless that has stalled."""
     strikes: int = 0
+    is_crowded: bool = False
+    """Whether a try was killed beside another. They may not fit in memory together."""
     is_put_off: bool = False
     """Whether its screen stalled, so that only its best case is wanted."""
     cpu_s: float = 0

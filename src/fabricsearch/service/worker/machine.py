@@ -101,8 +101,11 @@ class Worker:
             job.finish(event.result)
         elif isinstance(event, Crashed) and job.strikes >= STRIKES:
             job.fail(event.reason)
+        elif job.tries:
+            job.is_crowded |= not isinstance(event, Crashed)
+            return
         else:
-            (self._tries.begin_the_rest if job.tries else self._start_again)(job)
+            self._start_again(job)
             return
         self._tries.drop(job)
         self._settle_account(job)
@@ -324,9 +327,9 @@ class Worker:
         return now > job.stranded_at + _STRANDED_S
 
     def _is_unwanted(self, job: Job) -> bool:
-        """Whether it is being scored for a search that has stopped, which would not save it."""
-        stopped = job.campaign not in self.routes.campaigns
-        return stopped and job.phase is Phase.SCORING and not job.lease.startswith(USER_LEASE)
+        """Whether its search has stopped. It would not be saved, and its text may never come."""
+        stopped = job.campaign not in self.routes.campaigns and not job.lease.startswith(USER_LEASE)
+        return stopped and job.phase in (Phase.WAITING, Phase.SCORING)
 
     def _renew(self, now: float) -> None:
         leases = defaultdict(list)

@@ -40,8 +40,8 @@ class Tries:
         self._pool.key(number, text, job.design, urgent)
 
     def begin_the_rest(self, job: Job) -> None:
-        """None replaces one that crashed, so the last is never crowded out by the others."""
-        while job.strikes + len(job.tries) < STRIKES:
+        """None replaces one that was killed, so the last is never crowded out by the others."""
+        while not job.is_crowded and job.strikes + len(job.tries) < STRIKES:
             self.begin(job, urgent=False)
 
     def score(self, job: Job, number: int) -> None:
