@@ -18,6 +18,7 @@ from faults.record import (
     FinalLog,
     Front,
     Granted,
+    Input,
     Listing,
     Lookup,
     Marked,
@@ -80,12 +81,14 @@ def genuine(history: History) -> Iterator[str]:
 
 
 def stored_score(history: History) -> Iterator[str]:
-    """A design always gets the same result, and a lookup finds whatever was known before it."""
+    """A design always gets its own result, and a lookup finds whatever was known before it."""
     answers: dict[tuple[str, str, str], Row] = {}
     for asked in history.all(Evaluation):
         first = answers.setdefault((asked.campaign, asked.row.stage, asked.design), asked.row)
         if first != asked.row:
             yield f"{asked}, but earlier {first}"
+        if (asked.row.stage, asked.row.key) != (asked.stage, asked.key):
+            yield f"{asked} got another stage's or wiring's result"
     for lookup in history.all(Lookup):
         if not lookup.row and lookup.answered > history.removed_at(lookup.campaign, deleting=True):
             continue
@@ -180,6 +183,18 @@ def one_campaign(history: History) -> Iterator[str]:
                 yield f"{created}, but it is not listed"
 
 
+def same_input(history: History) -> Iterator[str]:
+    """A campaign's input is the one that was submitted, and never changes."""
+    submitted = {created.campaign: created for created in history.all(Created)}
+    digests: dict[str, str] = {}
+    for read in history.all(Input):
+        made = submitted.get(read.campaign, read)
+        if (read.name, read.start_from_known) != (made.name, made.start_from_known):
+            yield f"{read}, but it was {made}"
+        if digests.setdefault(read.campaign, read.digest) != read.digest:
+            yield f"{read}, but earlier {digests[read.campaign]}"
+
+
 def reuses(history: History) -> Iterator[str]:
     """A campaign made from a finished one at the same prices has all that its search scored."""
     for created in history.all(Created):
@@ -226,7 +241,11 @@ def backed_up(history: History) -> Iterator[str]:
 
 
 def complete(history: History) -> Iterator[str]:
-    """`done` means that the budget is saved and the screen's front re-checked. An end is final."""
+    """`done` means that the budget is saved and the screen's front re-checked. An end is final.
+
+    All campaigns search one space, so it is not `exhausted` if another found twice as much there.
+    """
+    most_spent = max((log.spent(2**63) for log in history.logs.values()), default=0)
     last = {status.campaign: status for status in _last_statuses(history)}
     for extended in history.all(Extended):
         if last[extended.campaign].budget < extended.budget:
@@ -244,7 +263,9 @@ def complete(history: History) -> Iterator[str]:
         if status.state == "cancelled":
             continue
         spent = log.spent(status.final_position or 0)
-        if status.stopped_because != "exhausted" and spent < status.budget:
+        screens = log.count("screen", status.final_position or 0)
+        exhausted = status.stopped_because == "exhausted" and 2 * screens > most_spent
+        if spent < status.budget and not exhausted:
             yield f"{status}, with only {spent} saved"
         rechecked = {row.key for row in rows if row.stage == "fine"}
         for member in non_dominated(row for row in rows if row.stage == "screen"):
@@ -355,8 +376,8 @@ def same_scores(history: History) -> Iterator[str]:
 Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, exact_counts,
-    whole_streams, one_campaign, reuses, stays_removed, backed_up, complete, nothing_left_out,
-    baselines, private, refuses, resumes,
+    whole_streams, one_campaign, same_input, reuses, stays_removed, backed_up, complete,
+    nothing_left_out, baselines, private, refuses, resumes,
 )  # fmt: skip
 
 

@@ -151,11 +151,18 @@ class Api:
             row = Row.of(reply.json()) if reply.status == 200 else None
             self.record(events.Lookup(*reply.when, stage, key, row))
 
-    async def evaluate(self, server: str, campaign: str, stage: str, design: Json) -> None:
-        body = {"design": design, "stage": stage}
+    async def evaluate(self, server: str, campaign: str, stage: str, result: Json) -> None:
+        """Asks for the design of a result, which may be another campaign's."""
+        body = {"design": result["design"], "stage": stage}
         if reply := await self.call(server, campaign, "POST evaluations", json=body):
-            row = Row.of(reply.json())
-            self.record(events.Evaluation(*reply.when, events.digest_of(design), row))
+            asked = events.digest_of(result["design"]), stage, result["key"]
+            self.record(events.Evaluation(*reply.when, *asked, Row.of(reply.json())))
+
+    async def input(self, server: str, campaign: str) -> None:
+        if reply := await self.call(server, campaign, "GET campaign"):
+            text = reply.json()
+            parts = text["name"], text["search"]["start_from_known"]
+            self.record(events.Input(*reply.when, events.digest_of(text), *parts))
 
 
 @dataclass(frozen=True)
@@ -220,6 +227,7 @@ class Clients:
                 await self._persist(self.api.status, campaign)
             await asyncio.gather(
                 self.api.results(self._server(), campaign),
+                self.api.input(self._server(), campaign),
                 *(
                     self.api.front(server, campaign, stage)
                     for server, stage in itertools.product(self.servers, ("screen", "fine"))
@@ -299,6 +307,7 @@ class Clients:
                 await self.api.status(self._server(), campaign)
             if kind < 0.02:
                 await self.api.listing(self._server())
+                await self.api.input(self._server(), campaign)
         elif kind < 0.75 or not seen:
             after = seen[-1]["position"] if seen else 0
             seen.extend(await self.api.results(server, campaign, after) or ())
@@ -307,9 +316,9 @@ class Clients:
         elif kind < 0.97:
             await self.api.lookup(server, campaign, stage, dice.choice(seen)["key"])
         elif scored := [result for result in seen if result["outcome"] == "scored"]:
-            design, target = dice.choice(scored)["design"], dice.choice(recent)
+            result, target = dice.choice(scored), dice.choice(recent)
             await asyncio.gather(
-                *(self.api.evaluate(self._server(), target, stage, design) for _ in range(2))
+                *(self.api.evaluate(self._server(), target, stage, result) for _ in range(2))
             )
 
     async def _persist(

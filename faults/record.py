@@ -159,8 +159,20 @@ class Lookup(Exchange):
 
 
 class Evaluation(Exchange):
+    """The key is that of the result from which the design was taken."""
+
     design: str
+    stage: str
+    key: str
     row: Row
+
+
+class Input(Exchange):
+    """A campaign's input as it was read back: the digest of it all, and the parts that vary."""
+
+    digest: str
+    name: str
+    start_from_known: bool
 
 
 class Refusal(Exchange):
@@ -213,7 +225,7 @@ class Stall(Entry):
 Event = (
     Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
     | Marked | Lookup | Evaluation | Refusal | Outsider | Removal | Listing | Fault | Stall
-    | Backup
+    | Backup | Input
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
 _WINDOW_BITS = 30

@@ -40,9 +40,8 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: i
                 await running
         except StalledError:
             running.cancel()
-        async with rig.patience(
-            "the final log", PATIENCE_S + api.spent.total() / FINAL_RESULTS_PER_S
-        ):
+        reading_s = api.spent.total() / FINAL_RESULTS_PER_S
+        async with rig.patience("the final log", max(PATIENCE_S, reading_s)):
             if not clients.ended.is_set():
                 await clients.abandon()
             await clients.read_everything()

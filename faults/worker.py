@@ -2,7 +2,8 @@
 
 It is harder on the service than a real agent. It sends its submissions to every server, so that
 a deposed owner hears them too. For a share of its keys a rival attempt submits other scores at the
-same moment, and an earlier key is claimed again. It puts some wirings off as too slow.
+same moment, an earlier key is claimed again, and a result that is unfit to save is sent first.
+It puts some wirings off as too slow.
 
 For large campaigns it submits only to a partition's past and present owners, and its scores do not
 tie. Otherwise its own traffic, and fronts that are mostly ties, would outweigh a real load.
@@ -27,6 +28,10 @@ SLOTS = 16
 TASK_S = 0.1
 RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
+UNFIT_ATTEMPT = 0
+FLAWS: tuple[Json, ...] = (
+    {"simulator": "another"}, {"resilience": 1.5}, {"step_time_s": 0.0}, {"step_time_s": None},
+)  # fmt: skip
 
 
 def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
@@ -117,12 +122,14 @@ class Worker:
                 await socket.send_json({"cluster": self._cluster, "messages": messages})
 
     def _send(self, server: str, message: Json) -> None:
-        self._witness.sending(server, message)
+        if message.get("attempt") != UNFIT_ATTEMPT:
+            self._witness.sending(server, message)
         if server in self._outboxes:
             self._outboxes[server].put_nowait(message)
 
     def _receive(self, server: str, message: Json) -> None:
-        self._witness.received(server, message)
+        if message.get("attempt") != UNFIT_ATTEMPT:
+            self._witness.received(server, message)
         if message["type"] == "routes":
             if message["partitions"] and message["revision"] >= self._routes["revision"]:
                 self._routes = message
@@ -186,6 +193,10 @@ class Worker:
         return {"key": key} if answer == "stored" else {"limit": "closed", "problem": answer}
 
     def _provoke(self, submit: Json) -> None:
+        """The unfit result is kept out of the record, so it would break `genuine` if saved."""
+        unfit = submit["result"] | {"cost": submit["result"]["cost"] + 2} | random.choice(FLAWS)
+        for server in self._addressees(submit["key"], claiming=False):
+            self._send(server, submit | {"result": unfit, "attempt": UNFIT_ATTEMPT})
         result = submit["result"] | {"cost": submit["result"]["cost"] + 1}
         again = random.choices(self._finished[-100:]) if self._finished else []
         for message in [submit | {"result": result}, *again]:

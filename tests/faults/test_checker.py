@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 import faults
 from faults import record as r
-from faults.checker import PROMISES, baselines, no_waste, same_scores, violations
+from faults.checker import PROMISES, baselines, complete, no_waste, same_scores, violations
 from faults.history import History
 
 CHEAP = r.Row("screen", "a", 5, (2.0, 0.5, 10), "search", "1")
@@ -36,7 +36,9 @@ def good_record():
         "stream": r.Stream(*at(8), 0, ROWS[:3], True),
         "broken stream": r.Stream(*at(8), 0, [CHEAP], False),
         "lookup": r.Lookup(*at(8), "screen", "c", WORSE),
-        "evaluation": r.Evaluation(*at(8), "design", WORSE),
+        "evaluation": r.Evaluation(*at(8), "design", "screen", "c", WORSE),
+        "input": r.Input(*at(1), "digest", "name", False),
+        "later input": r.Input(*at(31), "digest", "name", False),
         "refusal": r.Refusal(*at(21), "GET", 503, "no majority"),
         "outage": r.Fault(20, 25, "outage", ["host"]),
         "status": r.Status(*at(30), "done", "budget", 3, *COUNTS),
@@ -63,6 +65,10 @@ def test_the_good_record_passes():
         ("genuine", "submit 2", {"scores": (1.0, 1.0, 1)}),
         ("genuine", "status", {"disagreements": 1}),
         ("stored_score", "lookup", {"row": None}),
+        ("stored_score", "evaluation", {"row": CHEAP}),
+        ("stored_score", "evaluation", {"stage": "fine"}),
+        ("same_input", "input", {"name": "another"}),
+        ("same_input", "later input", {"digest": "changed"}),
         ("exact_fronts", "front", {"members": [CHEAP]}),
         ("exact_fronts", "front", {"members": [CHEAP, TIED, WORSE]}),
         ("exact_fronts", "front", {"saved": 2}),
@@ -109,7 +115,7 @@ def test_a_wrong_answer_is_caught(promise, event, change):
 
 
 def test_a_design_with_two_results_is_caught():
-    events = [*good_record().values(), r.Evaluation(*at(9), "design", CHEAP)]
+    events = [*good_record().values(), r.Evaluation(*at(9), "design", "screen", "a", CHEAP)]
     assert list(violations(History(events))) == ["stored_score"]
 
 
@@ -139,6 +145,15 @@ def test_a_textbook_build_must_not_be_forgotten(asked, unscored, broken):
     build = r.Row("screen", "d", 5, (3.0, 0.4, 20), "textbook", "4")
     events = [*record.values(), r.FinalLog(*at(31)[:3], "other", [build])]
     assert list(violations(History(events), [baselines])) == broken
+
+
+@pytest.mark.parametrize(("found_by_another", "broken"), [(5, []), (12, ["complete"])])
+def test_a_search_must_not_give_up_where_another_goes_on(found_by_another, broken):
+    record = good_record()
+    record["status"] = replace(record["status"], stopped_because="exhausted", budget=100)
+    rows = [replace(CHEAP, key=str(number)) for number in range(found_by_another)]
+    events = [*record.values(), r.FinalLog(*at(31)[:3], "other", rows)]
+    assert list(violations(History(events), [complete])) == broken
 
 
 def test_real_agents_must_agree_across_campaigns():
