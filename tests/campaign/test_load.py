@@ -186,6 +186,11 @@ def test_input_past_a_limit_is_refused(data, expected):
     assert expected in refusal(data)[0]
 
 
+def test_a_derived_default_that_no_worker_would_load_is_refused():
+    data = edited(("hidden: 1024", "hidden: 3000000"))
+    assert "ffn_hidden: must be at most 10,000,000" in refusal(data)[0]
+
+
 def test_a_missing_file_is_named(tmp_path):
     with pytest.raises(InputError, match=r"absent\.yaml: cannot be read"):
         load_campaign(tmp_path / "absent.yaml")

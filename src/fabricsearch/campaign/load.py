@@ -42,6 +42,7 @@ def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = 
     problems = list(_disagreements(document.values))
     try:
         campaign = with_derived_defaults(Campaign.model_validate(document.values))
+        Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error) + problems) from None
     if check and not problems:
