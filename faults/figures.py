@@ -3,7 +3,8 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import chain, pairwise
+from typing import NamedTuple
 
 from faults.clients import ENDLESS_BUDGET
 from faults.history import History
@@ -12,15 +13,24 @@ from faults.record import Acknowledged, Fault, Granted, Status
 SETTLE_S = 0.5
 """Work claimed sooner than this after a fault may have been leased before it, so is not counted."""
 SILENCE_S, TAKEOVER_S = 1.0, 8.0
-"""Held tasks and deposed breeders put a silence off, so one that begins this late counts."""
+"""Held tasks and deposed breeders put a silence off, so it counts this long after a first save."""
 BEFORE_S, LEAST_SHARE = 5.0, 0.25
 
 
-def resumed_after_s(history: History, fault: Fault) -> tuple[float, float, float]:
-    """The time until the last partition, and the last endless campaign, saved new work.
+class Recovery(NamedTuple):
+    """Seconds after a fault, or after its end if nothing can be saved during it."""
 
-    Third, the time until each such campaign kept up a quarter of its rate before the fault.
-    """
+    partitions_s: float
+    """Until the last partition saved new work."""
+    campaigns_s: float
+    """Until the last endless campaign did."""
+    pace_s: float
+    """Until each of those kept up a quarter of its rate before the fault."""
+    relapse_s: float
+    """The longest silence of any of them from then until the next fault."""
+
+
+def recovery(history: History, fault: Fault) -> Recovery:
     since = fault.answered if fault.stops_saving else fault.sent
     by_partition: dict[int, float] = {}
     by_campaign: dict[str, list[float]] = defaultdict(list)
@@ -29,18 +39,21 @@ def resumed_after_s(history: History, fault: Fault) -> tuple[float, float, float
         if ack.sent > since + SETTLE_S:
             by_partition.setdefault(ack.partition, ack.answered - since)
             by_campaign[ack.campaign].append(ack.answered - since)
-    started = {ack.campaign for ack in saves if ack.answered < since}
-    endless = {s.campaign for s in history.all(Status) if s.budget == ENDLESS_BUDGET}
-    later_faults_s = [later.sent - since for later in history.all(Fault) if later.sent > since]
-    window_s = min([TAKEOVER_S, *(later_s - SILENCE_S for later_s in later_faults_s)])
-    campaigns_s = [_steady_from_s(by_campaign[name], window_s) for name in started & endless]
+    timed = {s.campaign for s in history.all(Status) if s.budget == ENDLESS_BUDGET}
+    timed &= {ack.campaign for ack in saves if ack.answered < since}
+    later_faults = [later.sent for later in history.all(Fault) if later.sent > since]
+    calm_s = min(later_faults, default=math.inf) - since - SILENCE_S
+    window_s = min(min(by_partition.values(), default=0) + TAKEOVER_S, calm_s)
+    campaigns_s = [_steady_from_s(by_campaign[name], window_s) for name in timed]
     before = Counter(ack.campaign for ack in saves if 0 < fault.sent - ack.answered < BEFORE_S)
-    steps = {name: 1 + int(LEAST_SHARE * before[name] / BEFORE_S) for name in started & endless}
+    steps = {name: 1 + int(LEAST_SHARE * before[name] / BEFORE_S) for name in timed}
     paces_s = [_steady_from_s(by_campaign[name][n - 1 :: n], window_s) for name, n in steps.items()]
-    return (
+    gaps = chain(*(pairwise(by_campaign[name]) for name in timed))
+    return Recovery(
         max(by_partition.values(), default=math.inf),
         max(campaigns_s, default=math.nan),
         max(paces_s, default=math.nan),
+        max((end - start for start, end in gaps if window_s <= start < calm_s), default=0.0),
     )
 
 
@@ -71,10 +84,14 @@ def summary(history: History) -> Iterator[str]:
     )
     for fault in history.all(Fault):
         word = "mended" if fault.stops_saving else "made"
-        partitions_s, campaigns_s, pace_s = resumed_after_s(history, fault)
-        campaigns = f", in all campaigns {campaigns_s:4.1f} s, at a quarter pace {pace_s:4.1f} s"
-        campaigns = "" if math.isnan(campaigns_s) else campaigns
-        yield f"{fault.name:50} {word:6}: saving in all partitions {partitions_s:4.1f} s{campaigns}"
+        took = recovery(history, fault)
+        line = f"{fault.name:50} {word:6}: saving in all partitions {took.partitions_s:4.1f} s"
+        if not math.isnan(took.campaigns_s):
+            line += (
+                f", in all campaigns {took.campaigns_s:4.1f} s, at a quarter pace "
+                f"{took.pace_s:4.1f} s, later silent for {took.relapse_s:.1f} s"
+            )
+        yield line
     times = [ack.answered for ack in history.all(Acknowledged) if ack.yours]
     silences = [f"{a:.1f} for {b - a:.1f} s" for a, b in pairwise(times) if b - a > 2]
     yield f"nothing was saved from {', '.join(silences)}" if silences else "saving never stopped"
