@@ -28,29 +28,35 @@ def _commit(size_bytes):
     return Transaction(guards, [(b"d/%d" % number, os.urandom(size_bytes)) for number in range(10)])
 
 
-async def _measure(cluster):
-    members = [psutil.Process(process.pid) for process in cluster.processes]
+def calls_to(store):
     small, large = _commit(600), _commit(6000)
+    return {
+        "read of one key": lambda: store.read(Span(b"none")),
+        "commit of 6 kB": lambda: store.commit(small),
+        "commit of 60 kB": lambda: store.commit(large),
+        "read of 60 kB": lambda: store.read(prefix(b"d/")),
+    }
+
+
+async def cost_of(call, cluster, count):
+    """The caller's and the members' microseconds a call, and the median milliseconds of waiting."""
+    members = [psutil.Process(process.pid) for process in cluster.processes]
+    taken_s, own_s = [], -time.process_time()
+    etcd_s = -sum(sum(member.cpu_times()[:2]) for member in members)
+    for _ in range(count):
+        began = time.monotonic()
+        await call()
+        taken_s.append(time.monotonic() - began)
+    own_s += time.process_time()
+    etcd_s += sum(sum(member.cpu_times()[:2]) for member in members)
+    return own_s / count * 1e6, etcd_s / count * 1e6, median(taken_s) * 1e3
+
+
+async def _measure(cluster):
     async with cluster.store() as store:
-        calls = {
-            "read of one key": lambda: store.read(Span(b"none")),
-            "commit of 6 kB": lambda: store.commit(small),
-            "commit of 60 kB": lambda: store.commit(large),
-            "read of 60 kB": lambda: store.read(prefix(b"d/")),
-        }
-        for name, call in calls.items():
-            taken_s, own_s = [], -time.process_time()
-            etcd_s = -sum(sum(member.cpu_times()[:2]) for member in members)
-            for _ in range(CALLS):
-                began = time.monotonic()
-                await call()
-                taken_s.append(time.monotonic() - began)
-            own_s += time.process_time()
-            etcd_s += sum(sum(member.cpu_times()[:2]) for member in members)
-            print(
-                f"{name:16} caller {own_s / CALLS * 1e6:5.0f}  etcd {etcd_s / CALLS * 1e6:5.0f}"
-                f"  median {median(taken_s) * 1e3:.2f} ms"
-            )
+        for name, call in calls_to(store).items():
+            own_us, etcd_us, median_ms = await cost_of(call, cluster, CALLS)
+            print(f"{name:16} caller {own_us:5.0f}  etcd {etcd_us:5.0f}  median {median_ms:.2f} ms")
 
 
 def main():

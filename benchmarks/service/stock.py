@@ -4,7 +4,6 @@ import asyncio
 import secrets
 from random import Random
 
-import uvloop
 from msgspec.structs import replace
 
 from benchmarks.service.cluster import EXAMPLES, spread
@@ -27,7 +26,7 @@ from fabricsearch.store.etcd import EtcdStore
 _COMMIT_BYTES = 400_000
 
 
-async def _finished_campaign(cluster, evaluations):
+async def _finished_campaign(_, cluster, evaluations):
     """Its results are saved the way that reused ones are."""
     random, designs = Random(1), genomes()
 
@@ -76,7 +75,8 @@ async def _copy(number, cluster, original, commits, shares):
 
 def stock(cluster, options):
     """The campaigns' ids. Each has a result for every one of `genomes()`."""
-    original, commits = uvloop.run(_finished_campaign(cluster, options.evaluations))
+    with spread(1, _finished_campaign, cluster, options.evaluations) as [future]:
+        original, commits = future.result()  # Had this process used gRPC, its forks could not.
     processes = options.processes
     shares = [len(range(1 + number, options.campaigns, processes)) for number in range(processes)]
     with spread(processes, _copy, cluster, original, commits, shares) as futures:

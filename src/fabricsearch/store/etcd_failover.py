@@ -1,8 +1,8 @@
 """Calls to an etcd cluster, through whichever member works.
 
-A call that is late may be lost, or the machines may be busy. Giving it up closes its connection,
-and the next one then needs a TLS handshake, which makes busy machines busier. So lateness only
-starts a search for a working member. Calls are given up if that finds another member or leader.
+A call that is late may be lost, or the machines may be busy. Sending it again would make busy
+machines busier. So lateness only starts a search for a working member. Calls are given up if that
+finds another member or leader.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from fabricsearch.store.base import StoreFull, Unavailable
 from fabricsearch.store.etcd_grpc import Members, Method
-from fabricsearch.store.etcd_member import NotSent
+from fabricsearch.store.etcd_member import NotSent, Outlived
 from fabricsearch.store.etcd_messages import Message
 
 LATE_S = 0.4
@@ -58,7 +58,7 @@ class Failover:
         while await self._has_route(give_up_at):
             try:
                 return await self._attempt(method, request)
-            except StoreFull:
+            except (StoreFull, Outlived):
                 raise
             except Unavailable as error:
                 self._search(str(error))

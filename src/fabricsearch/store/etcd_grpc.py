@@ -1,43 +1,53 @@
 """Single calls to one etcd member, by gRPC. Its JSON gateway would double what they cost it."""
 
 import asyncio
-import contextlib
-import ssl
-from collections import defaultdict, deque
+import os
 from collections.abc import Mapping
-from functools import cache
-from socket import IPPROTO_TCP, SOCK_STREAM, TCP_NODELAY
-from typing import Any, Literal
+from pathlib import Path
+from socket import AF_INET6, inet_ntop, inet_pton
+from typing import Literal
 from urllib.parse import urlsplit
 
+import grpc
 from google.protobuf.message import DecodeError
 
 from fabricsearch.store.base import Unavailable
-from fabricsearch.store.etcd_member import NEEDS_LEADER, NotSent, refusal, socket_for
+from fabricsearch.store.etcd_member import NEEDS_LEADER, UNREACHED_MS, NotSent, refusal
 from fabricsearch.store.etcd_messages import CLASSES, Message
-from fabricsearch.store.grpc_connection import GrpcConnection, Headers
 from fabricsearch.store.tls import Tls
 
 Method = Literal["Txn", "Status"]
-_SERVICES = {"Txn": "KV", "Status": "Maintenance"}
-_IDLE_S = 15.0
+PATHS = {"Txn": "/etcdserverpb.KV/Txn", "Status": "/etcdserverpb.Maintenance/Status"}
+_OPTIONS = {
+    "grpc.enable_retries": 0,
+    "grpc.enable_http_proxy": 0,
+    "grpc.use_local_subchannel_pool": 1,  # A new channel inherits no pause from one that failed.
+    "grpc.max_receive_message_length": -1,
+    "grpc.keepalive_timeout_ms": UNREACHED_MS,  # This is also the socket's TCP_USER_TIMEOUT,
+    "grpc.keepalive_time_ms": 3_600_000,  # provided that there are pings at all.
+}
+_ENVIRONMENT = {
+    "GRPC_DNS_RESOLVER": "native",  # Names mean what they mean to the rest of the node.
+    "GRPC_ENABLE_FORK_SUPPORT": "0",  # It would start threads between a fork and its exec.
+    "GRPC_VERBOSITY": "NONE",  # Its lines are not JSON, and callers get the same reasons.
+}
 
 
 class Members:
-    """Connections to the members of one cluster. Make it inside a running event loop.
+    """A connection to each member of one cluster. Make it inside a running event loop.
 
-    A call has a connection to itself, so one that is given up or lost harms no other.
+    gRPC has threads, so a process that is forked after this cannot make such calls.
     """
 
     def __init__(self, cluster_id: int, tls: Tls | None) -> None:
+        for name, value in _ENVIRONMENT.items():
+            os.environ.setdefault(name, value)
         self._cluster_id = cluster_id
-        self._tls: ssl.SSLContext | None = None
+        self._credentials = None
         if tls:
-            self._tls = tls.client_context()
-            self._tls.set_alpn_protocols(["h2"])
-        self._loop = asyncio.get_running_loop()
-        self._idle: dict[str, deque[tuple[float, GrpcConnection]]] = defaultdict(deque)
-        self._busy: set[GrpcConnection] = set()
+            files = (Path(path).read_bytes() for path in (tls.ca, tls.key, tls.certificate))
+            self._credentials = grpc.ssl_channel_credentials(*files)
+        self._channels: dict[str, grpc.aio.Channel] = {}
 
     async def call(
         self, endpoint: str, method: Method, request: Mapping[str, object], timeout_s: float
@@ -58,75 +68,58 @@ class Members:
 
     async def exchange(self, endpoint: str, method: Method, message: bytes) -> bytes:
         """One encoded message for another."""
-        connection = self._take_idle(endpoint) or await self._connect(endpoint)
-        self._busy.add(connection)
-        try:
-            answer = await connection.call(_headers(endpoint, method), message)
-        except BaseException as error:
-            connection.close()
-            if isinstance(error, ConnectionError):
-                raise Unavailable(f"the connection to {endpoint} broke: {error}") from error
-            raise
-        finally:
-            self._busy.remove(connection)
-        self._idle[endpoint].append((self._loop.time(), connection))
-        if answer.error:
-            raise refusal(answer.error)
-        return answer.message
+        channel = self._channels.get(endpoint) or self._open(endpoint)
+        if channel.get_state() != grpc.ChannelConnectivity.READY:
+            await self._connect(endpoint, channel)
+        return await _send(channel, method, message)
 
     async def close(self) -> None:
         """Close every connection."""
-        for connection in [*self._busy, *(c for idle in self._idle.values() for _, c in idle)]:
-            connection.close()
-        await asyncio.sleep(0)  # Their sockets close in the next turn.
+        while self._channels:
+            await self._channels.popitem()[1].close()
 
-    def _take_idle(self, endpoint: str) -> GrpcConnection | None:
-        """The one used last, so that the others grow old and are closed."""
-        idle = self._idle[endpoint]
-        while idle and idle[0][0] < self._loop.time() - _IDLE_S:
-            idle.popleft()[1].close()
-        while idle:
-            if (connection := idle.pop()[1]).usable:
-                return connection
-            connection.close()
-        return None
-
-    async def _connect(self, endpoint: str) -> GrpcConnection:
-        url = urlsplit(endpoint)
-        try:
-            *others, last = await self._loop.getaddrinfo(url.hostname, url.port, type=SOCK_STREAM)
-            for address in others:
-                with contextlib.suppress(OSError):
-                    return await self._open(address, url.hostname)
-            return await self._open(last, url.hostname)
-        except OSError as error:
-            raise NotSent(f"etcd is out of reach at {url.netloc}: {error}") from error
-
-    async def _open(self, address: tuple[Any, ...], host: str | None) -> GrpcConnection:
-        socket = socket_for(address)
-        try:
-            socket.setblocking(False)
-            socket.setsockopt(IPPROTO_TCP, TCP_NODELAY, 1)
-            await self._loop.sock_connect(socket, address[4])
-        except BaseException:
-            socket.close()
-            raise
-        _, connection = await self._loop.create_connection(
-            GrpcConnection, sock=socket, ssl=self._tls, server_hostname=host if self._tls else None
+    def _open(self, endpoint: str) -> grpc.aio.Channel:
+        target, options = target_of(endpoint), list(_OPTIONS.items())
+        self._channels[endpoint] = (
+            grpc.aio.secure_channel(target, self._credentials, options)
+            if self._credentials
+            else grpc.aio.insecure_channel(target, options)
         )
-        return connection
+        return self._channels[endpoint]
+
+    async def _connect(self, endpoint: str, channel: grpc.aio.Channel) -> None:
+        """gRPC's errors do not say whether a call was sent, so a harmless one goes first.
+
+        A channel that failed is dropped, since it would wait up to two minutes to try again.
+        """
+        try:
+            await _send(channel, "Status", b"", needs_leader=False)
+        except Unavailable as error:
+            if self._channels.get(endpoint) is channel:
+                await self._channels.pop(endpoint).close()
+            raise NotSent(f"etcd is out of reach at {endpoint}: {error}") from error
 
 
-@cache
-def _headers(endpoint: str, method: Method) -> Headers:
+def target_of(endpoint: str) -> str:
+    """gRPC compares an IPv6 address with a certificate's as text, so it must be spelt alike."""
     url = urlsplit(endpoint)
-    headers = {
-        ":method": "POST",
-        ":scheme": url.scheme,
-        ":authority": url.netloc,
-        ":path": f"/etcdserverpb.{_SERVICES[method]}/{method}",
-        "content-type": "application/grpc",
-        "te": "trailers",
-        NEEDS_LEADER: "true",
-    }
-    return [(name.encode(), value.encode()) for name, value in headers.items()]
+    if url.hostname and ":" in url.hostname:
+        return f"dns:///[{inet_ntop(AF_INET6, inet_pton(AF_INET6, url.hostname))}]:{url.port}"
+    return f"dns:///{url.netloc}"
+
+
+async def _send(
+    channel: grpc.aio.Channel, method: Method, message: bytes, *, needs_leader: bool = True
+) -> bytes:
+    metadata = [(NEEDS_LEADER, "true")] if needs_leader else []
+    try:
+        answer: bytes | None = await channel.unary_unary(PATHS[method])(message, metadata=metadata)
+    except grpc.aio.AioRpcError as error:
+        raise refusal(error.details() or "it gave no answer") from error
+    except (asyncio.CancelledError, grpc.aio.UsageError) as error:
+        if (task := asyncio.current_task()) and task.cancelling():
+            raise
+        raise Unavailable("the connection was closed") from error  # gRPC then cancels its calls.
+    if answer is None:
+        raise Unavailable("it gave no answer")
+    return answer

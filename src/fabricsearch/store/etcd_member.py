@@ -34,6 +34,10 @@ class NotSent(Unavailable):
     """The member certainly did nothing, so the request may go to another."""
 
 
+class Outlived(Unavailable):
+    """A read in pages took so long that its revision is gone. The member is not at fault."""
+
+
 def socket_for(address: tuple[Any, ...]) -> socket.socket:
     """For one of `getaddrinfo`'s answers. It fails soon if the other machine is cut off."""
     made = socket.socket(*address[:3])
@@ -46,6 +50,8 @@ def refusal(message: str) -> Unavailable:
     """The error for what a member said."""
     if "database space exceeded" in message:
         return StoreFull("the store is full: delete or archive campaigns, or free disk space")
+    if "revision has been compacted" in message:
+        return Outlived("a long read was overtaken by the store's compaction: try again")
     if any(reason in message for reason in _REFUSED_UNTRIED):
         return NotSent(message)
     return Unavailable(message)
