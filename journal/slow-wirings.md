@@ -26,5 +26,12 @@ Two things were wrong at first. The worker tested for "too slow" before "beaten"
 provably useless were reported as unscored. And screening a slow wiring late could overshoot the
 budget, so a waiting one now keeps its place in it.
 
+Two more were found by reading the code, and neither has been seen in a run. The masked wirings had no limit, and a row is
+about 290 bytes, so some 3,500 would pass the 1 MiB of a commit, and each breeder in turn would die writing them. Holding the
+search back until they were screened would not bound them, as thousands of screens may be in flight. So only the oldest 400
+are written down. One that is named stays among the oldest until it is settled, and the rest are as safe as tasks in flight.
+And a write of the notes that timed out could land after a later one, and so take a name back. Each is now guarded on the
+notes that it replaces, which the breeder reads anyway. That doubles the commit's size, hence 400 and not 1,000.
+
 What this does not do: the best case is the screen's, so a wiring that only the fine stage would favour
 by more than a match's tolerance is not caught, and a wiring that was never scored has no children.

@@ -41,3 +41,16 @@ That screen must not wait in the agent's queue behind poorer teams. We first let
 runs at the pace of its tasks' round trips, so the nine lost ground, and one real run gave the large team 1.21. Now only that screen goes ahead.
 The large team also swung between 0.6 and 1.4 of its share, since 40 campaigns on 125 agents are nearly always charged a first guess for a
 re-check. A campaign now starts from its team's mean.
+
+## Fewer re-checks in one ask
+
+The large team's share still swings by the second, and lumps of re-checks were the suspect: one ask can bring four,
+which are charged at once. So an ask was limited to two shares' worth, which is two re-checks with ten teams on 8 evaluators.
+
+| The large team, in the same model, on eight seeds | From 10 to 25 s | Mean | Its worst second |
+| --- | --- | --- | --- |
+| **No limit** | 0.75-0.92 | 0.85 | 0.44-0.66 |
+| Two shares of re-checks an ask | 0.73-0.93 | 0.83 | 0.44-0.77 |
+
+It was better on four seeds and worse on four, so it was left out. The large team was the one with the least in all
+sixteen runs: the rule errs against it, and is far from the target's 1.2.

@@ -53,6 +53,17 @@ All three tries were always on one machine, so one with bad memory would have sa
 touched. Now each crash is followed by the proof, in a fresh process, before it counts. That costs 0.25 s. If the proof
 takes twelve times that, a part of 10 s would reach the limit, so the agent blames nothing and exits.
 
+## What a review found
+
+- Three tries need three times the memory. The system kills the largest, which is the one in the lead, and it is not blamed
+  if it had under half of its limit. It was replaced, so on a small machine the tries could take turns at being killed for ever.
+  The simulation, made to kill the oldest of any three, showed a campaign of one wiring that did not end. Now a job that has lost a try
+  to an outside kill starts no more beside the rest. The price is up to three limits for a hang that also meets a pre-emption.
+- A best case is only of use if it is a bound. On 2,500 drawn wirings of five campaigns of 16 to 288 GPUs, no screen's resilience exceeded it.
+  Its step time differed from the screen's for 97 of them, by the last bits in those that we looked at: the scattered
+  placement is folded by the symmetries that the failures have found. A saved score cannot differ so, since all of those are
+  found before the first check of effort. That held on 1,200 wirings scored with and without rivals.
+
 ## Wrong guesses, and what is left
 
 - We expected nearly every stalled wiring to be excused, as the front matches 98-100% of late wirings in the longer runs. But with no failure simulated

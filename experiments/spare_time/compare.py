@@ -10,6 +10,7 @@ fairness`, on 50 agents in place of 125.
 import contextlib
 import heapq
 import itertools
+import math
 import sys
 from collections import Counter, deque
 from random import Random
@@ -162,11 +163,19 @@ def one_recheck_an_ask(asks=Demand.asks):
     return mock.patch.object(Demand, "asks", patched)
 
 
+def two_shares_of_rechecks_an_ask(ask=Demand._ask):
+    def patched(self, supply, count, fine, *rest):
+        return ask(self, supply, count, min(fine, math.ceil(2 * self.shares.share)), *rest)
+
+    return mock.patch.object(Demand, "_ask", patched)
+
+
 OPTIONS = {
     "owed 2 s of the machine": [charge_for_spare_time, owe_the_whole_machine],
     "owed 2 s of a share": [charge_for_spare_time],
     "that, and one re-check an ask": [charge_for_spare_time, one_recheck_an_ask],
     "that, and spare time is free (chosen)": [],
+    "that, and two shares of re-checks an ask": [two_shares_of_rechecks_an_ask],
 }
 
 

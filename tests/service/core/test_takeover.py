@@ -79,3 +79,20 @@ def test_a_spoilt_bookmark_costs_only_time(spoil):
         await checks.check_done(world, campaign, exactly=True)
 
     test()
+
+
+@simulated()
+async def test_a_bookmark_that_an_older_release_left_behind_serves_an_extension(world):
+    campaign = await world.submit(campaign_named("long", RESULTS))
+    span = Span(layout.bookmark(campaign))
+    await world.until(lambda: world.store.select(span))
+    [stale] = world.store.select(span)
+    await world.until(lambda: not world.store.select(span))
+    world.store.apply(Transaction(puts=[(stale.key, stale.value)]))
+    world.replay_s, began = REPLAY_S / RESULTS, now()
+    saved = len(world.store.results[campaign])
+    await world.call(lambda api: api.extend(None, campaign, RESULTS + 10))
+    await world.until(lambda: len(world.store.results[campaign]) > saved)
+    assert now() - began < 5
+    await world.finished(campaign)
+    await checks.check_done(world, campaign, exactly=True)
