@@ -1,3 +1,4 @@
+import gc
 import itertools
 import os
 import signal
@@ -31,6 +32,12 @@ def pytest_configure(config):
     if config.getoption("numprocesses", None) and not hasattr(config, "workerinput"):
         warm_up = "from fabricsearch.service.pool.engine import prove; prove()"
         subprocess.run([sys.executable, "-c", warm_up], check=True)
+
+
+def pytest_collection_finish():
+    """Collect garbage as a server does. Going over every library took an eighth of a simulation."""
+    gc.freeze()
+    gc.set_threshold(20_000)
 
 
 @pytest.hookimpl(tryfirst=True)
