@@ -9,6 +9,7 @@ import pytest
 from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently
@@ -26,6 +27,16 @@ async def test_three_nodes_become_five_and_then_survive_losing_two(cluster):
     nodes.kill("n1", "n2")
     await nodes.save()
     await nodes.check()
+
+
+async def test_the_status_says_why_a_node_whose_member_is_silent_waits(cluster, monkeypatch):
+    async def silent(*_):
+        raise Unavailable("no answer")
+
+    nodes = await cluster(1)
+    monkeypatch.setattr(Remote, "status", silent)
+    [node] = (await nodes.admin(Admin.status)).nodes
+    assert node.state == "waiting" and node.awaiting
 
 
 async def test_a_replaced_node_cannot_come_back(cluster):

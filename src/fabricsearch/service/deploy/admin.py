@@ -145,13 +145,14 @@ class Admin:
             node.short_of_disk = report.short_of_disk
             if not report.serving:
                 return node
+            node.awaiting = "its etcd member to answer"
             status = await remote.status(address)
             node.leader = status.leader == status.header.member_id
             node.position = status.header.revision
             node.used_bytes, node.file_bytes = status.db_size_in_use, status.db_size
             node.servers_up = await remote.servers_up(address)
             if node.servers_up == self.plan.servers:
-                node.state = "serving"
+                node.state, node.awaiting = "serving", ""
             else:
                 node.awaiting = "its servers to start: see its log if they do not"
         return node
