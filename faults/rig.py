@@ -129,7 +129,7 @@ class Rig:
         """Replaces the cluster by one made from the backup, which is left without workers."""
         await self.dismantle()
         self.workers = []
-        self._deploy("restore", str(self._backup))
+        self._deploy("restore", str(self._backup), f"--servers={self.shape.servers}")
         for node in self.nodes:
             node.start()
 
