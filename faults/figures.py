@@ -42,18 +42,19 @@ def recovery(history: History, fault: Fault) -> Recovery:
     timed = {s.campaign for s in history.all(Status) if s.budget == ENDLESS_BUDGET}
     timed &= {ack.campaign for ack in saves if ack.answered < since}
     later_faults = [later.sent for later in history.all(Fault) if later.sent > since]
-    calm_s = min(later_faults, default=math.inf) - since - SILENCE_S
-    window_s = min(min(by_partition.values(), default=0) + TAKEOVER_S, calm_s)
+    calm_s = min(later_faults, default=math.inf) - since
+    window_s = min(min(by_partition.values(), default=0) + TAKEOVER_S, calm_s - SILENCE_S)
     campaigns_s = [_steady_from_s(by_campaign[name], window_s) for name in timed]
     before = Counter(ack.campaign for ack in saves if 0 < fault.sent - ack.answered < BEFORE_S)
     steps = {name: 1 + int(LEAST_SHARE * before[name] / BEFORE_S) for name in timed}
     paces_s = [_steady_from_s(by_campaign[name][n - 1 :: n], window_s) for name, n in steps.items()]
     gaps = chain(*(pairwise(by_campaign[name]) for name in timed))
+    relapses_s = [min(end, calm_s) - start for start, end in gaps if window_s <= start < calm_s]
     return Recovery(
         max(by_partition.values(), default=math.inf),
         max(campaigns_s, default=math.nan),
         max(paces_s, default=math.nan),
-        max((end - start for start, end in gaps if window_s <= start < calm_s), default=0.0),
+        max(relapses_s, default=0.0),
     )
 
 

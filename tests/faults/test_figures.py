@@ -16,7 +16,7 @@ def history_with_saves_at(times):
         r.Acknowledged(time, time, "host", "id", "screen", str(time), number, None, number, True)
         for number, time in enumerate([80, *times])
     ]
-    return History([OUTAGE, status, *saves])
+    return History([OUTAGE, r.Fault(131, 140, "the next"), status, *saves])
 
 
 @pytest.mark.parametrize(
@@ -25,6 +25,7 @@ def history_with_saves_at(times):
         (range(107, 130), 7, 1),
         ([*range(107, 111), *range(120, 130)], 20, 1),
         ([*range(107, 120), *range(124, 130)], 7, 5),
+        ([*range(107, 130), 150], 7, 2),
     ],
 )
 def test_no_silence_after_the_first_save_is_hidden(seconds, campaigns_s, relapse_s):
