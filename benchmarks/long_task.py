@@ -3,7 +3,8 @@
 python -m benchmarks.long_task benchmarks/most-passes.yaml rail-optimized [--processes 1 8]
 python -m benchmarks.long_task benchmarks/teams/09-heavy-ecmp.yaml zcube:25.6T:4x200G --stage screen
 
-With --busy, the other evaluators screen a rail-optimized wiring over and over meanwhile.
+With --busy, the other evaluators screen a rail-optimized wiring over and over meanwhile. The peak
+memory leaves out helpers, so read it with one process. Linux only.
 """
 
 import argparse
@@ -12,8 +13,10 @@ import time
 from functools import partial
 from pathlib import Path
 
+import psutil
 import uvloop
 
+from benchmarks.resident import peak_and_present_mb
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.service.pool.events import Keyed, Scored, Stalled
@@ -37,11 +40,14 @@ async def measure(campaign, design, stage, processes, filler):
                 pool.score(event.task, "screen")
             elif isinstance(event, Scored):
                 pool.key(event.task, text, filler)
+        [template] = psutil.Process().children()
+        peak_mb = max(peak_and_present_mb(evaluator.pid)[0] for evaluator in template.children())
     finally:
         await pool.close()
     assert isinstance(event, Scored), event
     wall_s = time.monotonic() - started_s
-    print(f"{processes} evaluators: {wall_s:.1f} s, {event.cpu_s:.1f} core-s", flush=True)
+    figures = f"{wall_s:.1f} s, {event.cpu_s:.1f} core-s, peak {peak_mb} MB"
+    print(f"{processes} evaluators: {figures}", flush=True)
     return event.result
 
 

@@ -10,13 +10,13 @@ import argparse
 import asyncio
 import json
 import os
-import re
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 import uvloop
 
+from benchmarks.resident import forget_peak, peak_and_present_mb
 from benchmarks.service.cluster import Cluster
 from fabricsearch.client import Client
 from fabricsearch.service.pool.engine import ScoringEngine
@@ -32,12 +32,10 @@ class MeasuringEngine(ScoringEngine):
     last = None
 
     def cpu_limit_s(self, job):
-        status = Path("/proc/self/status").read_text()
-        sizes = {name: int(kb) / 1000 for name, kb in re.findall(r"(\w+):\s+(\d+) kB", status)}
         if self.last:
             with Path(os.environ["MEMORY_NOTES"]).open("a") as notes:
-                print(json.dumps([*self.last, sizes["VmHWM"], sizes["VmRSS"]]), file=notes)
-        Path("/proc/self/clear_refs").write_text("5")
+                print(json.dumps([*self.last, *peak_and_present_mb()]), file=notes)
+        forget_peak()
         self.last = json.loads(job.campaign_json)["name"], job.step
         return super().cpu_limit_s(job)
 
