@@ -4,14 +4,17 @@ import subprocess
 import numpy as np
 import pytest
 
+from fabricsearch.fabric.build import build_graph
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.fine import fixed
 from fabricsearch.simulate.fine import loads as loads_module
 from fabricsearch.simulate.fine.contention import Loads, contention_of
-from fabricsearch.simulate.fine.events import simulate
+from fabricsearch.simulate.fine.events import scout, simulate
 from fabricsearch.simulate.fine.paths import Bundles, hash_flows, shortest_paths, spray_flows
 from fabricsearch.simulate.fine.plan import ALL_TO_ALL, COMPUTE, SEND_FORWARD, Plan
-from fabricsearch.simulate.fine.timing import CLOSE_STEP
+from fabricsearch.simulate.fine.seeds import FIRST_SEEDS, PACED, Run
+from fabricsearch.simulate.fine.timing import CLOSE_STEP, paced_time_s
 from fabricsearch.simulate.maxmin import Uses
 from fabricsearch.simulate.routing.network import distances, switch_network
 from fabricsearch.simulate.workload.compose import step_time_s
@@ -149,3 +152,30 @@ def test_ns3_agrees_on_a_small_hashed_all_to_all(tmp_path):
     campaign = small_campaign(8, workload, radix=4, gpus_per_server=2)
     case = Case(campaign, textbook("fat-tree", campaign).graph).only(ALL_TO_ALL)
     assert case.fine_s() == pytest.approx(packets.packets_s(case, driver), rel=packets.TOLERANCE)
+
+
+@pytest.fixture(scope="module")
+def crowded():
+    """So many sets of transfers that the credit for checking their paces runs out."""
+    workload = {
+        "model": {"layers": 64, "hidden": 8192, "seq_len": 1024},
+        "parallel": {"pp": 32, "order": ["tp", "pp", "dp"]},
+        "global_batch": 3072,
+        "collective": "halving-doubling",
+        "dp_overlap": 0.6,
+    }
+    campaign = small_campaign(1536, workload, gpus_per_server=6, scale_up_gbps=100)
+    genome = Genome((Attached(200, 16, 2, 6), Upper(0, 200, 16, 16, planes=2)))
+    return Case(campaign, build_graph(genome, 1536))
+
+
+def test_a_crowded_step_has_the_bits_that_release_0_2_0_saved(crowded):
+    run = crowded.plan, crowded.routed.loads(0), crowded.least_s
+    assert scout(*run).paced_s == 2.821208746428802
+    assert simulate(*run) == 2.814116892088698
+
+
+def test_a_seed_is_paced_alike_whether_or_not_it_is_replayed(crowded):
+    lengths = crowded.planned.lengths
+    samples = Run(lengths, lambda: crowded.routed, 0, False, map).start(FIRST_SEEDS)
+    assert samples[PACED].values[1] == paced_time_s(lengths, crowded.routed.loads(1))

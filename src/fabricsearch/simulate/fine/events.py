@@ -8,7 +8,14 @@ from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.contention import Contention, Loads, contention_of, peak_loads
 from fabricsearch.simulate.fine.overloads import Singles
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan
-from fabricsearch.simulate.fine.sharing import EXACT, make_exact, recall, start_sharing, toggled
+from fabricsearch.simulate.fine.sharing import (
+    EXACT,
+    Sharing,
+    make_exact,
+    recall,
+    start_sharing,
+    toggled,
+)
 from fabricsearch.simulate.fine.timers import add_timer, first_timer, soonest
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -32,27 +39,43 @@ class Scouted(NamedTuple):
 
 def simulate(plan: Plan, loads: Loads, least_s: float) -> float:
     """The time at which the last task ends. `least_s` is the step's time with no fabric."""
-    no_peaks = np.empty(0, np.float32)
-    return _run(plan, loads.latency_s, contention_of(loads), least_s, CHECKING, no_peaks)[0]
+    contention, no_peaks = contention_of(loads), np.empty(0, np.float32)
+    return _runs(plan, loads.latency_s, contention, least_s, CHECKING, no_peaks, False)[0]
 
 
 def scout(plan: Plan, loads: Loads, least_s: float) -> Scouted:
-    """Simulate, and keep what a replay needs to know."""
+    """Simulate, and keep what a replay needs to know. The time may not be `simulate`'s."""
     contention = contention_of(loads)
     peak = np.zeros(contention.usage.shape[1], np.float32)
-    bound_s = _run(plan, np.zeros_like(loads.latency_s), contention, least_s, 0.0, peak)[0]
-    paced_s, crowd = _run(plan, loads.latency_s, contention, least_s, CHECKING, peak)
-    return Scouted(paced_s, bound_s, crowd, peak_loads(loads, contention, peak))
+    found = _runs(plan, loads.latency_s, contention, least_s, CHECKING, peak, True)
+    return Scouted(*found, peak_loads(loads, contention, peak))
 
 
 @kernel
-def _run(
+def _runs(
     plan: Plan,
     latency_s: Floats,
     contention: Contention,
     least_s: float,
     checking: float,
     peak: Singles,
+    bounded: bool,
+) -> tuple[float, float, float]:
+    """As in `Scouted`. The bound is 0 unless it is asked for.
+
+    If the bound's run leaves unchecked paces in the first slot, the next starts with an idle check.
+    Where credit runs short, that moves later checks, so it is part of the simulator's version.
+    """
+    sharing, bound_s = start_sharing(contention, peak), 0.0
+    if bounded:
+        bound_s = _run(plan, np.zeros_like(latency_s), sharing, least_s, 0.0)[0]
+    paced_s, crowd = _run(plan, latency_s, sharing, least_s, checking)
+    return paced_s, bound_s, crowd
+
+
+@kernel
+def _run(
+    plan: Plan, latency_s: Floats, sharing: Sharing, least_s: float, checking: float
 ) -> tuple[float, float]:
     """Paces are found again whenever a transfer starts or ends.
 
@@ -61,7 +84,7 @@ def _run(
     Time earns the credit for checking paces, so paces that will last long are always checked.
     """
     transfer_of, size, steps = plan.transfer, plan.size, plan.steps
-    sharing = start_sharing(contention, peak)
+    alone_s = sharing.contention.alone_s
     active, sending = np.empty(len(latency_s), np.uint32), 0
     task_of, left_s = np.empty(len(active), np.uint32), np.empty(len(active))
     half_ready, timers, timed = np.zeros(len(size), np.bool_), first_timer(len(size)), 1
@@ -77,7 +100,7 @@ def _run(
             end_s = now_s + left_s[place] / paces[active[place]]
             next_s = end_s if end_s < next_s else next_s
         earned = checking * (next_s - now_s) / max(least_s, next_s)
-        if sending > 1 and sharing.slots[slot].watched != EXACT and credit + earned > 0:
+        if sharing.slots[slot].watched != EXACT and credit + earned > 0:
             credit -= make_exact(sharing, active[:sending], paces)
             sharing.slots[slot].watched = EXACT
             continue
@@ -107,7 +130,7 @@ def _run(
                 else:
                     transfer, place = np.uint32(transfer_of[task]), int(np.uint32(sending))
                     task_of[transfer], active[place] = task, transfer
-                    left_s[place] = size[task] * steps[task] * contention.alone_s[transfer]
+                    left_s[place] = size[task] * steps[task] * alone_s[transfer]
                     sending, key = sending + 1, toggled(key, transfer)
                     starts, company = starts + steps[task], company + steps[task] * sending
     return now_s, company / starts

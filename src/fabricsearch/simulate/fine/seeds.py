@@ -79,11 +79,10 @@ class Run:
         if not routed.hashed_flows:
             del self._routed
             return self.samples
+        self.add_seeds(PACED, min(max(seeds[0], _FIRST_WORK // work), seeds[1]) - 1)
         fewest = seeds[0] if seeds == FIRST_SEEDS and replayed_s != paced_s else 1
         more = max(fewest - 1, min(_FIRST_REPLAY_WORK // replay_work, seeds[1] // 8))
-        paced = min(max(seeds[0], _FIRST_WORK // work), seeds[1])
-        self.samples[PACED].values.extend(self._replay(more)[: paced - 1])
-        self.add_seeds(PACED, paced - len(self.samples[PACED].values))
+        self.add_seeds(RATIOS, more)
         return self.samples
 
     def variance(self, kind: int) -> float:
@@ -96,24 +95,10 @@ class Run:
     def add_seeds(self, kind: int, count: int | None = None) -> int:
         """A quarter more, unless told how many. Returns the work done."""
         values, work = self.samples[kind]
-        before = len(values)
-        count = 1 + before // 4 if count is None else count
-        if kind == RATIOS:
-            self._replay(count)
-        else:
-            values += self._spread(partial(self._paced_s, self._routed), self._next(PACED, count))
-        return (len(values) - before) * work
-
-    def _replay(self, count: int) -> list[float]:
-        """Add so many ratios. Returns the paced times of their seeds, which come for nothing."""
-        time = partial(time_step, self._lengths, self._routed, minor=self._minor)
-        timings = list(self._spread(time, self._next(RATIOS, count)))
-        self.samples[RATIOS].values.extend(t.replayed_s / t.paced_s for t in timings)
-        return [timing.paced_s for timing in timings]
-
-    def _next(self, kind: int, count: int) -> range:
-        done = len(self.samples[kind].values)
-        return range(self._seed + done, self._seed + min(done + count, MOST_SEEDS))
+        count = min(1 + len(values) // 4 if count is None else count, MOST_SEEDS - len(values))
+        first, measure = self._seed + len(values), (self._paced_s, self._ratio)[kind]
+        values += self._spread(partial(measure, self._routed), range(first, first + count))
+        return count * work
 
     @cached_property
     def _routed(self) -> RoutedJob:
@@ -121,6 +106,10 @@ class Run:
 
     def _paced_s(self, routed: RoutedJob, seed: int) -> float:
         return paced_time_s(self._lengths, routed.loads(seed))
+
+    def _ratio(self, routed: RoutedJob, seed: int) -> float:
+        timing = time_step(self._lengths, routed, seed, self._minor)
+        return timing.replayed_s / timing.paced_s
 
 
 def refine(runs: Sequence[Run], weights: Sequence[float]) -> float:

@@ -60,6 +60,7 @@ def start_sharing(contention: Contention, peak: Singles) -> Sharing:
     """Nothing is watched yet."""
     transfers = len(contention.weight)
     slots = np.zeros(_REMEMBERED_PACES // transfers, _SLOT)
+    slots[0].watched = EXACT  # The empty set's.
     paces, rows = np.empty((len(slots) + 1, transfers)), np.zeros(1, np.int64)
     watched, survey = none_watched(contention), survey_of(contention)
     return Sharing(contention, watched, survey, slots, paces, rows, peak)
