@@ -6,7 +6,7 @@ starts its own clusters on this machine, which should have 32 idle cores and 25 
 
 rate        50,000 durable results a second over ten campaigns, and the time to acknowledge them
 single      20,000 a second into one campaign
-reads       500 front, status and score requests a second, beside --beside results a second
+reads       500 front, status and score requests a second, and what they do to saving
 leader      acknowledgement across the death of the store's leader and its node
 growth      one campaign's greatest rate with 1, 3, 6, 12 and 21 servers, beside Optuna's
 stored      `rate`, `reads` and a restart, with 200 finished campaigns and 50 running ones
@@ -68,7 +68,9 @@ def _parser():
     parser.add_argument("command", choices=["table", *COMMANDS])
     parser.add_argument("rows", nargs="*", help="of the table; all of them by default")
     parser.add_argument("--scale", type=float, default=1, help="shrinks the table's loads")
-    parser.add_argument("--beside", type=int, default=20_000, help="results a second, in `reads`")
+    parser.add_argument(
+        "--beside", type=int, nargs="+", default=[5000, 20_000], help="results a second, in `reads`"
+    )
     parser.add_argument("--data", type=Path, help="the cluster's folder")
     parser.add_argument("--name", default="benchmark", help="names the campaigns")
     parser.add_argument("--campaigns", type=int, default=10)

@@ -57,11 +57,20 @@ def single(options):
         return _under_load(cluster, options, 1, 20_000) | _largest_share(cluster)
 
 
+def _with_and_without_reads(cluster, options, finished=()):
+    """At each rate of saving, a flood alone and then the same beside 500 reads a second."""
+    return {
+        f"{rate}, {name}": _under_load(cluster, options, 10, rate, finished=finished, reads=reads)
+        for rate in options.beside
+        for name, reads in (("alone", 0), ("with reads", _scaled(options, 500)))
+    }
+
+
 def reads(options):
     """A first flood gives the campaigns fronts of full size."""
     with rig.local_cluster() as cluster:
         _under_load(cluster, options, 10, 50_000)
-        return _under_load(cluster, options, 10, options.beside, reads=_scaled(options, 500))
+        return _with_and_without_reads(cluster, options)
 
 
 def leader(options):
@@ -92,11 +101,8 @@ def stored(options):
         finished = stock(cluster, _with(options, campaigns=_scaled(options, 200)))
         figures = {"store_gb": round(uvloop.run(cluster.used_bytes()) / 1e9, 2)}
         uvloop.run(cluster.campaigns("idle", _scaled(options, 40)))
-        count = _scaled(options, 500)
         figures["rate"] = _under_load(cluster, options, 10, 50_000)
-        figures["reads"] = _under_load(
-            cluster, options, 10, options.beside, finished=finished, reads=count
-        )
+        figures["reads"] = _with_and_without_reads(cluster, options, finished)
         urls = rig.kill_leader(cluster.folder)
         time.sleep(1)
         began, starting = time.monotonic(), threads.submit(rig.start, cluster.folder)
