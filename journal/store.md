@@ -17,6 +17,7 @@ sync saved 27-47,000/s, enough for one machine. A million results took 241 MB, o
 A transaction cost the prototype's client 197 µs of CPU through the gateway and 277 µs through gRPC
 stubs. aetcd and etcd-client-py had no TLS and hid the revision; etcd3gw was synchronous and ten times
 slower. The gateway needs no generated code, and leaves failover to us, which we wanted anyway.
+That counted only the caller's time. Servers later moved to gRPC: see [calling-etcd.md](calling-etcd.md).
 
 Watches were built and then deleted: readers poll the heads in one linearizable read, so nothing used
 them, and there are no watch gaps to handle. Leases are not used either. In the prototype a 5 s lease
@@ -48,7 +49,7 @@ nodes' tests also pass unchanged on 3.5.16 and 3.5.30, from Debian. No build of 
 | --- | --- | --- |
 | A transaction may have 128 operations and 1.5 MiB | The defaults. We allow 128 and 1 MiB. | `test_the_stated_limits_are_usable` |
 | The gateway can return more than 4 MiB | Yes: its limit is 2 GiB | the same |
-| Pages at one revision are consistent | Yes, until compaction, which keeps at least a minute | `test_a_paged_read_sees_one_revision_while_writes_go_on` |
+| Pages at one revision are consistent | Yes, until compaction, which kept at least a minute, and [now keeps 10 s](old-data.md) | `test_a_paged_read_sees_one_revision_while_writes_go_on` |
 | "No leader" means nothing was proposed | Yes, with the `hasleader` header: it is checked before the handler | failover tests |
 | A write refused for space did not land | **No.** The write that crosses the quota is applied, and then reported as refused. So `StoreFull` is an unknown outcome. | the contract |
 | Under the alarm, reads and deletions go on | Yes: only transactions with puts have a cost | `test_a_full_store_still_reads_and_deletes` |

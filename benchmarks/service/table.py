@@ -13,6 +13,7 @@ from benchmarks.service.barrier import barrier
 from benchmarks.service.flood import SET_UP_S, WARM_UP_S, flooding
 from benchmarks.service.reads import reading
 from benchmarks.service.stock import stock
+from benchmarks.service.synthetic import genomes
 
 
 def _with(options, **changes):
@@ -152,6 +153,7 @@ ROWS = (rate, single, reads, leader, growth, stored, cold, breeding, stragglers,
 
 
 def table(options):
+    genomes()  # Once, for all the processes that are forked to make the load.
     for row in ROWS:
         if row.__name__ in options.rows or not options.rows:
             print(row.__name__, json.dumps(row(options), separators=(",", ":")), flush=True)

@@ -19,7 +19,7 @@ async def note_proposal(call: Call, saved_json: bytes) -> None:
     saved, store = msgspec.json.decode(saved_json, type=Result), call.backend.store
     if saved.source != "user":
         own = msgspec.json.encode(msgspec.structs.replace(saved, source="user"))
-        note = _notes(call.id, saved.stage) + saved.key.encode(), encode(own)
+        note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
         exists = (await read_header(store, call.id)).exists(call.id)
         await landed(store, Transaction([exists], [note]))
 
@@ -27,13 +27,9 @@ async def note_proposal(call: Call, saved_json: bytes) -> None:
 async def marked_results(call: Call, campaign: str, stage: Stage) -> bytes:
     """The textbook designs and users' own wirings, as a JSON list of results."""
     marked = await call.campaigns.marked(call.team, campaign, stage)
-    [notes] = (await call.backend.store.read(prefix(_notes(campaign, stage)))).spans
+    [notes] = (await call.backend.store.read(prefix(layout.proposals(campaign, stage)))).spans
     if not notes:
         return marked
     results = msgspec.json.decode(marked, type=list[Result])
     results += [msgspec.json.decode(decode(note, bytes), type=Result) for note in notes]
     return msgspec.json.encode(list({result.key: result for result in results}.values()))
-
-
-def _notes(campaign: str, stage: Stage) -> bytes:
-    return layout.data(campaign) + f"u/{stage}/".encode()

@@ -55,6 +55,10 @@ def bookmark(campaign: str) -> bytes:
     return data(campaign) + b"m"
 
 
+def proposals(campaign: str, stage: str) -> bytes:
+    return data(campaign) + f"u/{stage}/".encode()
+
+
 def blob(campaign: str, sha256: str) -> bytes:
     return data(campaign) + named(b"o/", sha256) + b"/"
 
