@@ -60,7 +60,29 @@ as the share of their pooled front matched:
 
 Two seeds of five lagged early, when the cap was 200 and the front moved quickly. So there is no assistant before
 10,000 results. That costs little, since until then the cap limits a campaign about as much as its breeder does.
-It was not measured at 16,384 GPUs.
+
+Those runs gave the assistant only 10,000 results to do harm in, and none was at 16,384 GPUs. So a review measured again, with the
+commands in [search.md](../docs/search.md#with-an-assistant-and-taken-over), and takeovers beside it:
+
+| `256`, mean of six seeds, after | 10,000 | 15,000 | 20,000 | 30,000 | 50,000 |
+| --- | --- | --- | --- | --- | --- |
+| No assistant | 97.8% | 98.5% | 98.8% | 99.0% | 99.2% |
+| The same again, from the cache of scores | 97.5% | 98.0% | 98.3% | 98.5% | 98.8% |
+| With one | 97.4% | 98.0% | 98.1% | 98.5% | 98.8% |
+| Taken over four times | 97.5% | 98.3% | 98.5% | 99.0% | 99.3% |
+
+The first row made the assistant look 0.4 points worse. But that gap was there at 10,000, before any assistant had begun. We had
+assumed that one seed gives one run until then, and it does not: tasks end in the order of their measured times. Run again with the
+cached times that the assisted runs had used, the plain search ended level with them.
+
+| `16k`, seeds 1 and 2, after | 10,000 | 15,000 | 20,000 |
+| --- | --- | --- | --- |
+| No assistant | 91.1%, 91.4% | 95.1%, 95.4% | 97.4%, 95.6% |
+| With one | 94.9%, 89.7% | 95.9%, 95.7% | 96.6%, 97.7% |
+| Taken over four times | 89.4%, 92.9% | 92.8%, 94.2% | 96.5%, 97.0% |
+
+Both runs with takeovers were 1 to 2 points behind at 15,000, and level by the end. Two seeds cannot say whether that is chance.
+Nothing was changed. The benchmark's assistant is a second proposer in the same process, and not the real fork.
 
 ## Why 90% from end to end is out of reach
 

@@ -52,5 +52,5 @@ which are charged at once. So an ask was limited to two shares' worth, which is 
 | **No limit** | 0.75-0.92 | 0.85 | 0.44-0.66 |
 | Two shares of re-checks an ask | 0.73-0.93 | 0.83 | 0.44-0.77 |
 
-It was better on four seeds and worse on four, so it was left out. The large team was the one with the least in all
+The share was better on four seeds and worse on four, so it was left out, though the worst second rose on six. The large team was the one with the least in all
 sixteen runs: the rule errs against it, and is far from the target's 1.2.

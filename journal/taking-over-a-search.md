@@ -58,6 +58,13 @@ their pooled front:
 | Never killed | 86-96% | 96-97% | 97-99% |
 | Taken over four times | 89-94% | 97-99% | 97-100% |
 
+[one-busy-breeder.md](one-busy-breeder.md#what-it-costs-the-front) has longer runs, and two at 16,384 GPUs.
+
+A release that knows no bookmarks leaves one behind when it finishes a campaign. That is harmless, as a successor counts on from the
+bookmark's places, however old. On a real cluster of three nodes, with one worker of each release, a campaign of 14,000 was taken from
+0.2.0 to this code node by node, backed up, taken back, finished by 0.2.0 and extended by this code. Its backup was restored and finished, and
+another campaign was started `--from` it, cancelled and extended. Each ended at exactly its budget, with exact fronts.
+
 ## The small campaign
 
 One campaign had taken 10.9 s with almost no log. Ten young campaigns alike did not reproduce that. One young
