@@ -21,7 +21,7 @@ step 510 times.
 | Idea | What it could save | Kept |
 | --- | --- | --- |
 | Remember whole replays or paced runs, across failures, workloads or wirings | Under 1% of the replay: only tiny ones repeat | No |
-| Take a seed's paced time from its replay, which has to pace it anyway | Up to 9% of pacing, and those seeds' hashing | Yes |
+| Take a seed's paced time from its replay, which has to pace it anyway | Up to 9% of pacing, and those seeds' hashing | At first. It [changed bits](keeping-the-bits.md). |
 | Remember the solver's answer for a state that it has met | 8% of the replay, before the cost of looking. Stages drift against each other, so states seldom return. | No |
 | The same, whatever the order of the claims, which would change bits | 15% | No |
 | Mend resources that share no flow with another outside the heap | Under 1% of the solver's time is in events with only those | No |
@@ -53,7 +53,7 @@ long. Ours have 1 to 10 turns. `lanes.py` gives kernels LLVM's vector type, whic
 | Compiled for AVX2 | 5.6 | 1.4 |
 | Compiled for `generic` x86-64 | 5.8 | 1.2 |
 
-No ARM machine was tried.
+No ARM machine was tried, but an emulated one [gave the same bits](keeping-the-bits.md).
 
 ## The replay: 1.5 times, and there it stopped
 

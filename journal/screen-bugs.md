@@ -19,3 +19,11 @@ now includes the links between the final colours, and that seed is in the quick 
 
 A smaller one: a binomial's step that landed exactly on the floor fell inside or outside the first
 cell by rounding, and moved a pace by 5e-5.
+
+**A workload that sends nothing.** A job whose every copy stays in one server puts no load on the fabric.
+A campaign of only such jobs was handled. Beside a job that does send, the failures of switches without GPUs
+looped over the job's loads, found none, and read a step time that had never been set. A valid wiring was
+then saved as `failed`, for good. It takes a switch whose loss lengthens a path, such as the hub of a ring,
+since a bound dismisses any other. The twin's generated campaigns have one workload each, so they could not
+meet it. `2f3ce50` returns no failures for such a job. Of 3,533 scores of generated campaigns, most with up to three
+workloads, 0.2.0 raises on 45 and the mended code on none.

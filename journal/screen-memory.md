@@ -51,6 +51,8 @@ of the CPU time.
 
 ## What is left
 
+[screen-overheads.md](screen-overheads.md) goes on from here.
+
 The four-port ZCubes of teams 09 and 10 still pass the target. Their peak is now one scattered all-to-all,
 at 28 bytes a demand and its hash table, beside 98 MB of distances and the freed memory that the C library
 keeps. Routing it in blocks would mend that, at the price of a new version of the counted work. Long rings
