@@ -66,4 +66,7 @@ times the replays' ratio to it, so such a bias should cancel. We did not check t
 | The ledger, the packs or the classes' spots outgrow their room | Each is sized by a bound, or asks for room first. |
 | ARM fuses multiplications and additions, or orders NaNs differently | The emulated runs have the same bits, the proof included. |
 
-One sum can overflow, in 0.2.0 as now: the speeds of a switch's onward links are totalled in 32 bits, which takes over 2,000 ports of 1 Pbps.
+One sum could overflow, in 0.2.0 too: the speeds of a switch's onward links were totalled in a signed 32-bit number.
+With over 2,147 ports of 1 Pbps, which a campaign may state, spraying then gave negative loads. The total is now read
+as unsigned, which holds the largest switch allowed. A lower limit on speeds would have refused stored campaigns. We
+kept the simulator's version, since only those negative loads change.

@@ -22,7 +22,7 @@ NEXT_FLOW = 1 << 32
 """What each flow of a bundle adds to the name of the one before."""
 _WAVE = 512
 # A set of links in the pool starts with its size, its total speed, and its fastest link's
-# speed (0 if all are alike).
+# speed (0 if all are alike). The total is unsigned: the largest switch allowed needs all 32 bits.
 _SIZE, _TOTAL_GBPS, _TOP_GBPS, _HEADER = range(4)
 
 
@@ -260,7 +260,7 @@ def spray_inward(paths: Paths, spray: Spray, target: int, farthest: int) -> int:
         node, nearer = first_at_length[length], first_at_length[length - 1]
         while node != NONE:
             at = paths.onward[_place(paths, target, node)]
-            each_gbps = held[np.uint32(node)] / pool[np.uint64(at + _TOTAL_GBPS)]
+            each_gbps = held[np.uint32(node)] / np.uint32(pool[np.uint64(at + _TOTAL_GBPS)])
             for choice in range(at + _HEADER, at + _HEADER + pool[np.uint64(at + _SIZE)]):
                 link = np.uint32(pool[np.uint64(choice)])
                 beyond, amount = np.uint32(head[link]), each_gbps * gbps[link]
