@@ -50,8 +50,9 @@ and on none of 6 at 768.
 | Inherit the memory again, and reuse a paced time only when no idle check was made | One more flag through three layers, to save at most 9% of pacing |
 | Inherit the memory again, and pace every seed on its own (chosen) | All 371 cases of that row now agree. A test pins 0.2.0's two times. |
 
-The 220 frozen re-checks took 150 s before the mend, and 212 and 230 s after it. The machine's load changed in between,
-so we cannot say how much of that is the mend. The idle check should go with the next
+The 220 frozen re-checks took 150 s before the mend, and 212 and 230 s after it, which alarmed us. But that was the
+machine's load. Sharing one core at the same time, on 24 wirings of teams 05, 08 and 09, the code before it took 50.4,
+43.9 and 49.1 s, and the code after it 51.5, 44.1 and 49.7 s. The idle check should go with the next
 version of the simulator.
 
 On that case's first seed, ten times the credit made the paced time 7.43 s rather than 7.22 s. The score is the mean paced time

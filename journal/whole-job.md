@@ -109,6 +109,45 @@ what was done about that. The job was not run again.
 seven teams. Of 4,264 the slowest took 42 s, on a busy machine, and none hung. A hunt of that size would
 probably not have found the rings either.
 
+## 8. Half the cost, with the same bits
+
+The first 1,000-core run missed the evaluator's targets on seven teams:
+
+| Team | Done at, s | Screen with dropped proposals, ms | Re-checks | Each, s | Their core-s | Fine front |
+| --- | --- | --- | --- | --- | --- | --- |
+| Target | 300 | 100 | | 5 | 10,000 | |
+| 01 dense-ethernet | 181 | 53 | 4,023 | 1.9 | 7,839 | 1,482 |
+| 02 llama-spray | 149 | 80 | 2,214 | 0.9 | 2,009 | 1,420 |
+| 03 moe-infiniband | 224 | 73 | 5,900 | 1.8 | **10,468** | 1,622 |
+| 04 big-domains | 167 | **102** | 1,613 | 0.9 | 1,465 | 1,190 |
+| 05 tenants | 236 | 81 | 3,980 | 3.6 | **14,355** | 1,845 |
+| 06 always-on | 231 | **110** | 4,019 | 1.9 | 7,681 | 1,716 |
+| 07 forwarding | 186 | **125** | 1,318 | 0.5 | 643 | 483 |
+| 08 capped | 255 | 91 | 4,377 | 3.9 | **17,170** | 1,213 |
+| 09 heavy-ecmp | 252 | **133** | 3,197 | **6.1** | **19,518** | 1,419 |
+| 10 heavy-spray | 223 | **121** | 2,307 | 3.3 | 7,534 | 1,627 |
+
+Against the baseline, a re-check was then 2.3 times slower (6.4 s against 2.8), and a screen 1.5 times faster.
+Re-checking fewer wirings or failures would not count, so we made the same arithmetic cheaper:
+[routing-flows.md](routing-flows.md), [event-loops.md](event-loops.md) and [screen-overheads.md](screen-overheads.md).
+
+| Million-candidate job | Screens | Dropped | Re-checks | Their number | Members of the fronts | In all |
+| --- | --- | --- | --- | --- | --- | --- |
+| On 125 machines, before | 84,616 core-s | 12,175 | 88,682 | 32,948 | 14,017 | 185,471 |
+| On one machine, after | 46,196 | 7,660 | 30,550 | 31,850 | 14,255 | 84,406 |
+
+Every team now meets the means, with about as many re-checks. **Not all of the factor of 2.2 is ours**: the
+machines differ, and on frozen wirings the screen gained 1.3 times and the re-check about 2. Those would give
+about 119,000 core-seconds on the earlier machines.
+
+We had no more time on separate machines, so this run says nothing of efficiency at 1,000 cores. It does show a
+million candidates without a hang. It also showed what the short memory benchmarks miss. They found at most 509 MB, but
+over the whole job the 20 evaluators peaked at 435 to 748 MB. We did not catch the wirings that did it.
+
 ## What is next
 
-Re-checks are half of the job.
+- The nodes. At 85,000 core-seconds, 1,000 cores would ask for over 10,000 screens a second, twice what left three
+  nodes of 8 cores overloaded. We expect them to be the limit, and would run five.
+- A long task is divided only within one machine. A four-port ZCube takes 422 core-seconds, so one that might be on a
+  front would set the job's time.
+- Record each task's peak memory, to find the wirings that pass 500 MB.
