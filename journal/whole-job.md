@@ -111,7 +111,7 @@ probably not have found the rings either.
 
 ## 8. Half the cost, with the same bits
 
-The first 1,000-core run missed the evaluator's targets on seven teams:
+The first 1,000-core run missed the evaluator's targets on eight teams:
 
 | Team | Done at, s | Screen with dropped proposals, ms | Re-checks | Each, s | Their core-s | Fine front |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -142,11 +142,11 @@ about 119,000 core-seconds on the earlier machines.
 
 We had no more time on separate machines, so this run says nothing of efficiency at 1,000 cores. It does show a
 million candidates without a hang. It also showed what the short memory benchmarks miss. They found at most 509 MB, but
-over the whole job the 20 evaluators peaked at 435 to 748 MB. We did not catch the wirings that did it.
+over the whole job the 20 evaluators peaked at 436 to 748 MB. We did not catch the wirings that did it.
 
 ## What is next
 
-- The nodes. At 85,000 core-seconds, 1,000 cores would ask for over 10,000 screens a second, twice what left three
+- The nodes. At 54 ms a screen, 1,000 cores would ask for 18,000 a second, nearly twice the demand that left three
   nodes of 8 cores overloaded. We expect them to be the limit, and would run five.
 - A long task is divided only within one machine. A four-port ZCube takes 422 core-seconds, so one that might be on a
   front would set the job's time.
