@@ -188,3 +188,74 @@ The takeover itself comes at 2 to 3 s. The rest is the new breeder's replay. For
 needs 1.5 s of processor time, and 0.5 s to import; the server's reading and unpacking of each page take
 turns with that, and were not timed alone. It is not mended. Overlapping the two cannot reach 5 s at
 100,000 results, so it needs a checkpoint of the search, or leasing from the front before the replay ends.
+
+### On separate machines, before bookmarks
+
+Commit d5fce69, on five nodes with the default settings and 208 real evaluators on 26 more machines, all of 8 cores. The load
+was `load --campaign examples/16k.yaml --teams 13 --endless 10 --budget 300 --seconds 400`. It saved 616,534 results and kept
+every promise. Each power loss dropped unsynced writes, and campaigns held 30,000 to 50,000 results.
+
+| Seconds until saving in | All partitions | All campaigns |
+| --- | --- | --- |
+| A node loses power | 3.6 | **10.9** |
+| Another does, and its disk is replaced | 3.4 | **9.9** |
+| A node vanishes from the network | 3.5 | **6.9** |
+| Two nodes are cut from their peers | 3.1 | **8.5** |
+| Two are cut off in one direction | 3.7 | **7.5** |
+| A worker machine loses power | 0.7 | 0.6 |
+| The links come back after no majority | 1.5 | 1.2 |
+| All start after losing power, one of them in the middle of rejoining | 14.9 | **23.0** |
+
+These misses led to [bookmarks](taking-over-a-search.md). The run has not been repeated on separate machines since.
+
+## The check of 0.3.0
+
+A model that did not open the service's source listed the promises again from the docs, and read each change to the harness since 0.2.0.
+
+| Gap | Now |
+| --- | --- |
+| A `done` that said `exhausted` was excused any budget. A breeder that ran out of a bookmark's children and gave up would have passed. | It fails if another campaign of that hardware found twice as much. |
+| An evaluation had only to be the same each time, and in the log. Another wiring's result would have passed. | It must have the key and stage that were asked for. |
+| Nothing read an input back. | `same_input` |
+| No worker ever sent a result that must be refused. | A tenth of the keys are first sent with another simulator's name, or a score that is missing or out of range. These stay out of the record, so a saved one breaks `genuine`. |
+| A silence counted only if it began within 8 s of the event. After a total loss of power the first save comes at about 7 s, so a campaign could save once and stop unseen. | The 8 s run from the first save, and the longest later silence is printed. At full size that was 1.6 s. |
+
+None of them found a fault in the service.
+
+| Change | As strict? |
+| --- | --- |
+| The final read gets more time (52aece0) | **No.** It followed a full-size run that never reached its verdict, but it added a second for each 2,000 results to every run's 120 s, CI's too. Runs of under 240,000 results have 120 s again. A final download now fails after 15 s of silence, and not 15 s in all. That stays: such a request was always repeated, and a long log could otherwise never be read. No check of an answer changed. |
+| Fault runs get two cores each (1a0fd61) | **No.** No limit, load or seed changed, but it brings back the turns that had hidden the stall under starvation, and CI no longer meets that case by chance. So it was run on purpose: two five-node clusters on two cores each endured CI's five faults, at about 31 results a second, and kept every promise. |
+| Large campaigns' workers submit only to past and present owners, and their scores do not tie (3a1087d) | Milder, but only from 5,000 results a campaign, which no test reaches. Ties, and submissions to servers that never owned a partition, are tested only on small campaigns. |
+| A loss of power is timed from the cut (db2992c) | Stricter. |
+| `--slots` (4051c5c) | Yes. The default is the old constant. |
+| The checker's quicker counts, and a CRC-32 for a row's digest | Yes. The counts are the same sums by bisection, and the digest had 32 bits before. |
+| A restored cluster has the run's number of servers, and not seven a node | Yes. The same backup is read and checked, 48 s sooner. |
+
+### One stall
+
+A run of `slow` broke `resumes`: with 25 ms and 2% loss, some partition saved nothing for 120 s. It ran at the lowest priority
+on cores that others filled, at a load average of up to 94, and the supervisors saw no peer at all for up to 35 s. The delayed packets
+pass through the harness's own process, so the likely cause is that this was starved. That is not proven, and the run was ended before its final
+read. On three cores of its own the same seed resumed in 2.1 s, and in 7.0 s with four clusters on ten cores.
+
+### What cores do to the times
+
+| Five nodes, seconds until all campaigns save | A minority is lost | All lose power |
+| --- | --- | --- |
+| 3 shared cores, 25,000 results a campaign | 5.3 to 10.1 | 15.7 |
+| The same cores, ten servers, 5,000 to 7,000 results | 8.8 to 10.8 | 20.7 to 22.3 |
+| 32 idle cores, 25 servers, 101,000 to 148,000 results | 1.0 to 4.3 | 7.5 to 8.8 |
+
+So the log's size no longer decides, and the processor does. The first two rows are also too harsh: at under ten results a second a campaign,
+gaps of a second come by chance and count as silences. The time to a quarter of the rate has the same weakness. It gave 7.6 to 9.9 s for seven
+of the twenty small faults, which are mended after 6 s, so the docs give it only at full size.
+
+The rehearsal that had not reached its verdict made the full size look costly. It took 2 minutes to fill, 6 for the faults and 5 to read and check,
+and left a record of 2.3 GB.
+
+### Killing workers, again
+
+Two pairs of runs had given 0% and -2%. Eight pairs gave -8% to +32%, and 6% on average, so two were too few to say. Noise
+from other work is larger still: two more pairs beside a busy machine gave +3% and +38%. With only three agents on three shared cores, where a
+victim is a third of the workers and starts again on their time, four pairs gave +4%, +13%, +29% and +71%, and the calm runs alone ranged from 51 to 70 s.
