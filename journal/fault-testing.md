@@ -235,7 +235,7 @@ None of them found a fault in the service.
 ### One stall
 
 A run of `slow` broke `resumes`: with 25 ms and 2% loss, some partition saved nothing for 120 s. It ran at the lowest priority
-on cores that others filled, at a load average of up to 94, and the supervisors saw no peer at all for up to 35 s. The delayed packets
+on cores that others filled, at a load average of up to 94, and the supervisors heard from no peer for about 35 s at a time. The delayed packets
 pass through the harness's own process, so the likely cause is that this was starved. That is not proven, and the run was ended before its final
 read. On three cores of its own the same seed resumed in 2.1 s, and in 7.0 s with four clusters on ten cores.
 
