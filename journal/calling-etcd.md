@@ -43,7 +43,8 @@ offered 6,000 results a second, which is about its limit. Four rounds, in turn:
 | grpcio | 5,950, 5,962, 6,136, 4,921 | 0.24, 0.16, 0.43, 1.9 | 0.14-0.22 |
 
 The spread is the other work's, so this shows only that grpcio is no worse. At 3,000 a second, our own
-and grpcio had a p99 of 64 and 59 ms.
+and grpcio had a p99 of 64 and 59 ms. [The full table](service-bottlenecks.md#10-the-table-again-and-the-next-bottleneck)
+was run afterwards: as good at 50,000 a second, but with a lower greatest rate on few servers.
 
 ## Behaviour
 

@@ -158,3 +158,27 @@ Only a partition's owner knew of a claim. Each batch now lists the open ones, an
 repeat when it grants one of those keys to another attempt. The simulation's seed 170 broke that with no
 fault at all: a claim was released after the batch, and the partition then moved. So an inherited claim
 counts only if its worker is not connected. Committing each claim would be exact, and double the commits.
+
+## 10. The table again, and the next bottleneck
+
+After [gRPC](calling-etcd.md) and [less old data](old-data.md), on the same kind of machine. The changes were
+not measured one at a time, except for the client.
+
+| 99th percentile | Before | After |
+| --- | --- | --- |
+| Acknowledgement at 50,000 a second | 84, 94 and 137 ms, over 10 s | 82, 122 and 85 ms, over 40 s |
+| The same with our own gRPC client, between the first two of those | | 154 ms, in a run that lost 0.8 cores to other tenants |
+| The same with 4.5 GB stored | 290 ms | 59 and 73 ms |
+| Reads beside 5,000 a second, with 4.5 GB stored | 540 ms | 48 and 66 ms |
+| Reads beside 5,000 a second, with little stored | 47 ms | 437 and 424 ms |
+
+The last line is worse, and we read the logs of its second run. The row begins with a flood at full speed. Once that is
+compacted away, most of the file is free pages, so each member defragments: 56 to 67 s into the row, which is inside the
+timed windows, whose slowest calls took 0.5-0.6 s. With a minute of history the pages would have been freed only after the row had ended. With 4.5 GB stored the
+waste never exceeds what is in use, and nothing defragments. We left the benchmark as it is. Next would be to
+defragment only a member that is idle or near its quota, since free pages are used again anyway.
+
+Two figures moved the wrong way and have not been traced. The first front of a million results after a restart took
+2.0 and 3.8 s, against 0.8 s. And 1, 3 and 6 servers saved at most 6,500, 17,500 and 32,000 a second, against 8,200, 21,600 and
+43,600, while 12 and 21 were unchanged. Those are single runs, on different days. That test caps what is in flight, so grpcio's two
+further turns of the event loop are a suspect.
