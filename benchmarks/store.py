@@ -59,16 +59,16 @@ async def _measure(cluster):
             print(f"{name:16} caller {own_us:5.0f}  etcd {etcd_us:5.0f}  median {median_ms:.2f} ms")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_on_a_cluster(measure, description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--tls", action="store_true")
     tls = parser.parse_args().tls
     with (
         tempfile.TemporaryDirectory() as scratch,
         contextlib.closing(EtcdCluster(Path(scratch) / "cluster", 3, tls=tls)) as cluster,
     ):
-        uvloop.run(_measure(cluster))
+        uvloop.run(measure(cluster))
 
 
 if __name__ == "__main__":
-    main()
+    run_on_a_cluster(_measure, __doc__)

@@ -6,25 +6,18 @@ Processor time is in microseconds a call, of all the caller's threads and of the
 Each figure is the median of the rounds, and the caller's range follows it.
 """
 
-import argparse
 import asyncio
-import contextlib
-import tempfile
 import time
 from collections import defaultdict
-from pathlib import Path
 from statistics import median
 from unittest.mock import patch
 
-import uvloop
-
-from benchmarks.store import calls_to, cost_of
+from benchmarks.store import calls_to, cost_of, run_on_a_cluster
 from experiments.grpc_clients.with_gateway import GatewayMembers
 from experiments.grpc_clients.with_grpclib import GrpclibMembers
 from experiments.grpc_clients.with_h2 import H2Members
 from fabricsearch.store import etcd
 from fabricsearch.store.etcd_grpc import Members
-from tests.store.etcd_cluster import EtcdCluster
 
 CLIENTS = {
     "gateway": GatewayMembers,
@@ -66,16 +59,5 @@ async def _measure(cluster):
         )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--tls", action="store_true")
-    tls = parser.parse_args().tls
-    with (
-        tempfile.TemporaryDirectory() as scratch,
-        contextlib.closing(EtcdCluster(Path(scratch) / "cluster", 3, tls=tls)) as cluster,
-    ):
-        uvloop.run(_measure(cluster))
-
-
 if __name__ == "__main__":
-    main()
+    run_on_a_cluster(_measure, __doc__)
