@@ -73,3 +73,11 @@ takes twelve times that, a part of 10 s would reach the limit, so the agent blam
 - A hung re-check takes 975 s, where it took 2,700. None has been seen. Its limit could probably be 120 s too, but we could not bound one
   simulated step over all campaigns, and a failed re-check takes a wiring off the final front.
 - A machine with too little memory passes the proof, and can still fail a large wiring.
+
+## A test that mixed two clocks
+
+A test of stalls failed once, on a crowded machine: a helper did 0.1 s of work without its timer of 25 ms firing. The work
+was measured by the thread's clock, but the timer counts ticks in user mode. With four processes on a core we saw it count 76
+to 112 ms of such work, so we did not reproduce a miss that large, and the cause is inferred. A late timer costs the service
+only time. The test's parts now check that the timer is set, and work until it has run out. A second reader planted four bugs. Our
+first version missed a timer that was set too long, which is why that check is there.

@@ -28,7 +28,7 @@ class FaultyEngine:
             act(later.read_text())
 
     def cpu_limit_s(self, job):
-        return 0.3 if {"spin", "steady"} & {*job.design.csv.split()} else 60
+        return 0.3 if {"spin", "steady", "stall"} & {*job.design.csv.split()} else 60
 
     def build(self, job):
         if job.design.csv == "unbuildable":
@@ -70,6 +70,17 @@ def work(seconds):
         sum(range(10_000))  # Reading the clock is the kernel's time, in which nothing stalls.
 
 
+def stall(_):
+    """Work as `steady` does, and on until the stall's timer has run out.
+
+    That timer counts ticks, and a process that shares its core can miss some of them.
+    """
+    assert signal.getitimer(signal.ITIMER_VIRTUAL)[0] < 0.05
+    work(0.1)
+    while signal.getitimer(signal.ITIMER_VIRTUAL)[0]:
+        work(0.005)
+
+
 def hold(folder):
     """Say which process this is, and keep computing until told to go on."""
     Path(folder, "pid.partial").write_text(str(os.getpid()))
@@ -98,6 +109,7 @@ ACTIONS = {
     "spin": spin,
     "work": work,
     "steady": lambda _: work(0.1),
+    "stall": stall,
     "hold": hold,
     "wait": wait,
     "deadlock": lambda _: threading.Event().wait(),

@@ -115,7 +115,7 @@ async def test_a_task_that_keeps_ending_parts_may_outlast_the_limit(start):
 
 async def test_helpers_that_stall_end_but_are_trusted_once_such_a_part_has_ended(start):
     driver = await start(2)
-    built_by, first, *later = (await driver.outcome("steady\n" * 3)).result.reason.split()
+    built_by, first, *later = (await driver.outcome("stall\n" * 3)).result.reason.split()
     assert first == built_by and built_by not in later
     assert len(driver.stalls) == 1
 
