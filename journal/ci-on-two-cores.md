@@ -33,15 +33,16 @@ No check, limit, workload or seed changed.
 | Other tests give way to the fault runs (`nice` 5) | `three nodes` took 104 s instead of 186, but the tests beside it nearly stopped, so it only moved time about. |
 | No collector during a server's imports | Lost in the noise |
 
-## Why there is no figure for afterwards
+## Afterwards
 
 The machine's speed was not ours to hold. One fixed Python loop took from 0.44 to 1.05 s on the same
 core within minutes. In the two later attempts the compile took 87 and 90 s instead of 58. The first had
 done 7 fault runs after 18 minutes, where the run above had done them after 11, and we stopped both. The
 comparisons in the table are single runs under the same noise.
 
-We estimate the two cuts at about 100 core-seconds, so we expect 15 to 16 minutes at the first run's speed, and
-25 or more at the slower one. **The rule is not shown to be met.** What is left is mostly the fault runs. In
+We estimate the two cuts at about 100 core-seconds. One whole run with them passed in **25 min 36 s**, while
+the machine's other 30 cores were mostly busy. **The rule is missed on two cores.** On 30 it takes 4 min 15 s.
+What is left is mostly the fault runs. In
 16 minutes of that slower attempt, their servers took 311 core-seconds, supervisors 136, breeders and API children 116, and the
 harness 149. etcd took 358, some of it for other tests. A supervisor asks etcd for its status ten times a
 second through the JSON gateway, which is where we would look next.
