@@ -1,0 +1,77 @@
+"""Run teams' load on a real cluster under faults, and hold the record against the promises."""
+
+import argparse
+import asyncio
+import signal
+import sys
+import traceback
+from pathlib import Path
+
+from validation.history.checks.verdict import judge, missed_lies
+from validation.history.faults.schedule import BY_NAME, USUAL, Schedule
+from validation.history.faults.striker import Striker
+from validation.history.load import whole
+from validation.history.load.clients import Clients
+from validation.history.record import Record, read
+from validation.history.rig.cluster import Cluster
+from validation.history.rig.network import enter_private_network
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python -m validation.history", description=__doc__)
+    add = parser.add_argument
+    add("folder", type=Path, help="a new folder for the run, or an earlier run's to judge again")
+    add("--seed", type=int, default=1, help="fixes the choices, but not the timing")
+    add("--seconds", type=float, default=90)
+    add("--faults", default=USUAL, help=f"'none', or with commas: {', '.join(BY_NAME)}")
+    add(
+        "--load",
+        choices=["usual", "many", "large"],
+        default="usual",
+        help="many: 70 tiny campaigns at once; large: one has 60,000 screens",
+    )
+    add("--nodes", type=int, choices=[3, 5], default=3)
+    add("--servers", type=int, default=2)
+    add("--partitions", type=int, default=3)
+    add("--port", type=int, default=15000, help="the first port; each node ever made takes 20")
+    add("--lies", action="store_true", help="then plant lies in the record, to test the checks")
+    options = parser.parse_args()
+    options.faults = [] if options.faults == "none" else options.faults.split(",")
+    if unknown := set(options.faults) - set(BY_NAME):
+        parser.error(f"there is no fault {', '.join(unknown)}")
+    return options
+
+
+async def drive(cluster, record, options):
+    async with Clients(cluster, record, options.seed, options.load) as clients:
+        schedule = Schedule(Striker(cluster, record, options.seed), options.faults)
+        whole.begin(clients)
+        await schedule.run(options.seconds)
+        await whole.end(clients, 10 if schedule.stalled else 60)
+
+
+def main():
+    options = parse()
+    folder = options.folder.resolve()
+    if not folder.exists():
+        private = enter_private_network()
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        folder.mkdir(parents=True)
+        record = Record(folder / "record.jsonl")
+        with record.file, Cluster(folder, options, private) as cluster:
+            asyncio.run(drive(cluster, record, options))
+    lines = read(folder / "record.jsonl")
+    history = judge(lines)
+    print(history.report(), history.sentence(), sep="\n")
+    missed = list(missed_lies(lines)) if options.lies and not history.broken else []
+    for lie in missed:
+        print(f"A lie was missed under {lie}")
+    return 1 if history.broken or missed else 0
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)

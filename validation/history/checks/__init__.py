@@ -1,0 +1,1 @@
+"""The checks. They know nothing of the product's code."""

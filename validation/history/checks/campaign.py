@@ -1,0 +1,145 @@
+"""What the record says of one campaign.
+
+Its log is all the results that any client saw of it. That is known to be complete up to the end of
+the furthest chain of whole streams.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+
+from validation.history.record import may_act, ok
+
+
+def non_dominated(results):
+    """The scored results that no other beats, cheapest first."""
+    front = []
+    scored = (r for r in results if r["outcome"] == "scored")
+    for r in sorted(scored, key=lambda r: (r["cost"], r["step_time_s"], -r["resilience"])):
+        if not any(beats(member, r) for member in reversed(front)):
+            front.append(r)
+    return front
+
+
+def beats(a, b):
+    if (
+        a["cost"] > b["cost"]
+        or a["step_time_s"] > b["step_time_s"]
+        or a["resilience"] < b["resilience"]
+    ):
+        return False
+    return (a["cost"], a["step_time_s"], a["resilience"]) != (
+        b["cost"],
+        b["step_time_s"],
+        b["resilience"],
+    )
+
+
+class Timeline:
+    """The greatest value that had been shown before a time."""
+
+    def __init__(self, pairs):
+        pairs = sorted(pairs, key=lambda pair: pair[0])
+        self.times, self.values = (
+            [t for t, _ in pairs],
+            list(accumulate((v for _, v in pairs), max)),
+        )
+
+    def before(self, time, default=0):
+        index = bisect_left(self.times, time)
+        return self.values[index - 1] if index else default
+
+
+class Campaign:
+    """What the record says of one campaign."""
+
+    def __init__(self, id_, submit):
+        self.id, self.submit, self.team = id_, submit, submit["team"]
+        self.lines, self.statuses, self.results, self.shown_at = defaultdict(list), [], {}, {}
+        self._fronts = {}
+
+    def settle(self, positions):
+        self.log = sorted(self.results.values(), key=lambda r: r["position"])
+        self.positions = [r["position"] for r in self.log]
+        self.complete_to = 0
+        for line in sorted(filter(ok, self.lines["stream"]), key=lambda line: line["after"]):
+            if (
+                line["whole"]
+                and not line["stage"]
+                and line["after"] <= self.complete_to
+                and line["got"]
+            ):
+                self.complete_to = max(self.complete_to, line["results"][-1]["position"])
+        counts, self.prefixes, self.counts = Counter(), {}, {0: (0, 0, 0, 0, 0)}
+        for r in self.log:
+            counts[r["stage"]] += 1
+            counts[r["stage"], "failed"] += r["outcome"] != "scored"
+            counts["spent"] += r["stage"] == "screen" and r["source"] in ("search", "textbook")
+            self.counts[r["position"]] = (
+                counts["screen"],
+                counts["fine"],
+                counts["screen", "failed"],
+                counts["fine", "failed"],
+                counts["spent"],
+            )
+        for position, (screen, fine, bad_screen, bad_fine, spent) in self.counts.items():
+            self.prefixes[screen, fine, bad_screen + bad_fine, spent] = position
+        positions += [
+            (line["t1"], self.prefixes.get(counted(s), 0))
+            for line, s in self.statuses
+            if sum(s["saved"].values()) <= self.size(self.complete_to)
+        ]
+        self.known = Timeline(positions)
+
+    def upto(self, position, stage=None):
+        return [
+            r
+            for r in self.log[: bisect_right(self.positions, position)]
+            if stage in (None, r["stage"])
+        ]
+
+    def size(self, position):
+        return bisect_right(self.positions, position)
+
+    def counts_at(self, position):
+        index = bisect_right(self.positions, position)
+        return self.counts[self.positions[index - 1] if index else 0]
+
+    def front(self, stage, position):
+        """Each is made from the nearest earlier one."""
+        size = bisect_right(self.positions, position)
+        if (stage, size) not in self._fronts:
+            start = max((n for s, n in self._fronts if s == stage and n < size), default=0)
+            new = [r for r in self.log[start:size] if r["stage"] == stage]
+            self._fronts[stage, size] = non_dominated(self._fronts.get((stage, start), []) + new)
+        return self._fronts[stage, size]
+
+    def sent(self, op, time):
+        return any(may_act(line, -1, time) for line in self.lines[op])
+
+    def done_at(self, op):
+        """When it was first known to be archived or deleted."""
+        times = [line["t1"] for line in self.lines[op] if ok(line)]
+        if op == "archive":
+            times += [line["t1"] for line, status in self.statuses if status["archived"]]
+        elif self.sent("delete", math.inf):
+            times += [
+                line["t1"]
+                for line in self.lines["delete"] + self.lines["status"]
+                if line["status"] == 404
+            ]
+        return min(times, default=math.inf)
+
+
+def counted(status):
+    return (
+        status["saved"].get("screen", 0),
+        status["saved"].get("fine", 0),
+        status["failed"],
+        status["spent"],
+    )
+
+
+def is_running(status):
+    return status["state"] in ("queued", "running")

@@ -1,0 +1,122 @@
+"""A record sorted by campaign, and the tally of the promises that were checked against it."""
+
+import json
+import math
+from collections import Counter, defaultdict
+
+from validation.history.checks.campaign import Campaign
+from validation.history.record import ok
+
+STATUS_OPS = ("status", "submit", "cancel", "extend", "archive")
+
+
+def same_but_source(a, b):
+    return a == b or {**a, "source": 0} == {**b, "source": 0}
+
+
+class History:
+    def __init__(self, lines):
+        self.table = {line["n"]: line["result"] for line in lines if line["op"] == "result"}
+        self.lines = sorted(
+            (dict(line) for line in lines if line["op"] != "result"), key=lambda line: line["t1"]
+        )
+        self.ops = defaultdict(list)
+        for line in self.lines:
+            self.ops[line["op"]].append(line)
+        self.requests = [line for line in self.lines if "status" in line]
+        self.checked, self.broken, self.campaigns = Counter(), defaultdict(list), {}
+        self.rot_at = min(
+            (line["t0"] for line in self.ops["fault"] if line["name"].startswith("rot")),
+            default=math.inf,
+        )
+
+    def expect(self, promise, holds, what, line=None, **details):
+        self.checked[promise] += 1
+        if not holds:
+            where = {
+                k: v
+                for k, v in (line or {}).items()
+                if k in ("op", "campaign", "server", "t0", "t1", "status", "error", "stage")
+            }
+            self.broken[promise].append((what, where | details))
+        return holds
+
+    def gather(self):
+        for line in filter(ok, self.ops["submit"]):
+            self.campaigns.setdefault(line["got"]["id"], Campaign(line["got"]["id"], line))
+        for c in self.campaigns.values():
+            c.submit_began = min(
+                line["t0"] for line in self.ops["submit"] if line["name"] == c.submit["name"]
+            )
+        positions = defaultdict(list)
+        for line in self.requests:
+            op = line["op"]
+            if ok(line) and op in (*STATUS_OPS, "list"):
+                for status in line["got"] if op == "list" else [line["got"]]:
+                    damaged = status["state"] == "failed" and line["t1"] > self.rot_at
+                    if status["id"] in self.campaigns and not damaged:
+                        self.campaigns[status["id"]].statuses.append((line, status))
+            if not (c := self.campaigns.get(line.get("campaign"))):
+                continue
+            c.lines[op].append(line)
+            if not ok(line) or op not in ("stream", "marked", "front", "lookup", "evaluate"):
+                continue
+            numbers = line["got"]["members"] if op == "front" else line["got"]
+            line["results"] = [
+                self.table[n] for n in (numbers if isinstance(numbers, list) else [numbers])
+            ]
+            for r in line["results"]:
+                name = r["stage"], r["key"]
+                c.shown_at.setdefault(name, line["t1"])
+                if op != "marked":
+                    first = c.results.setdefault(name, r)
+                    self.expect(
+                        "durable",
+                        first is r or first == r,
+                        "a result changed",
+                        line,
+                        key=r["key"],
+                        fields=first is not r
+                        and {k: (first[k], r.get(k)) for k in first if first[k] != r.get(k)},
+                    )
+            newest = [r["position"] for r in line["results"]]
+            if op == "front" and "upto" not in line:
+                newest.append(line["got"]["upto"])
+            positions[c.id].append((line["t1"], max(newest, default=0)))
+        for c in self.campaigns.values():
+            for line in filter(ok, c.lines["marked"]):
+                for r in line["results"]:
+                    first = c.results.setdefault((r["stage"], r["key"]), r)
+                    self.expect(
+                        "durable",
+                        same_but_source(first, r),
+                        "a marked result differs from the saved one",
+                        line,
+                        key=r["key"],
+                    )
+            c.settle(positions[c.id])
+
+    def report(self):
+        """A row for each promise, with two examples of each way in which it was broken."""
+        rows = []
+        for promise, checked in sorted(self.checked.items()):
+            cases = self.broken.get(promise, [])
+            rows.append(
+                f"{promise:14} {'BROKEN' if cases else 'held':6} {len(cases):5} of {checked}"
+            )
+            for what, count in Counter(what for what, _ in cases).items():
+                examples = [json.dumps(details)[:420] for each, details in cases if each == what]
+                rows += [f"    {count} x {what}", *(f"        {text}" for text in examples[:2])]
+        answers = Counter(line["status"] for line in self.requests)
+        faults = Counter(line["name"] for line in self.ops["fault"])
+        rows += [f"Answers: {dict(sorted(answers.items()))}", f"Faults: {dict(faults)}"]
+        return "\n".join(rows)
+
+    def sentence(self):
+        results = sum(len(c.log) for c in self.campaigns.values())
+        broken = ", ".join(f"{name} ({len(cases)})" for name, cases in sorted(self.broken.items()))
+        verdict = f"broken are {broken}" if broken else f"all {len(self.checked)} promises held"
+        return (
+            f"{len(self.requests):,} requests, {len(self.campaigns)} campaigns,"
+            f" {results:,} results and {len(self.ops['fault'])} faults: {verdict}."
+        )

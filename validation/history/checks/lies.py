@@ -1,0 +1,251 @@
+"""Lies to plant in a clean record, each with the promise under which it must be caught."""
+
+import copy
+
+from validation.history.record import FUTURE, ok
+
+
+def pick(lines, op, test=lambda line: True):
+    """The last line that fits. Lines are shared between lies, so it is copied first."""
+    index = next(i for i in reversed(range(len(lines))) if lines[i]["op"] == op and test(lines[i]))
+    lines[index] = copy.deepcopy(lines[index])
+    return lines[index]
+
+
+def variant(lines, number, **changes):
+    result = next(line["result"] for line in lines if line.get("n") == number)
+    lines.append({"op": "result", "n": -number, "result": result | changes})
+    return -number
+
+
+def later(lines, line, **changes):
+    """The same answer, as if it were given after everything else."""
+    end = max(each.get("t1", 0) for each in lines)
+    lines.append(line | {"t0": end + 1, "t1": end + 2} | changes)
+
+
+def stream(lines):
+    return pick(lines, "stream", lambda x: ok(x) and x["whole"] and len(x["got"]) > 20)["got"]
+
+
+def front(lines, test=lambda x: True):
+    return pick(lines, "front", lambda x: ok(x) and len(x["got"]["members"]) > 3 and test(x))
+
+
+def status(lines, state="done"):
+    return pick(
+        lines, "status", lambda x: ok(x) and x["got"]["state"] == state and not x["got"]["archived"]
+    )
+
+
+def gone(lines):
+    return {x["campaign"] for x in lines if x["op"] in ("delete", "archive") and x["status"] != 409}
+
+
+def early(lines, op, test):
+    return next(
+        x for x in lines if x["op"] == op and ok(x) and x["campaign"] not in gone(lines) and test(x)
+    )
+
+
+def refused(lines, op, code, test=lambda x: True):
+    return pick(lines, op, lambda x: x["status"] == code and test(x))
+
+
+def changed_position(lines):
+    line = pick(lines, "lookup", ok)
+    line["got"] = variant(lines, line["got"], position=1)
+
+
+def lost_tail(lines):
+    del stream(lines)[-15:]
+
+
+def dominated_member(lines):
+    line = front(lines, lambda x: x["stage"] == "screen" and not x.get("after"))
+    log = pick(
+        lines,
+        "stream",
+        lambda x: ok(x) and x["campaign"] == line["campaign"] and not x["after"] and not x["stage"],
+    )["got"]
+    line["got"]["members"].append(next(n for n in log if n not in line["got"]["members"]))
+
+
+def late_cancel(lines):
+    """A cancel that timed out, and was repeated with success, strikes again later."""
+    line = status(lines)
+    cancel = {
+        "op": "cancel",
+        "campaign": line["campaign"],
+        "team": line["team"],
+        "server": "",
+        "request": -1,
+        "t0": 0,
+        "t1": 0.1,
+        "status": 0,
+    }
+    lines += [
+        cancel,
+        cancel
+        | {
+            "status": 200,
+            "coding": "identity",
+            "got": line["got"],
+            "t0": line["t0"] - 9e-6,
+            "t1": line["t0"] - 8e-6,
+        },
+    ]
+    later(lines, line, got=line["got"] | {"state": "cancelled"})
+
+
+def other_score(lines, source, **changes):
+    known = [
+        x["result"]["key"]
+        for x in lines
+        if x["op"] == "result" and x["result"]["source"] == "reused"
+    ]
+    pick(
+        lines,
+        "result",
+        lambda x: x["result"]["source"] == source and x["result"]["key"] == known[0],
+    )["result"].update(changes)
+
+
+def no_rechecks(lines):
+    for index, line in enumerate(lines):
+        if line["op"] == "result" and line["result"]["stage"] == "fine":
+            lines[index] = line | {"result": line["result"] | {"key": line["result"]["key"][::-1]}}
+
+
+def lonely_answer(lines):
+    line = status(lines)
+    lines.append(
+        {
+            "op": "fault",
+            "name": "cut_node",
+            "t0": 0,
+            "t1": 1,
+            "lonely": [line["server"]],
+            "cut_at": line["t0"] - 1,
+            "mended_at": line["t1"] + 1,
+        }
+    )
+
+
+LIES = [
+    ("durable", "a result at another position", changed_position),
+    ("durable", "the end of a log is lost", lost_tail),
+    ("durable", "a campaign vanishes", lambda r: status(r).update(status=404)),
+    ("saved_once", "a key is saved twice", lambda r: (s := stream(r)).append(s[-1])),
+    ("genuine", "workers disagree", lambda r: status(r)["got"].update(disagreements=1)),
+    ("stored_score", "a lookup misses", lambda r: later(r, early(r, "lookup", bool), status=404)),
+    (
+        "stored_score",
+        "an evaluation gives another wiring",
+        lambda r: pick(r, "evaluate", ok).update(expected="0" * 32),
+    ),
+    ("exact_fronts", "a front lacks a member", lambda r: front(r)["got"]["members"].pop(1)),
+    ("exact_fronts", "a front has a dominated member", dominated_member),
+    ("exact_fronts", "a front miscounts", lambda r: front(r)["got"].update(saved=1)),
+    (
+        "fresh_reads",
+        "a stale front",
+        lambda r: later(r, early(r, "front", lambda x: "upto" not in x)),
+    ),
+    ("fresh_reads", "a stale status", lambda r: later(r, early(r, "status", bool))),
+    (
+        "fresh_reads",
+        "an empty marked list",
+        lambda r: pick(r, "marked", lambda x: ok(x) and x["got"]).update(got=[]),
+    ),
+    ("fresh_reads", "a campaign is not listed", lambda r: pick(r, "list", ok)["got"].pop()),
+    (
+        "true_pages",
+        "a page lacks members",
+        lambda r: pick(
+            r, "page", lambda x: ok(x) and len(x["got"]) > 3 and x["campaign"] not in gone(r)
+        )["got"].pop(0),
+    ),
+    ("exact_counts", "counts of no prefix", lambda r: status(r)["got"].update(spent=1)),
+    ("whole_streams", "a gap in a stream", lambda r: stream(r).pop(10)),
+    ("whole_streams", "a stream out of order", lambda r: stream(r).reverse()),
+    (
+        "one_campaign",
+        "one key, two campaigns",
+        lambda r: later(r, (x := pick(r, "submit", ok)), got=x["got"] | {"id": "other"}),
+    ),
+    ("same_input", "another input", lambda r: pick(r, "input", ok).update(got="other")),
+    (
+        "stays_removed",
+        "a deleted campaign answers",
+        lambda r: later(
+            r,
+            next(
+                x
+                for x in r
+                if x["op"] == "front"
+                and ok(x)
+                and any(d["op"] == "delete" and d["campaign"] == x["campaign"] for d in r)
+            ),
+        ),
+    ),
+    ("following", "a stale 304", lambda r: later(r, early(r, "front", bool), status=304, held=1)),
+    (
+        "following",
+        "`after` lacks a member",
+        lambda r: front(r, lambda x: x.get("after"))["got"]["members"].pop(),
+    ),
+    ("positions", "a future position is accepted", lambda r: front(r).update(upto=FUTURE)),
+    (
+        "no_waste",
+        "the budget is passed",
+        lambda r: pick(
+            r,
+            "status",
+            lambda x: (
+                ok(x)
+                and x["got"]["state"] == "done"
+                and not any(c["op"] == "cancel" and c["campaign"] == x["campaign"] for c in r)
+            ),
+        )["got"].update(spent=10**5),
+    ),
+    (
+        "stays_stopped",
+        "a finished campaign runs again",
+        lambda r: later(r, (x := status(r)), got=x["got"] | {"state": "running"}),
+    ),
+    ("late_commits", "a late cancel", late_cancel),
+    ("reuses", "a reused score changes", lambda r: other_score(r, "reused", switches=-1)),
+    ("refuses", "a valid request gets 500", lambda r: status(r).update(status=500)),
+    ("refuses", "a server answers without a majority", lonely_answer),
+    ("resumes", "a campaign never finishes", lambda r: pick(r, "end").update(stuck=["one"])),
+    (
+        "archives",
+        "an old download is enough to archive",
+        lambda r: [
+            r.__setitem__(i, x | {"upto": 1}) for i, x in enumerate(r) if x["op"] == "archive"
+        ],
+    ),
+    ("private", "another team gets in", lambda r: refused(r, "outsider", 404).update(status=204)),
+    ("roles", "a role does too much", lambda r: refused(r, "token_use", 403).update(status=200)),
+    (
+        "revoking",
+        "a revoked token works",
+        lambda r: refused(r, "token_use", 401).update(status=200),
+    ),
+    (
+        "proposals",
+        "proposals lose their names",
+        lambda r: [
+            r.__setitem__(i, x | {"got": []})
+            for i, x in enumerate(r)
+            if x["op"] == "proposals" and ok(x)
+        ],
+    ),
+    ("statuses", "a budget from nowhere", lambda r: status(r)["got"].update(budget=7)),
+    ("compression", "no compression", lambda r: front(r, lambda x: x["coded"]).update(coded=None)),
+    ("same_bits", "one wiring, two scores", lambda r: other_score(r, "reused", links=-1)),
+    ("complete", "done short of the budget", lambda r: status(r)["got"].update(budget=10**6)),
+    ("rechecked", "the front is not re-checked", no_rechecks),
+    ("baselines", "textbook builds are not re-checked", no_rechecks),
+]

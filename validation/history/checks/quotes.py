@@ -1,0 +1,108 @@
+"""A wiring's scores in different campaigns, and what a new quote takes from an earlier one."""
+
+import math
+import re
+
+from validation.history.record import FUTURE
+
+SCORES = (
+    "outcome",
+    "step_time_s",
+    "resilience",
+    "step_time_error_s",
+    "failure_slowdown",
+    "gpus_cut_off",
+    "workloads",
+    "switches",
+    "links",
+)
+
+
+def quotes(history, c):
+    if not (earlier := history.campaigns.get(c.submit["earlier"])):
+        return
+    for r in c.log:
+        if r["source"] == "reused":
+            old = earlier.results.get((r["stage"], r["key"]))
+            fields = (*SCORES, *["cost"] * (c.submit["prices"] == earlier.submit["prices"]))
+            if old or not earlier.sent("delete", math.inf):
+                history.expect(
+                    "reuses",
+                    bool(old) and all(old[k] == r[k] for k in fields),
+                    "a reused result is not the earlier one",
+                    campaign=c.id,
+                    key=r["key"],
+                )
+    searched = [
+        r["position"]
+        for r in c.upto(c.complete_to, "screen")
+        if r["source"] in ("search", "textbook")
+    ]
+    if not searched:
+        return
+    owed = [
+        r for r in earlier.upto(earlier.known.before(c.submit_began)) if r["outcome"] == "scored"
+    ]
+    missing = [
+        r["key"]
+        for r in owed
+        if c.results.get((r["stage"], r["key"]), {"position": FUTURE})["position"] > searched[0]
+    ]
+    gone = earlier.sent("archive", math.inf) or earlier.sent("delete", math.inf)
+    if gone and c.sent("cancel", math.inf):
+        reuse = c.statuses[-1][1]["reuse"] or ""
+        history.expect(
+            "lost_earlier",
+            not missing or not reuse.startswith("All"),
+            "a quote that lost its earlier campaign does not say so",
+            campaign=c.id,
+            reuse=reuse,
+        )
+        return
+    for promise in ("reuses", "reusing"):
+        history.expect(
+            promise,
+            not missing,
+            "a new quote searched on without all the earlier results",
+            campaign=c.id,
+            missing=len(missing),
+            of=len(owed),
+        )
+    for _, status in c.statuses[-1:]:
+        if found := re.match(r"([\d,]+) of the earlier campaign's ([\d,]+)", status["reuse"] or ""):
+            # A wiring that a user had scored in the new quote first is not reused.
+            reused = sum(r["source"] == "reused" for r in c.log)
+            own = sum(
+                r["source"] == "user" and (r["stage"], r["key"]) in earlier.results for r in c.log
+            )
+            said, of = (int(number.replace(",", "")) for number in found.groups())
+            history.expect(
+                "reuses",
+                reused <= said <= reused + own and reused + own >= of,
+                "`reuse` miscounts",
+                campaign=c.id,
+                reuse=status["reuse"],
+                reused=reused,
+                own=own,
+            )
+        else:
+            history.checked["reuses"] += 1
+
+
+def scores(history):
+    first = {}
+    for c in history.campaigns.values():
+        for r in c.log:
+            for fields, scope in ((SCORES, ()), (("cost",), (c.submit["prices"],))):
+                other = first.setdefault((c.submit["scores"], r["stage"], r["key"], *scope), r)
+                if other is not r:
+                    differing = {k: (other[k], r[k]) for k in fields if other[k] != r[k]}
+                    history.expect(
+                        "same_bits",
+                        not differing,
+                        "one wiring, two scores",
+                        campaign=c.id,
+                        stage=r["stage"],
+                        key=r["key"],
+                        fields=differing,
+                    )

@@ -1,0 +1,50 @@
+"""Run every check on a record, and prove that the checks can fail."""
+
+from validation.history.checks import quotes, results, service, states
+from validation.history.checks.history import History
+from validation.history.checks.lies import LIES
+
+OF_A_CAMPAIGN = (
+    results.log,
+    results.streams,
+    results.fronts,
+    results.pages,
+    results.lookups,
+    results.marked,
+    states.counts,
+    states.states,
+    states.endings,
+    states.removals,
+    states.inputs,
+    quotes.quotes,
+)
+OF_THE_SERVICE = (
+    quotes.scores,
+    service.submissions,
+    service.lists,
+    service.tokens,
+    service.answers,
+    service.minorities,
+    service.recoveries,
+    service.members,
+)
+
+
+def judge(lines):
+    history = History(lines)
+    history.gather()
+    for campaign in history.campaigns.values():
+        for check in OF_A_CAMPAIGN:
+            check(history, campaign)
+    for check in OF_THE_SERVICE:
+        check(history)
+    return history
+
+
+def missed_lies(clean):
+    """Plant one lie at a time in a clean record. Yields each that its promise does not catch."""
+    for promise, what, plant in LIES:
+        lines = list(clean)
+        plant(lines)
+        if promise not in judge(lines).broken:
+            yield f"{promise}: {what}"

@@ -1,0 +1,1 @@
+"""Teams with uneven traffic."""

@@ -1,0 +1,203 @@
+"""What all callers share: the teams' tokens and campaigns, and requests that are recorded."""
+
+import asyncio
+import gzip
+import hashlib
+import io
+import itertools
+import json
+import random
+from dataclasses import dataclass, field
+
+import aiohttp
+import zstandard
+
+from validation.history.record import UNKNOWN
+
+TEAMS = {"atlas": (16, 2), "birch": (6, 1), "cedar": (3, 1), "dune": (1, 1)}
+
+
+"""Each team's share of the reads, and how many campaigns it runs at once."""
+
+
+@dataclass(eq=False)
+class Campaign:
+    id: str
+    team: str
+    spec: dict
+    key: str
+    query: str
+    budget: int
+    born: float
+    removed: bool = False
+    seen: list = field(default_factory=list)
+    fronts: dict = field(default_factory=dict)
+    followed_to: int = 0
+
+    @property
+    def path(self):
+        return f"/v1/campaigns/{self.id}"
+
+
+class Clients:
+    def __init__(self, cluster, record, seed, shape="usual", reads_per_s=40):
+        self.cluster, self.record, self.dice, self.reads_per_s = (
+            cluster,
+            record,
+            random.Random(seed),
+            reads_per_s,
+        )
+        self.tokens, self.campaigns, self.numbers = {"admin": cluster.admin}, [], itertools.count(1)
+        self.shape, self.stopping, self.tasks = shape, False, set()
+
+    async def __aenter__(self):
+        connector = aiohttp.TCPConnector(limit=0, ssl=self.cluster.tls or True)
+        self.session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
+        for team in TEAMS:
+            made = await self.insist(
+                "token_create", "POST", "/v1/tokens", "admin", body={"team": team}, role="team"
+            )
+            self.tokens[team] = made["secret"]
+        return self
+
+    async def __aexit__(self, *_):
+        await self.session.close()
+
+    async def ask(
+        self,
+        op,
+        method,
+        path,
+        team,
+        *,
+        server=None,
+        body=None,
+        headers=None,
+        patience=8,
+        secret=None,
+        **facts,
+    ):
+        server = server or self.dice.choice(self.cluster.urls)
+        coding = self.dice.choice(["identity", "gzip", "zstd"])
+        headers = {
+            "Authorization": f"Bearer {secret or self.tokens[team]}",
+            "Accept-Encoding": coding,
+            **(headers or {}),
+        }
+        line = {
+            "op": op,
+            "server": server,
+            "team": team,
+            **facts,
+            "coding": coding,
+            "t0": self.record.now(),
+            "status": 0,
+        }
+        data, whole, answer = b"", False, None
+        try:
+            async with (
+                asyncio.timeout(patience),
+                self.session.request(
+                    method,
+                    server + path,
+                    headers=headers,
+                    data=None if body is None else json.dumps(body),
+                ) as answer,
+            ):
+                async for chunk in answer.content.iter_any():
+                    data += chunk
+                whole = True
+        except (aiohttp.ClientError, OSError) as error:
+            line["error"] = type(error).__name__
+        except asyncio.CancelledError:
+            self.record.add(line | {"t1": self.record.now()})
+            raise
+        line["t1"] = self.record.now()
+        extra = {}
+        if answer is not None and (whole or (op == "stream" and answer.status == 200)):
+            line |= {
+                "status": answer.status,
+                "whole": whole,
+                "coded": answer.headers.get("Content-Encoding"),
+            }
+            if "ETag" in answer.headers:
+                line["etag"] = answer.headers["ETag"]
+            try:
+                extra = self.digest(line, data)
+            except Exception as error:
+                line["garbled"] = repr(error)
+        return self.record.add(line) | extra
+
+    def digest(self, line, data):
+        """Put the answer into the line. Returns what the caller needs but the record does not."""
+        op, number = line["op"], self.record.number
+        if line["coded"] == "gzip":
+            data = gzip.decompress(data)
+        elif line["coded"] == "zstd":
+            data = (
+                zstandard.ZstdDecompressor()
+                .stream_reader(io.BytesIO(data), read_across_frames=True)
+                .read()
+            )
+        line["bytes"] = len(data)
+        if line["status"] in (204, 304):
+            return {}
+        if line["status"] != 200:
+            body = json.loads(data)
+            line |= {"error": body["error"], "in_use": body.get("in_use", False)}
+            return {}
+        if op == "stream":
+            rows = data.splitlines() if line["whole"] else data.split(b"\n")[:-1]
+            results = [json.loads(row) for row in rows]
+            line["got"] = list(map(number, results))
+            return {"results": results}
+        if op == "cables":
+            line["got"] = hashlib.sha256(data).hexdigest()
+            return {}
+        got = line["got"] = json.loads(data)
+        if op in ("lookup", "evaluate"):
+            got.pop("inferred", None)
+            line["got"] = number(got)
+            return {"results": [got]}
+        if op == "marked":
+            line["got"] = list(map(number, got))
+        elif op == "front":
+            members, got["members"] = got["members"], list(map(number, got["members"]))
+            return {"results": members}
+        elif op == "page":
+            line["got"] = [mark["key"] for mark in got["marks"] if mark["on_front"]]
+            line["stage"] = got["stage"]
+        elif op == "input":
+            line["got"] = hashlib.sha256(json.dumps(got, sort_keys=True).encode()).hexdigest()
+            line["name"] = got["name"]
+        elif op == "token_create":
+            return {"secret": got.pop("secret")}
+        elif op in ("list", "status", "submit", "cancel", "extend", "archive"):
+            for status in got if op == "list" else [got]:
+                status.pop("search", None)
+        return {}
+
+    async def insist(self, op, *arguments, **options):
+        """Repeat a request, at any server, until its outcome is known."""
+        options.setdefault("request", next(self.numbers))
+        while True:
+            patience = self.dice.choice([0.05, 5, 5, 5, 5, 25])  # Some callers hang up at once.
+            line = await self.ask(op, *arguments, patience=patience, **options)
+            if line["status"] not in UNKNOWN:
+                return line
+            await asyncio.sleep(self.dice.uniform(0.05, 0.5))
+
+    async def about(self, c, op, method, tail="", *, once=True, team=None, **options):
+        send = self.ask if once else self.insist
+        line = await send(op, method, c.path + tail, team or c.team, campaign=c.id, **options)
+        if (results := line.get("results")) and len(c.seen) < 3000:
+            c.seen += self.dice.sample(results, min(5, len(results)))
+        return line
+
+    def spawn(self, work):
+        task = asyncio.create_task(work)
+        self.tasks.add(task)
+        task.add_done_callback(
+            lambda task: (task.cancelled() or not task.exception()) and self.tasks.discard(task)
+        )
+        return task

@@ -1,0 +1,49 @@
+"""What the teams send: small campaigns, and cable lists."""
+
+
+def make_spec(name, evaluations, *, gpus=64, seed=1, dearer=1, routing="spray"):
+    """A small campaign. `dearer` multiplies the switches' prices."""
+    return {
+        "name": name,
+        "cluster": {"gpus": gpus},
+        "hardware": {
+            "switches": [
+                {"name": "sw32", "price": 9000 * dearer, "ports": {"400": 32, "200": 64}},
+                {"name": "sw16", "price": 4000 * dearer, "ports": {"400": 16, "200": 32}},
+            ],
+            "nics": [
+                {"name": "nic400", "ports": 1, "gbps": 400, "price": 1500},
+                {"name": "nic2x200", "ports": 2, "gbps": 200, "price": 1600},
+            ],
+            "cables": [
+                {"name": "c400", "gbps": 400, "max_m": 3, "price": 150},
+                {"name": "o400", "gbps": 400, "max_m": 100, "price": 1200},
+                {"name": "o200", "gbps": 200, "max_m": 100, "price": 700},
+            ],
+        },
+        "workloads": [
+            {
+                "name": "dense",
+                "model": {"layers": 8, "hidden": 4096, "seq_len": 2048},
+                "parallel": {"tp": 8, "pp": 2},
+                "global_batch": 16,
+            }
+        ],
+        "routing": routing,
+        "search": {"evaluations": evaluations, "seed": seed},
+    }
+
+
+def cable_list(dice, gpus):
+    """A leaf-spine list. With long names it is over 8 KiB."""
+    spines, parallel, site = (
+        dice.randint(2, 4),
+        dice.randint(1, 2),
+        dice.choice(["", "hall-two-" * 14]),
+    )
+    leaves, rails = gpus // 8, dice.random() < 0.5
+    rows = [f"gpu{g},{site}leaf{g % leaves if rails else g // 8},400" for g in range(gpus)]
+    rows += [
+        f"{site}leaf{a},{site}spine{b},400" for a in range(leaves) for b in range(spines)
+    ] * parallel
+    return "\n".join(["a,b,gbps", *rows, ""]), f"{gpus}-{spines}-{parallel}-{rails}"

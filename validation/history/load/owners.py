@@ -1,0 +1,182 @@
+"""Campaigns' owners, who submit, quote again, cancel, extend, archive and delete."""
+
+import asyncio
+import itertools
+
+from validation.history.load.clients import Campaign
+from validation.history.load.inputs import make_spec
+from validation.history.record import UNKNOWN
+
+
+async def submit(clients, team, spec, key, query, once=False):
+    facts = {
+        "key": key,
+        "name": spec["name"],
+        "budget": spec["search"]["evaluations"],
+        "earlier": query[6:],
+        "scores": f"{spec['cluster']['gpus']} {spec['routing']}",
+        "prices": spec["hardware"]["switches"][0]["price"],
+    }
+    send = clients.ask if once else clients.insist
+    return await send(
+        "submit",
+        "POST",
+        "/v1/campaigns" + query,
+        team,
+        body=spec,
+        headers={"Idempotency-Key": key},
+        **facts,
+    )
+
+
+async def own(clients, team, slot):
+    dice, earlier = clients.dice, None
+    for turn in itertools.count():
+        if clients.stopping:
+            return
+        budget = (
+            dice.choice([2600, 3500])
+            if (team, slot) == ("atlas", 0)
+            else dice.choice([40, 120, 300, 700])
+        )
+        if clients.shape == "many":
+            budget = dice.choice([1, 5, 20])
+        elif clients.shape == "large" and budget > 1000 and not turn:
+            budget = 60_000
+        quote = earlier and dice.random() < 0.4
+        model = (
+            earlier.spec
+            if quote
+            else {
+                "cluster": {"gpus": dice.choice([32, 64])},
+                "routing": dice.choice(["spray", "spray", "ecmp"]),
+            }
+        )
+        spec = make_spec(
+            f"{team}-{slot}-{turn}",
+            budget,
+            gpus=model["cluster"]["gpus"],
+            routing=model["routing"],
+            seed=dice.randrange(10**6),
+            dearer=dice.choice([1, 1, 2]),
+        )
+        query, key = (
+            f"?from={earlier.id}" if quote else "",
+            f"key-{slot}-{turn}",
+        )  # Teams' keys are alike.
+        lines = await asyncio.gather(
+            *(submit(clients, team, spec, key, query) for _ in range(dice.choice([1, 2, 3])))
+        )
+        if not (made := next((line["got"] for line in lines if line["status"] == 200), None)):
+            earlier = None
+            await asyncio.sleep(1)
+            continue
+        c = Campaign(made["id"], team, spec, key, query, budget, clients.record.now())
+        clients.campaigns.append(c)
+        if earlier:
+            clients.spawn(retire(clients, earlier, dice.choice([0, 0, 3, 10])))
+        await steer(clients, c)
+        earlier = None if c.removed else c
+
+
+async def steer(clients, c):
+    dice = clients.dice
+    plan = dice.choice(
+        [
+            "",
+            "",
+            "cancel",
+            "cancel extend",
+            "cancel sleep extend",
+            "extend",
+            "wait extend",
+            "cancel extend cancel resume",
+            "wait sleep extend",
+            "delete",
+        ]
+    )
+    await asyncio.sleep(dice.choice([0, 0.3, 2, 5]))
+    if c.budget > 10_000:
+        plan = "wait extend cancel extend"
+    for step in plan.split():
+        if step == "cancel":
+            await clients.about(c, "cancel", "POST", "/cancel", once=False)
+        elif step in ("extend", "resume") and not clients.stopping:
+            c.budget += dice.choice([1, 50, 200]) if step == "extend" else 0
+            await clients.about(
+                c,
+                "extend",
+                "POST",
+                "/extend",
+                once=False,
+                body={"budget": c.budget},
+                budget=c.budget,
+            )
+        elif step == "sleep":
+            await asyncio.sleep(dice.uniform(1, 5))
+        elif step == "wait":
+            await wait(clients, c)
+        elif step == "delete":
+            return await delete(clients, c)
+    await wait(clients, c)
+    return None
+
+
+async def wait(clients, c):
+    while not clients.stopping:
+        line = await clients.about(c, "status", "GET")
+        if line["status"] not in UNKNOWN and line.get("got", {}).get("state") not in (
+            "queued",
+            "running",
+        ):
+            return
+        await asyncio.sleep(3 if clients.shape == "many" else 0.4)
+
+
+async def download(clients, c):
+    """The positions of the whole log, resumed after each break as api.md says."""
+    positions = [0]
+    while True:
+        line = await clients.about(
+            c,
+            "stream",
+            "GET",
+            f"/results?after={positions[-1]}",
+            after=positions[-1],
+            stage=None,
+            patience=20,
+        )
+        new = sorted({result["position"] for result in line.get("results", [])})
+        if line["status"] == 200 and line["whole"]:
+            return positions + new
+        if line["status"] not in (200, *UNKNOWN):
+            return None
+        positions += new[:-1]
+        await asyncio.sleep(0.3)
+
+
+async def retire(clients, c, delay):
+    await asyncio.sleep(delay)
+    plan = clients.dice.choice(["", "archive", "archive", "archive delete", "delete"])
+    for _ in range(4 if "archive" in plan else 0):
+        if not (positions := await download(clients, c)):
+            break
+        upto = (
+            positions[-2] if len(positions) > 1 and clients.dice.random() < 0.3 else positions[-1]
+        )
+        if (
+            await clients.about(
+                c, "archive", "POST", "/archive", once=False, body={"upto": upto}, upto=upto
+            )
+        )["status"] != 409:
+            await asyncio.sleep(clients.dice.uniform(0, 8))
+            break
+    if "delete" in plan:
+        await delete(clients, c)
+
+
+async def delete(clients, c):
+    await download(clients, c)
+    await clients.about(c, "delete", "DELETE", once=False)
+    c.removed = True
+    await submit(clients, c.team, c.spec, c.key, c.query)

@@ -1,0 +1,217 @@
+"""Readers of fronts, results and pages, who also score designs of their own."""
+
+import asyncio
+
+from validation.history.load.clients import TEAMS
+from validation.history.load.inputs import cable_list
+from validation.history.load.owners import submit
+from validation.history.record import FUTURE, STAGES
+
+
+async def read_on(clients):
+    while not clients.stopping:
+        await asyncio.sleep(clients.dice.expovariate(clients.reads_per_s))
+        if clients.campaigns and len(clients.tasks) < 300:
+            now = clients.record.now()
+            weights = [
+                TEAMS[c.team][0] / (1 + (now - c.born) / 10) ** 2 / (1 + 3 * c.removed)
+                for c in clients.campaigns
+            ]
+            [c] = clients.dice.choices(clients.campaigns, weights)
+            if clients.dice.random() < 0.01:  # A crowd at one server makes a mirror follow the log.
+                clients.spawn(crowd(clients, c, clients.dice.choice(clients.cluster.urls)))
+            clients.spawn(read(clients, c))
+
+
+async def crowd(clients, c, server):
+    for _ in range(25):
+        clients.spawn(
+            front(
+                clients,
+                c,
+                clients.dice.choice(STAGES),
+                clients.dice.choice(["now", "now", "etag"]),
+                server=server,
+            )
+        )
+        await asyncio.sleep(0.03)
+
+
+async def read(clients, c):
+    dice = clients.dice
+    stage, known = dice.choice(STAGES), dice.choice(c.seen) if c.seen else None
+    kinds = {
+        "front": 30,
+        "status": 12,
+        "list": 5,
+        "stream": 10,
+        "lookup": 12,
+        "evaluate": 8,
+        "marked": 5,
+        "proposals": 2,
+        "input": 2,
+        "page": 4,
+        "outsider": 3,
+        "resubmit": 1,
+        "early_archive": 0.3,
+    }
+    [kind] = dice.choices(list(kinds), list(kinds.values()))
+    if kind == "front":
+        await front(
+            clients,
+            c,
+            stage,
+            dice.choice(
+                ["now", "now", "upto", "after", "etag", "both", "now", "after", "upto", "future"]
+            ),
+        )
+    elif kind == "status":
+        await clients.about(c, "status", "GET")
+    elif kind == "list":
+        await clients.ask("list", "GET", "/v1/campaigns", dice.choice([c.team, c.team, "admin"]))
+    elif kind == "stream":
+        after = dice.choice(
+            [0, FUTURE, *[c.followed_to] * 8, *[known["position"] if known else 0] * 2]
+        )
+        stage = dice.choice([None, None, stage])
+        line = await clients.about(
+            c,
+            "stream",
+            "GET",
+            f"/results?after={after}" + (f"&stage={stage}" if stage else ""),
+            after=after,
+            stage=stage,
+        )
+        if line.get("whole") and line.get("results") and not stage:
+            c.followed_to = max(c.followed_to, line["results"][-1]["position"])
+    elif kind == "lookup":
+        known = dice.choice([known, c.seen[-1]]) if known else {"key": "0" * 32, "stage": stage}
+        stage = dice.choice([known["stage"], known["stage"], stage])
+        await clients.about(
+            c,
+            "lookup",
+            "GET",
+            f"/results/{known['key']}?stage={stage}",
+            key=known["key"],
+            stage=stage,
+        )
+    elif kind == "evaluate":
+        await evaluate(clients, c)
+    elif kind == "marked":
+        await clients.about(c, "marked", "GET", f"/marked?stage={stage}", stage=stage)
+    elif kind == "proposals":
+        await clients.about(c, "proposals", "GET", "/proposals")
+    elif kind == "input":
+        await clients.about(c, "input", "GET", "/campaign")
+    elif kind == "page":
+        poll = dice.random() < 0.7
+        await clients.ask(
+            "page",
+            "GET",
+            f"/ui/campaigns/{c.id}?stage={stage}&poll={str(poll).lower()}",
+            c.team,
+            campaign=c.id,
+            poll=poll,
+        )
+    elif kind == "resubmit":
+        await submit(clients, c.team, c.spec, c.key, c.query, once=True)
+    elif kind == "early_archive" and known:
+        await clients.about(
+            c,
+            "archive",
+            "POST",
+            "/archive",
+            body={"upto": 0},
+            upto=0,
+            request=next(clients.numbers),
+        )
+    elif kind == "outsider":
+        method, tail = dice.choice(
+            [
+                ("GET", ""),
+                ("GET", "/front"),
+                ("GET", "/results"),
+                ("GET", "/campaign"),
+                ("GET", "/marked"),
+                ("GET", "/proposals"),
+                ("POST", "/cancel"),
+                ("DELETE", ""),
+            ]
+        )
+        await clients.about(
+            c,
+            "outsider",
+            method,
+            tail,
+            team=dice.choice([t for t in TEAMS if t != c.team]),
+            what=method + tail,
+        )
+
+
+async def front(clients, c, stage, how, **options):
+    held, etag = c.fronts.get(stage, (0, None))
+    past = (
+        max(0, clients.dice.choice(c.seen)["position"] - clients.dice.choice([0, 0, 1]))
+        if c.seen
+        else 0
+    )
+    facts = {
+        "now": {},
+        "etag": {},
+        "upto": {"upto": past},
+        "after": {"after": held},
+        "both": {"upto": max(held, past), "after": min(held, past)},
+        "future": {clients.dice.choice(["upto", "after"]): FUTURE},
+    }[how]
+    query = "".join(f"&{name}={value}" for name, value in facts.items())
+    if how == "etag" and etag:
+        facts, options["headers"] = {"held": held}, {"If-None-Match": etag}
+    line = await clients.about(
+        c, "front", "GET", f"/front?stage={stage}{query}", stage=stage, **facts, **options
+    )
+    if "got" in line and "upto" not in facts:
+        c.fronts[stage] = line["got"]["upto"], line.get("etag")
+
+
+async def evaluate(clients, c):
+    dice, gpus = clients.dice, c.spec["cluster"]["gpus"]
+    alike = [o for o in clients.campaigns if o.seen and o.spec["cluster"]["gpus"] == gpus]
+    kind, expected = (
+        dice.choice(["saved", "saved", "other", "other", "other", "textbook", "cables"]),
+        None,
+    )
+    source = c if kind == "saved" or not alike else dice.choice(alike)
+    genomes = [r for r in source.seen[-200:] if r["design"]["kind"] == "genome"]
+    if kind == "cables":
+        text, label = cable_list(dice, gpus)
+        design = {"kind": "cables", "csv": text}
+    elif kind == "textbook" or not genomes:
+        design = label = dice.choice(["fat-tree", "rail-optimized"])
+    else:
+        result = dice.choice(genomes)
+        design, label, expected = result["design"], result["key"], result["key"]
+    stage, name = (
+        dice.choice(["screen", "screen", "screen", "fine"]),
+        dice.choice(["", "", f"offer {next(clients.numbers)}"]),
+    )
+    lines = await asyncio.gather(
+        *(
+            clients.about(
+                c,
+                "evaluate",
+                "POST",
+                "/evaluations",
+                body={"design": design, "stage": stage, "name": name},
+                stage=stage,
+                design=label,
+                expected=expected,
+                name=name,
+                cables=kind == "cables",
+                patience=dice.choice([0.1, 20, 20, 20]),
+            )
+            for _ in range(dice.choice([1, 1, 2]))
+        )
+    )
+    for result in (r for line in lines for r in line.get("results", [])):
+        if (sha256 := result["design"].get("sha256")) and not result["design"].get("csv"):
+            await clients.about(c, "cables", "GET", f"/cables/{sha256}", sha256=sha256)

@@ -1,0 +1,1 @@
+"""A real cluster, run as an operator would."""

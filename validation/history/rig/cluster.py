@@ -1,0 +1,107 @@
+"""`cluster init`, `node` and `worker`: on loopback, or over TLS in a private network."""
+
+import contextlib
+import json
+import shlex
+import ssl
+import subprocess
+from urllib.parse import urlsplit
+
+from validation.history.rig.network import Network
+from validation.history.rig.programs import Node, Program, until
+
+PORTS_A_NODE = 20
+EVALUATORS = (2, 1)
+
+
+class Cluster:
+    """`nodes` are the members. `removed` ones may still be running, and callers still try them."""
+
+    def __init__(self, folder, options, private):
+        self.folder, self.home, self.next_port = folder, folder / "cluster", options.port
+        self.network = Network() if private else None
+        self.nodes, self.removed, self.workers = [], [], []
+        addresses = [self.new_address() for _ in range(options.nodes)]
+        settings = [f"--servers={options.servers}", f"--partitions={options.partitions}"]
+        self.operate(
+            "init", *settings, *([] if private else ["--no-tls"]), *addresses
+        ).check_returncode()
+        self.admin = self.client_environment()["FABRICSEARCH_TOKEN"]
+        self.tls = ssl.create_default_context(cafile=self.home / "ca.pem") if private else None
+        for number, address in enumerate(addresses, 1):
+            self.adopt(f"n{number}", address)
+        for number, evaluators in enumerate(EVALUATORS, 1):
+            host = self._machine()
+            command = [
+                "fabricsearch",
+                "worker",
+                str(self.home / "worker"),
+                f"--workers={evaluators}",
+            ]
+            log = folder / f"w{number}.log"
+            self.workers.append(Program(f"w{number}", host, self._prefix(host) + command, log, {}))
+
+    def __enter__(self):
+        try:
+            for program in (*self.nodes, *self.workers):
+                program.start()
+            until("the cluster to form", self.is_whole, 120)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for program in (*self.workers, *self.nodes, *self.removed):
+            program.kill()
+        if self.network:
+            self.network.close()
+
+    @property
+    def urls(self):
+        return [
+            url
+            for node in self.nodes + self.removed
+            if node in self.nodes or node.running
+            for url in node.urls
+        ]
+
+    def new_address(self):
+        port, self.next_port = self.next_port, self.next_port + PORTS_A_NODE
+        return f"{self._machine()}:{port}"
+
+    def adopt(self, name, address):
+        """Copy the folder of a node that the operator has written to its machine."""
+        host, port = address.split(":")
+        node = Node(name, host, int(port), self.folder, self._prefix(host))
+        urls = self.client_environment()["FABRICSEARCH_SERVERS"].split(",")
+        node.urls = [url for url in urls if 0 <= urlsplit(url).port - node.port < PORTS_A_NODE]
+        self.nodes.append(node)
+        return node
+
+    def client_environment(self):
+        lines = (self.home / "client.env").read_text().splitlines()
+        return dict(shlex.split(line)[1].split("=", 1) for line in lines)
+
+    def operate(self, *words):
+        command = ["fabricsearch", "cluster", *words, "--data", str(self.home)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    def status(self):
+        with contextlib.suppress(ValueError, KeyError):
+            return json.loads(self.operate("status", "--json").stdout)["nodes"]
+        return []
+
+    def is_whole(self):
+        nodes = self.status()
+        return bool(nodes) and all(node["state"] == "serving" for node in nodes)
+
+    def leader(self):
+        names = [node["name"] for node in self.status() if node["leader"]]
+        return next((node for node in self.nodes if node.name in names), None)
+
+    def _machine(self):
+        return self.network.machine() if self.network else "127.0.0.1"
+
+    def _prefix(self, host):
+        return self.network.prefix(host) if self.network else []
