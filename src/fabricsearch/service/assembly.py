@@ -21,6 +21,7 @@ from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.hub import Hub
 from fabricsearch.service.log.old_imports import clear_old_imports
+from fabricsearch.service.log.token_records import seal_old_tokens
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.ownership.manager import OwnershipManager
 from fabricsearch.service.reader.homes import Homes
@@ -66,7 +67,7 @@ async def running(
             async with asyncio.TaskGroup() as group:
                 parts = context.clock, context.room, ownership
                 tasks = [group.create_task(part.run()) for part in parts]
-                for upkeep in (add_stand_ins, clear_old_imports):
+                for upkeep in (add_stand_ins, clear_old_imports, seal_old_tokens):
                     tasks.append(group.create_task(until_answered(partial(upkeep, store))))
                 homes = Homes(settings.url, lambda: (ownership.routes, ownership.live_urls))
                 yield Server(

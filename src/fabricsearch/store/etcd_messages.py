@@ -4,6 +4,7 @@ A field that is zero or empty is left out, which matters: etcd would take a `ran
 present but empty for "all later keys". Of a `oneof`, callers set one field at most.
 """
 
+from collections.abc import Mapping
 from typing import Any
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
@@ -13,7 +14,7 @@ _FIELD = descriptor_pb2.FieldDescriptorProto
 
 _MESSAGES = {
     "Header": "uint64 cluster_id=1, int64 revision=3, uint64 raft_term=4",
-    "KeyValue": "bytes key=1, int64 mod_revision=3, bytes value=5",
+    "KeyValue": "bytes key=1, int64 mod_revision=3, int64 version=4, bytes value=5",
     "Range": "bytes key=1, bytes range_end=2, int64 limit=3, int64 revision=4, bool serializable=7",
     "Page": "KeyValue[] kvs=2, bool more=3",
     "Put": "bytes key=1, bytes value=2",
@@ -30,19 +31,20 @@ VERSION, VALUE = 0, 3
 """A comparison's targets. The version of a key that does not exist is 0, which is the default."""
 
 
-def _classes() -> dict[str, Any]:
+def classes_of(messages: Mapping[str, str]) -> dict[str, Any]:
+    """Each message is given as its fields, in the manner of those above."""
     file = descriptor_pb2.FileDescriptorProto(name="etcd.proto", syntax="proto3")
-    for name, fields in _MESSAGES.items():
+    for name, fields in messages.items():
         message = file.message_type.add(name=name)
         for text in filter(None, fields.split(", ")):
             kind, field_name, number = text.replace("=", " ").split()
             label = _FIELD.LABEL_REPEATED if kind.endswith("[]") else _FIELD.LABEL_OPTIONAL
             field = message.field.add(name=field_name, number=int(number), label=label)
-            if (kind := kind.removesuffix("[]")) in _MESSAGES:
+            if (kind := kind.removesuffix("[]")) in messages:
                 field.type, field.type_name = _FIELD.TYPE_MESSAGE, f".{kind}"
             else:
                 field.type = _FIELD.Type.Value(f"TYPE_{kind.upper()}")
     return dict(message_factory.GetMessages([file], descriptor_pool.DescriptorPool()))
 
 
-CLASSES = _classes()
+CLASSES = classes_of(_MESSAGES)

@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 from unittest import mock
 
+import msgspec
+
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.token_records import StoredToken, Token
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, Transaction
 from tests.service.simulation import checks, reusing, users
@@ -16,6 +19,9 @@ async def upgrade(world, finished, running):
     """One was put away by 0.3.0, with its markers and no stand-in, and the other is overtaken."""
     world.store.apply(Transaction(deletes=[Span(layout.stand_in(finished))]))
     reusing.leave_old_imports(world, finished)
+    old_token = Token(id="0" * 16, role="team", team="old", note="", created_at=0)
+    unsealed = msgspec.json.encode(StoredToken(1, "0" * 64, old_token))
+    world.store.apply(Transaction(puts=[(layout.token(old_token.id), unsealed)]))
     await world.call(lambda api: api.extend(None, running, 100_000))
     newer = {stage: f"{stage}-100" for stage in STAGES}
     for server in world.servers.values():

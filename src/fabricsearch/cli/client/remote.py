@@ -22,7 +22,8 @@ from fabricsearch.cli.errors import ServiceError
 from fabricsearch.fabric.design import Design
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken
-from fabricsearch.service.api.tokens import Grant, Role, Token
+from fabricsearch.service.api.tokens import Grant
+from fabricsearch.service.log.token_records import Role, Token
 from fabricsearch.simulate.result import Result, Stage
 
 if TYPE_CHECKING:

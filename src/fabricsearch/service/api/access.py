@@ -8,7 +8,7 @@ from aiohttp.typedefs import Handler
 
 from fabricsearch.service.api.call import BACKEND, GRANT
 from fabricsearch.service.api.middleware import route_of
-from fabricsearch.service.api.tokens import Role
+from fabricsearch.service.log.token_records import Role
 from fabricsearch.store.base import Unavailable
 
 _RECHECK_WORKER_S = 10

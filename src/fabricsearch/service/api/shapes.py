@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
 
-from fabricsearch.service.api.tokens import Role
+from fabricsearch.service.log.token_records import Role
 from fabricsearch.simulate.result import Result, Stage
 
 Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]

@@ -6,7 +6,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.call import Call, reply
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import NewToken
-from fabricsearch.service.api.tokens import Grant, Token
+from fabricsearch.service.api.tokens import Grant
+from fabricsearch.service.log.token_records import Token
 
 
 async def whoami(call: Call) -> web.Response:

@@ -1,20 +1,20 @@
 """Tokens: who may call the service. Only their hashes are ever stored."""
 
+import contextlib
 import hashlib
 import secrets
 import time
 from collections.abc import Mapping
-from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
+from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.token_records import Role, StoredToken, Token, token_in
 from fabricsearch.service.log.writes import Ratchet
-from fabricsearch.store.base import Span, Store, Transaction, prefix
+from fabricsearch.store.base import Entry, Span, Store, Transaction, prefix
 
-Role = Literal["admin", "team", "worker", "monitor"]
-
-_PREFIX = b"tokens/"
 _ID_DIGITS = 16
 
 
@@ -27,23 +27,6 @@ class Grant(Struct, frozen=True):
 
     role: Role
     team: str
-
-
-class Token(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A token as users see it. The secret is shown once, when it is created."""
-
-    id: str
-    role: Role
-    team: str
-    note: str
-    created_at: float
-    secret: str | None = None
-
-
-class _Stored(Struct, frozen=True):
-    format: Literal[1]
-    hash: str
-    token: Token
 
 
 def new_secret() -> str:
@@ -74,10 +57,12 @@ class Tokens:
         digest = token_hash(secret)
         if digest in self._bootstrap:
             return self._bootstrap[digest]
-        for stored in await self._read(Span(_key(digest[:_ID_DIGITS]))):
-            if secrets.compare_digest(stored.hash, digest):
-                self._granted[digest] = Grant(stored.token.role, stored.token.team)
-                return self._granted[digest]
+        [entries] = (await self._store.read(Span(layout.token(digest[:_ID_DIGITS])))).spans
+        with contextlib.suppress(Damaged):
+            for stored in map(token_in, entries):
+                if secrets.compare_digest(stored.hash, digest):
+                    self._granted[digest] = Grant(stored.token.role, stored.token.team)
+                    return self._granted[digest]
         self._granted.pop(digest, None)
         return None
 
@@ -93,27 +78,28 @@ class Tokens:
                 note=note,
                 created_at=time.time(),
             )
-            value = msgspec.json.encode(_Stored(1, digest, token))
-            if await self._creating.landed(Transaction(puts=[(_key(token.id), value)])):
+            put = layout.token(token.id), StoredToken(1, digest, token).sealed()
+            if await self._creating.landed(Transaction(puts=[put])):
                 return msgspec.structs.replace(token, secret=secret)
 
     async def all(self) -> list[Token]:
-        """Every stored token, oldest first."""
-        tokens = [stored.token for stored in await self._read(prefix(_PREFIX))]
-        return sorted(tokens, key=lambda token: token.created_at)
+        """Every stored token, oldest first. A damaged one shows its id, to revoke it by."""
+        [entries] = (await self._store.read(prefix(layout.TOKENS))).spans
+        return sorted(map(_listed, entries), key=lambda token: token.created_at)
 
     async def revoke(self, token_id: str) -> bool:
         """Whether there was such a token."""
-        span = Span(_key(token_id))
-        found = bool(await self._read(span))
+        span = Span(layout.token(token_id))
+        [found] = (await self._store.read(span)).spans
         if found:
             await self._store.commit(Transaction(deletes=[span]))
-        return found
-
-    async def _read(self, span: Span) -> list[_Stored]:
-        [entries] = (await self._store.read(span)).spans
-        return [msgspec.json.decode(entry.value, type=_Stored) for entry in entries]
+        return bool(found)
 
 
-def _key(token_id: str) -> bytes:
-    return _PREFIX + token_id.encode(errors="replace")
+def _listed(entry: Entry) -> Token:
+    try:
+        return token_in(entry).token
+    except Damaged:
+        token_id = entry.key.removeprefix(layout.TOKENS).decode(errors="replace")
+        note = "Its record is damaged, so it allows nothing. Revoke it."
+        return Token(id=token_id, role="monitor", team="", note=note, created_at=0)

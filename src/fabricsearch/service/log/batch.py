@@ -5,6 +5,7 @@ import hashlib
 import math
 import re
 import struct
+import zlib
 from collections.abc import Mapping, Sequence
 from typing import get_args
 
@@ -15,7 +16,10 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.design import Design
+from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.log import layout
 from fabricsearch.service.log.fields import compress, lines_of, split
+from fabricsearch.service.log.records import encode
 from fabricsearch.simulate.result import STAGES, Result, Stage
 
 MAX_RESULT_BYTES = 256 * 1024
@@ -45,10 +49,7 @@ _COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(1), zstandard.ZstdDecompre
 
 
 class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
-    """One commit's results, or those of several in a row once they are repacked.
-
-    Releases up to 0.3.0 wrote a ninth field, which is ignored.
-    """
+    """One commit's results, or those of several in a row once they are repacked."""
 
     first_sequence: int
     """Its key ends in the last sequence number that it covers."""
@@ -62,6 +63,10 @@ class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     bodies: bytes
     fields: dict[str, bytes] = {}
     """In place of `bodies`, if there are many."""
+    unused: object = ()
+    """Releases up to 0.3.0 wrote open claims here."""
+    key_checksum: int | None = None
+    """The CRC-32 of its key. Releases up to 0.4.0 wrote none."""
 
     @classmethod
     def of(
@@ -91,6 +96,18 @@ class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         by_field = split(lines, _fields_in(rows)) if len(lines) >= _MANY_ROWS else {}
         batch = cls.of(sequence, rows, b"" if by_field else compressed(lines), totals, position)
         return msgspec.structs.replace(batch, fields=await asyncio.to_thread(compress, by_field))
+
+    def stored_at(self, key: bytes) -> tuple[bytes, bytes]:
+        """The write that saves it."""
+        return key, encode(msgspec.structs.replace(self, key_checksum=zlib.crc32(key)))
+
+    def check_place(self, key: bytes) -> None:
+        """Raise Damaged unless it can have been saved under this key."""
+        if self.key_checksum in (None, zlib.crc32(key)) and layout.is_batch(key):
+            covered = layout.sequence_in(key) - self.first_sequence + 1
+            if covered == 1 or (covered > 1 and self.position):
+                return
+        raise Damaged(f"{key!r} is not the key under which its batch was saved")
 
     def size_bytes(self) -> int:
         return len(self.columns) + len(self.bodies) + sum(map(len, self.fields.values()))

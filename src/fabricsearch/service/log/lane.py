@@ -50,7 +50,9 @@ class Lane:
         landed = []
         expected = self.next_sequence
         for entry in entries:
-            batch, sequence = decode(entry, Batch), layout.sequence_in(entry.key)
+            batch = decode(entry, Batch)
+            batch.check_place(entry.key)
+            sequence = layout.sequence_in(entry.key)
             if batch.first_sequence > expected:
                 raise Damaged(f"the batch before {entry.key!r} is missing")
             position, guard = batch.position or entry.revision, Guard(entry.key, entry.value)

@@ -1,6 +1,7 @@
 """The keys in the store. docs/service.md has a table of them."""
 
 import hashlib
+import re
 import zlib
 
 from fabricsearch.store.base import Span, prefix
@@ -14,6 +15,7 @@ PROGRESS = b"p/"
 IMPORTS = b"t/"
 RATCHETS = b"l/"
 ADDED_TO = b"e/"
+TOKENS = b"tokens/"
 MOST_LANES = 3
 """Fewer make larger batches. More let one campaign use more servers. See journal/batches.md."""
 
@@ -54,6 +56,10 @@ def head(partition: int) -> bytes:
 def request(team: str, idempotency_key: str) -> bytes:
     digest = hashlib.sha256(ascii((team, idempotency_key)).encode()).hexdigest()
     return b"r/" + digest.encode()
+
+
+def token(token_id: str) -> bytes:
+    return named(TOKENS, token_id)
 
 
 def data(campaign: str) -> bytes:
@@ -107,6 +113,10 @@ def batches(campaign: str) -> Span:
 
 def batch(campaign: str, partition: int, sequence: int) -> bytes:
     return b"d/%b/b/%02x/%08x" % (campaign.encode(), partition, sequence)
+
+
+def is_batch(key: bytes) -> bool:
+    return re.fullmatch(rb"d/[\w-]+/b/[0-9a-f]{2}/[0-9a-f]{8}", key) is not None
 
 
 def sequence_in(batch_key: bytes) -> int:

@@ -24,13 +24,21 @@ def encode(record: object) -> bytes:
 
 
 def decode(entry: Entry, kind: type[Record]) -> Record:
+    try:
+        return msgspec.msgpack.decode(body_of(entry), type=kind)
+    except msgspec.DecodeError as error:
+        raise Damaged(f"{entry.key!r} holds another kind of record: {error}") from error
+
+
+def body_of(entry: Entry) -> memoryview:
+    """What the envelope holds, if that is whole."""
     value = entry.value
     if value[:1] != FORMAT:
         raise Damaged(f"{entry.key!r} has format {value[:1].hex()}, and this version reads 01")
     body = memoryview(value)[5:]
     if zlib.crc32(body) != int.from_bytes(value[1:5]):
         raise Damaged(f"{entry.key!r} fails its checksum")
-    return msgspec.msgpack.decode(body, type=kind)
+    return body
 
 
 def unchanged(key: bytes, found: Sequence[Entry]) -> Guard:

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.lane import Landed, Lane, rows_of
-from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import Guard, Span, Store, Transaction
 
@@ -47,4 +46,4 @@ async def _merge(store: Store, run: list[Landed], guards: Sequence[Guard]) -> bo
     unmerged = [first.guard, last.guard]  # A try that timed out must not undo a later merge.
     key = unmerged[1].key
     earlier = Span(unmerged[0].key, key)
-    return await landed(store, Transaction([*guards, *unmerged], [(key, encode(chunk))], [earlier]))
+    return await landed(store, Transaction([*guards, *unmerged], [chunk.stored_at(key)], [earlier]))

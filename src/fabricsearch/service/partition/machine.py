@@ -52,7 +52,7 @@ class Partition:
     """Answers claims, and gathers submissions into one fenced commit at a time.
 
     The shell sends `answers`, and reads the control record of each campaign in `to_read`,
-    followed the first time by its lane.
+    followed by its lane until that has once been read.
     """
 
     def __init__(
@@ -100,9 +100,10 @@ class Partition:
         self._states[campaign].load(landed)
 
     def control_read(self, campaign: str, control: ControlGuard | None, now: float) -> None:
-        """Carry on with the campaign. Its control record is None if it does not exist."""
+        """Carry on with the campaign. Its control record is None if it is gone or damaged."""
         state = self._states[campaign]
         state.control, state.stale = control, False
+        state.has_lane = state.has_lane or control is not None
         state.is_running = bool(control and control.admits(user=False))
         if campaign not in self._committing:
             self._turn_away(state)
@@ -122,7 +123,7 @@ class Partition:
     def begin_commit(self) -> Transaction | None:
         """The next commit, which must end in `committed` or `refused` before another begins.
 
-        Its first guard and its first write are the head.
+        Its first guard and its first write are the head. Each batch's key must be free.
         """
         key = layout.head(self.number)
         next_head = Head(self._head.epoch, self._head.sequence + 1)
@@ -139,12 +140,11 @@ class Partition:
                 raw_bytes += len(result.row) + len(result.line)
                 if raw_bytes >= room_bytes:
                     break
-            batch = state.batch_of(results)
+            place = layout.batch(campaign, self.lane_of(campaign), state.next_sequence)
+            _, batch = put = state.batch_of(results).stored_at(place)
             room_bytes -= max(raw_bytes, len(batch))
-            guards.append(state.control.guard)
-            puts.append(
-                (layout.batch(campaign, self.lane_of(campaign), state.next_sequence), batch)
-            )
+            guards += [state.control.guard, Guard(place, None)]
+            puts.append(put)
             if state.control.record.state != "running":
                 puts.append((layout.named(layout.ADDED_TO, campaign), encode(None)))
             self._committing[campaign] = _Part(state, results, state.totals())
@@ -177,7 +177,7 @@ class Partition:
 
     def _doubt(self, campaign: str) -> None:
         self._states[campaign].stale = True
-        self.to_read.append((campaign, False))
+        self.to_read.append((campaign, not self._states[campaign].has_lane))
 
     def _turn_away(self, state: CampaignState) -> None:
         """Drop what the control record no longer admits."""

@@ -114,10 +114,11 @@ class PartitionShell:
         position = await self._context.store.commit(transaction)
         if position is None:
             key, next_head = transaction.puts[0]
-            [[head]] = (await self._context.store.read(Span(key))).spans
+            free = [Span(guard.key) for guard in transaction.guards if guard.value is None]
+            [head], *taken = (await self._context.store.read(Span(key), *free)).spans
             if head.value == transaction.guards[0].value:
                 self._machine.refused()
-                return True
+                return not any(taken)  # The next epoch reads the lanes again.
             if head.value != next_head:
                 return False
             position = head.revision  # An earlier try landed.

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Batch, compressed
 from fabricsearch.service.log.lane import Landed, rows_of
-from fabricsearch.service.log.records import Control, encode
+from fabricsearch.service.log.records import Control
 from fabricsearch.service.wire.protocol import Simulators, Stored, ToPartition
 from fabricsearch.store.base import Guard
 
@@ -61,6 +61,8 @@ class CampaignState:
     """By its control record."""
     stale: bool = True
     """While the control record must be read again, messages wait."""
+    has_lane: bool = False
+    """Whether `saved` holds the whole lane."""
     waiting: dict[tuple[type, int], tuple[str, ToPartition]] = field(default_factory=dict)
     saved: dict[bytes, bytes] = field(default_factory=dict)
     claims: dict[bytes, Holder] = field(default_factory=dict)
@@ -89,9 +91,9 @@ class CampaignState:
     def has_news(self) -> bool:
         return bool(self.pending) or self.totals() != self.totals_saved
 
-    def batch_of(self, results: list[Pending]) -> bytes:
+    def batch_of(self, results: list[Pending]) -> Batch:
         rows, bodies = b"".join(r.row for r in results), compressed([r.line for r in results])
-        return encode(Batch.of(self.next_sequence, rows, bodies, self.totals()))
+        return Batch.of(self.next_sequence, rows, bodies, self.totals())
 
     def save(self, result: Pending, position: int) -> bytes:
         """Move a committed result to the saved ones, and return its row."""
