@@ -10,7 +10,7 @@ from pathlib import Path
 from validation.history.checks.verdict import judge, missed_lies
 from validation.history.faults.schedule import BY_NAME, USUAL, Schedule
 from validation.history.faults.striker import Striker
-from validation.history.load import whole
+from validation.history.load import backups, whole
 from validation.history.load.clients import Clients
 from validation.history.record import Record, read
 from validation.history.rig.cluster import Cluster
@@ -33,6 +33,7 @@ def parse():
     add("--nodes", type=int, choices=[3, 5], default=3)
     add("--servers", type=int, default=2)
     add("--partitions", type=int, default=3)
+    add("--quota-mib", type=int, help="8 makes a store that fills up again and again")
     add("--port", type=int, default=15000, help="the first port; each node ever made takes 20")
     add("--lies", action="store_true", help="then plant lies in the record, to test the checks")
     options = parser.parse_args()
@@ -48,6 +49,7 @@ async def drive(cluster, record, options):
         whole.begin(clients)
         await schedule.run(options.seconds)
         await whole.end(clients, 10 if schedule.stalled else 60)
+    return clients
 
 
 def main():
@@ -58,8 +60,12 @@ def main():
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         folder.mkdir(parents=True)
         record = Record(folder / "record.jsonl")
-        with record.file, Cluster(folder, options, private) as cluster:
-            asyncio.run(drive(cluster, record, options))
+        if options.quota_mib:
+            record.add({"op": "small_quota", "t0": 0, "t1": 0})
+        with record.file:
+            with Cluster(folder, options, private) as cluster:
+                clients = asyncio.run(drive(cluster, record, options))
+            backups.restore_some(clients, options)
     lines = read(folder / "record.jsonl")
     history = judge(lines)
     print(history.report(), history.sentence(), sep="\n")

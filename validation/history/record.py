@@ -12,7 +12,8 @@ from pathlib import Path
 STAGES = ("screen", "fine")
 FUTURE = 2**52
 """A position that no cluster has reached."""
-UNKNOWN = (0, 503)
+FULL = 507
+UNKNOWN = (0, 503, FULL)
 """The statuses after which a request may or may not have taken effect."""
 
 

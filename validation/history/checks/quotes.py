@@ -21,11 +21,13 @@ SCORES = (
 def quotes(history, c):
     if not (earlier := history.campaigns.get(c.submit["earlier"])):
         return
+    most = max(sum(status["saved"].values()) for _, status in earlier.statuses)
+    is_all_seen = len(earlier.log) >= most and not earlier.sent("delete", math.inf)
     for r in c.log:
         if r["source"] == "reused":
             old = earlier.results.get((r["stage"], r["key"]))
             fields = (*SCORES, *["cost"] * (c.submit["prices"] == earlier.submit["prices"]))
-            if old or not earlier.sent("delete", math.inf):
+            if old or is_all_seen:
                 history.expect(
                     "reuses",
                     bool(old) and all(old[k] == r[k] for k in fields),

@@ -5,6 +5,8 @@ import re
 
 from validation.history.record import FUTURE, UNKNOWN, ok
 
+WRITES = ("submit", "evaluate", "cancel", "extend", "archive", "token_create")
+
 
 def submissions(history):
     made = {}
@@ -148,6 +150,7 @@ def answers(history):
             409: op in ("submit", "archive")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),
             422: future,
+            507: bool(history.ops["small_quota"]) and op in WRITES,
         }.get(status)
         history.expect("refuses", bool(fair), f"a valid request got {status}", line)
         if line.get("in_use"):
@@ -225,4 +228,20 @@ def members(history):
             "a removed node did not stop",
             line,
             nodes=line["lingering"],
+        )
+
+
+def commands(history):
+    for line in history.ops["command"]:
+        c = history.campaigns[line["campaign"]]
+        is_gone = c.sent("archive", line["t1"]) or c.sent("delete", line["t1"])
+        excused = "No server would answer" in line["said"] or (is_gone and c.id in line["said"])
+        fair = not line["code"] or (excused and "Traceback" not in line["said"])
+        history.expect(
+            "commands",
+            fair,
+            "a command failed",
+            line,
+            words=line["words"],
+            said=line["said"][-300:],
         )

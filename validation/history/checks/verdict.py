@@ -1,6 +1,6 @@
 """Run every check on a record, and prove that the checks can fail."""
 
-from validation.history.checks import quotes, results, service, states
+from validation.history.checks import backups, quotes, results, service, states
 from validation.history.checks.history import History
 from validation.history.checks.lies import LIES
 
@@ -17,6 +17,7 @@ OF_A_CAMPAIGN = (
     states.removals,
     states.inputs,
     quotes.quotes,
+    backups.restored,
 )
 OF_THE_SERVICE = (
     quotes.scores,
@@ -27,6 +28,7 @@ OF_THE_SERVICE = (
     service.minorities,
     service.recoveries,
     service.members,
+    service.commands,
 )
 
 

@@ -7,10 +7,10 @@ from validation.history.faults import links, nodes
 PATIENCE_S = 90
 
 
-async def _change(striker, leaving=None, joining=False):
+async def _change(striker, leaving=None, joining=False, address=None):
     """Repeat the command until it succeeds, and then start the new node."""
     cluster, record = striker.cluster, striker.record
-    address = cluster.new_address() if joining else None
+    address = address or (joining and cluster.new_address())
     verb = "replace" if leaving and joining else "add" if joining else "remove"
     words = [verb, *([leaving.name] if leaving else []), *([address] if joining else [])]
     began = record.now()
@@ -65,6 +65,14 @@ async def replace_lost_node(striker):
     return {"on": [node.name]}
 
 
+async def replace_in_place(striker):
+    """The machine is installed afresh, and the new node has the old one's address."""
+    [node] = await striker.some(1)
+    await asyncio.to_thread(node.power_off)
+    await _change(striker, node, joining=True, address=f"{node.host}:{node.port}")
+    return {"on": [node.name]}
+
+
 async def resize(striker):
     """From three nodes to five, or from five to three."""
 
@@ -76,4 +84,4 @@ async def resize(striker):
     return await _perhaps_beside_a_fault(striker, twice(len(striker.cluster.nodes) < 5))
 
 
-FAULTS = (replace_node, replace_lost_node, resize)
+FAULTS = (replace_node, replace_lost_node, replace_in_place, resize)

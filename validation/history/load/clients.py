@@ -6,13 +6,14 @@ import hashlib
 import io
 import itertools
 import json
+import math
 import random
 from dataclasses import dataclass, field
 
 import aiohttp
 import zstandard
 
-from validation.history.record import UNKNOWN
+from validation.history.record import FULL, UNKNOWN
 
 TEAMS = {"atlas": (16, 2), "birch": (6, 1), "cedar": (3, 1), "dune": (1, 1)}
 
@@ -48,7 +49,9 @@ class Clients:
             reads_per_s,
         )
         self.tokens, self.campaigns, self.numbers = {"admin": cluster.admin}, [], itertools.count(1)
-        self.shape, self.stopping, self.tasks = shape, False, set()
+        self.shape, self.stopping, self.tasks, self.backups = shape, False, set(), []
+
+        self.full_at = -math.inf
 
     async def __aenter__(self):
         connector = aiohttp.TCPConnector(limit=0, ssl=self.cluster.tls or True)
@@ -126,6 +129,8 @@ class Clients:
                 extra = self.digest(line, data)
             except Exception as error:
                 line["garbled"] = repr(error)
+        if line["status"] == FULL:
+            self.full_at = line["t1"]
         return self.record.add(line) | extra
 
     def digest(self, line, data):

@@ -1,6 +1,7 @@
 """Campaigns' owners, who submit, quote again, cancel, extend, archive and delete."""
 
 import asyncio
+import contextlib
 import itertools
 
 from validation.history.load.clients import Campaign
@@ -180,3 +181,24 @@ async def delete(clients, c):
     await clients.about(c, "delete", "DELETE", once=False)
     c.removed = True
     await submit(clients, c.team, c.spec, c.key, c.query)
+
+
+async def make_room(clients):
+    """Once a request has met a full store, clear the older half of the campaigns away."""
+    while not clients.stopping or clients.full_at > clients.record.now() - 10:
+        await asyncio.sleep(clients.dice.uniform(2, 10))
+        if clients.full_at > clients.record.now() - 5:
+            kept = [c for c in clients.campaigns if not c.removed]
+            await asyncio.gather(*(_clear_away(clients, c) for c in kept[: (len(kept) + 1) // 2]))
+
+
+async def _clear_away(clients, c):
+    if clients.dice.random() < 0.5 and (positions := await download(clients, c)):
+        facts = {"upto": positions[-1], "request": next(clients.numbers)}
+        line = await clients.about(
+            c, "archive", "POST", "/archive", body={"upto": positions[-1]}, **facts
+        )
+        if line["status"] == 200:
+            return
+    with contextlib.suppress(TimeoutError):  # A new quote that waits for room may be using it.
+        await asyncio.wait_for(delete(clients, c), 8)

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import time
 
+from validation.history.load.backups import back_up
 from validation.history.load.clients import TEAMS
-from validation.history.load.owners import own
+from validation.history.load.commands import use_commands
+from validation.history.load.owners import make_room, own
 from validation.history.load.readers import read_on
 from validation.history.load.tokens import mind_tokens
 from validation.history.record import STAGES
@@ -17,6 +19,9 @@ def begin(clients):
             clients.spawn(own(clients, team, slot))
     clients.spawn(read_on(clients))
     clients.spawn(mind_tokens(clients))
+    clients.spawn(use_commands(clients))
+    clients.spawn(back_up(clients))
+    clients.spawn(make_room(clients))
 
 
 async def end(clients, patience):
@@ -59,7 +64,8 @@ async def end(clients, patience):
 async def read_everything(clients, server):
     await clients.insist("list", "GET", "/v1/campaigns", "admin", server=server)
     for c in clients.campaigns:
-        if len(clients.campaigns) > 100 and clients.dice.random() < 0.7:
+        is_spared = len(clients.campaigns) > 100 and server != clients.cluster.urls[0]
+        if is_spared and clients.dice.random() < 0.7:
             continue
         options = {"server": server, "once": False}
         await clients.about(c, "status", "GET", **options)

@@ -12,25 +12,31 @@ from validation.history.rig.programs import Node, Program, until
 
 PORTS_A_NODE = 20
 EVALUATORS = (2, 1)
+COMMAND_S = 120
+HUNG = 124
 
 
 class Cluster:
     """`nodes` are the members. `removed` ones may still be running, and callers still try them."""
 
-    def __init__(self, folder, options, private):
+    def __init__(self, folder, options, private, backup=None):
+        """From a backup it has one node, and no workers."""
         self.folder, self.home, self.next_port = folder, folder / "cluster", options.port
         self.network = Network() if private else None
         self.nodes, self.removed, self.workers = [], [], []
-        addresses = [self.new_address() for _ in range(options.nodes)]
-        settings = [f"--servers={options.servers}", f"--partitions={options.partitions}"]
-        self.operate(
-            "init", *settings, *([] if private else ["--no-tls"]), *addresses
-        ).check_returncode()
+        addresses = [self.new_address() for _ in range(1 if backup else options.nodes)]
+        if backup:
+            words = ["restore", str(backup), "--servers=1", "--nodes=1", f"--port={options.port}"]
+        else:
+            words = ["init", *addresses, *([] if private else ["--no-tls"])]
+            words += [f"--servers={options.servers}", f"--partitions={options.partitions}"]
+            words += [f"--quota-mib={options.quota_mib}"] if options.quota_mib else []
+        self.operate(*words).check_returncode()
         self.admin = self.client_environment()["FABRICSEARCH_TOKEN"]
         self.tls = ssl.create_default_context(cafile=self.home / "ca.pem") if private else None
         for number, address in enumerate(addresses, 1):
             self.adopt(f"n{number}", address)
-        for number, evaluators in enumerate(EVALUATORS, 1):
+        for number, evaluators in enumerate(() if backup else EVALUATORS, 1):
             host = self._machine()
             command = [
                 "fabricsearch",
@@ -85,7 +91,10 @@ class Cluster:
 
     def operate(self, *words):
         command = ["fabricsearch", "cluster", *words, "--data", str(self.home)]
-        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+        try:
+            return subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_S)
+        except subprocess.TimeoutExpired:
+            return subprocess.CompletedProcess(command, HUNG, "", "it did not end")
 
     def status(self):
         with contextlib.suppress(ValueError, KeyError):

@@ -1,0 +1,50 @@
+"""An operator who takes backups while the faults come, and restores some of them at the end."""
+
+import asyncio
+import json
+import urllib.request
+
+from validation.history.rig.cluster import Cluster
+
+PAUSE_S = 12
+RESTORES = 3
+
+
+async def back_up(clients):
+    cluster, record = clients.cluster, clients.record
+    while not clients.stopping:
+        await asyncio.sleep(clients.dice.uniform(0, 2 * PAUSE_S))
+        file, began = cluster.folder / f"backup-{next(clients.numbers)}.zip", record.now()
+        done = await asyncio.to_thread(cluster.operate, "backup", "--out", str(file))
+        line = {"op": "backup", "file": file.name, "code": done.returncode, "said": done.stderr}
+        clients.backups.append(record.add(line | {"t0": began, "t1": record.now()}))
+
+
+def restore_some(clients, options):
+    """Each on one node with no workers, so that its logs stay as the backup has them."""
+    taken = [line for line in clients.backups if not line["code"]]
+    for line in clients.dice.sample(taken, min(RESTORES, len(taken))):
+        file = clients.cluster.folder / line["file"]
+        with Cluster(file.with_suffix(""), options, private=False, backup=file) as restored:
+            logs = {
+                status["id"]: None
+                if status["archived"]
+                else _log(restored, clients.record, status["id"])
+                for status in json.loads(_get(restored, "/v1/campaigns"))
+            }
+        clients.record.add(line | {"op": "restored", "logs": logs})
+
+
+def _log(cluster, record, campaign):
+    rows = _get(cluster, f"/v1/campaigns/{campaign}/results").splitlines()
+    return [record.number(json.loads(row)) for row in rows]
+
+
+def _get(cluster, path):
+    request = urllib.request.Request(
+        cluster.urls[0] + path, headers={"Authorization": f"Bearer {cluster.admin}"}
+    )
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+        request, timeout=30
+    ) as answer:
+        return answer.read()
