@@ -1,0 +1,19 @@
+# What goes wrong
+
+Kind: wrong answer. Status: open.
+
+The `cables`, `dot` and `netbox` exports of a wiring with separate planes put some GPUs' first port in the second plane,
+and their second port in the first. Installed as written, port 0 of those GPUs has no path to port 0 of the others. The scores
+pair ports in the best way, so they do not show it, and a cable validator confirms the crossed cables.
+
+Found by the tester of clients, by grouping the hosts' port names of an export by connected set of switches.
+`export examples/16k.yaml multi-plane --format cables` has 16,296 GPUs with `p0` in one plane and 88 with `p0` in the
+other, such as `server192:gpu0p0`. `hpn` on 128 GPUs shows it if a rack has room for one switch. With only optics on
+offer, no GPU is crossed.
+
+The cause is `_port_numbers` in `fabric/installation.py`. It numbers every device's ports by speed, then by the cable's
+name, and only then by peer, so that the lanes of a switch's cage adjoin. A GPU has no cages. If one of its links is copper
+and the other is optical, because a leaf is farther away or the link was upgraded to fill a cage, the cable whose name sorts
+first gets port 0. `--nics` and `--server-port` follow the same numbers.
+
+The test is `tests/cli/test_exported_planes.py`.

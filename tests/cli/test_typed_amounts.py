@@ -1,0 +1,33 @@
+"""A filter that is typed with a decimal comma is not taken for a thousand times its figure."""
+
+import json
+
+import pytest
+
+from tests.cli.support import small, spawn, write_campaign
+
+THOUSANDS = pytest.mark.xfail(
+    strict=True, reason="`0,025` is read as 25, so the filter admits every wiring"
+)
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    place = tmp_path_factory.mktemp("amounts")
+    file = write_campaign(place / "campaign.json", small(20))
+    with spawn("run", file, "--out", place / "out", "--workers", 1) as run:
+        _, errors = run.communicate()
+    assert run.returncode == 0, errors
+    return place / "out"
+
+
+@pytest.mark.parametrize("point", [".", pytest.param(",", marks=THOUSANDS)])
+def test_a_bound_on_the_step_is_kept_or_refused(command, folder, point):
+    members = json.loads((folder / "front.json").read_text())["members"]
+    bound_s = round(max(member["step_time_s"] for member in members) - 0.002, 3)
+    assert 0 < bound_s < 1
+    outcome = command(
+        "front", folder, "--max-step-time", f"{bound_s:.3f}".replace(".", point), "--json"
+    )
+    if outcome.status != 2:
+        assert all(member["step_time_s"] <= bound_s for member in outcome.json["members"])
