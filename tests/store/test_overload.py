@@ -14,6 +14,7 @@ from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.simulation.loop import now, run_virtually
 
 MEMBERS = tuple(f"http://{name}" for name in "abcde")
+IDS = {url: number for number, url in enumerate(MEMBERS, 1)}
 CALL_S, SPAN_S, HANDSHAKE_S = 0.002, 0.00005, 0.008
 
 
@@ -24,7 +25,7 @@ class Machines(Members):
     """
 
     def __init__(self, slowness):
-        self._cluster_id = 0
+        super().__init__(0, None)
         self.slowness, self.term, self.hung = slowness, 1, set()
         self.handshakes = self.revision = 0
         self._idle, self._busy_until = Counter(), 0.0
@@ -37,12 +38,17 @@ class Machines(Members):
             self.handshakes += 1
             await self._work(HANDSHAKE_S)
         self.revision += any(each.HasField("request_put") for each in request.success)
-        header = {"revision": self.revision, "raft_term": term}
+        header = {"revision": self.revision, "raft_term": term, "member_id": IDS[member]}
         await self._work(CALL_S + SPAN_S * len(request.success))
         if member in self.hung or term != self.term:
             await asyncio.Event().wait()
         self._idle[member] += 1
-        pages = [{"response_range": {}} for _ in request.success]
+        if method == "MemberList":
+            listed = [{"id": IDS[url], "client_urls": [url]} for url in MEMBERS]
+            return CLASSES["MemberListResponse"](header=header, members=listed).SerializeToString()
+        asked = [each.request_range.revision or header["revision"] for each in request.success]
+        pairs = [{"key": b"k", "value": b"1", "mod_revision": revision} for revision in asked]
+        pages = [{"response_range": {"kvs": [pair]}} for pair in pairs]
         reply = CLASSES["TxnResponse"](header=header, succeeded=True, responses=pages)
         return reply.SerializeToString()
 
@@ -122,6 +128,9 @@ def test_a_commit_that_is_only_slow_is_waited_for(run):
     async def work(store):
         await store.read()
         machines.slowness = 3 / CALL_S
-        assert await store.commit(Transaction(puts=[(b"k", b"1")])) == 1
+        slow = asyncio.create_task(store.commit(Transaction(puts=[(b"k", b"1")])))
+        await asyncio.sleep(CALL_S)
+        machines.slowness = 1
+        assert await slow == 1 and now() > 3
 
     run(machines, work)

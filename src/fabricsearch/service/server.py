@@ -14,6 +14,7 @@ from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin
 from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.store.base import Store
 from fabricsearch.store.etcd import EtcdStore
@@ -56,7 +57,8 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
     )
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
     listener = socket.create_server((config.listen_host, config.listen_port), family=family)
-    await serve_until_told(EtcdStore(config.etcd), settings, config, listener, breeders, config.tls)
+    store = EtcdStore(config.etcd, is_whole)
+    await serve_until_told(store, settings, config, listener, breeders, config.tls)
 
 
 def main() -> None:

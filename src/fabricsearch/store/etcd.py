@@ -1,7 +1,9 @@
-"""The store over an etcd cluster."""
+"""The store over an etcd cluster. Where it has several voters, every answer rests on two."""
 
 import asyncio
+import contextlib
 import copy
+import logging
 import shutil
 from bisect import bisect_right
 from collections.abc import Sequence
@@ -20,14 +22,18 @@ from fabricsearch.store.base import (
     Usage,
     check_spans,
 )
+from fabricsearch.store.etcd_copies import Copy, IsWhole, Page, Pages, Verdict, broken
 from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_member import EtcdConfig, out_of_space
-from fabricsearch.store.etcd_messages import VALUE, VERSION, Message
+from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
+from fabricsearch.store.etcd_witnesses import Witnesses
 from fabricsearch.store.jumps import jumped
 
 READS_AT_ONCE = 3
 """Further reads wait, and then go in one call. So each costs less as the machines get busier."""
+BUSY_S = 0.1
+"""While answers take longer, one read is under way at a time, which leaves more to commits."""
 FIRST_PAGE_ENTRIES = 256
 PAGE_BYTES = 2 * 1024 * 1024
 THROUGH_THE_LOG = {"failure": [{"request_delete_range": {"key": b"~"}}]}
@@ -36,11 +42,19 @@ THROUGH_THE_LOG = {"failure": [{"request_delete_range": {"key": b"~"}}]}
 Otherwise it answers one that only reads by a short cut, on which a deposed leader can give old
 values before 3.4.42, 3.5.28 and 3.6.9. See journal/etcd-bugs.md.
 """
+DOUBTED = b"~doubted/"
+"""With a member's id, the key of a note to its node: a key at which its store seems to differ."""
+_DOUBT_AGAIN_S = 2.0
+log = logging.getLogger(__name__)
+
+
+class _Parted(Unavailable):
+    """The member that answered holds another store than the others, and is no longer asked."""
 
 
 class _FirstPages(NamedTuple):
     revision: int
-    pages: list[Message]
+    pages: Pages
 
 
 class _Read(NamedTuple):
@@ -49,12 +63,43 @@ class _Read(NamedTuple):
     answer: asyncio.Future[_FirstPages]
 
 
+class _Outcome(NamedTuple):
+    """What a member said of a commit, and how another's store shows the same."""
+
+    transaction: Transaction
+    landed: bool
+
+    def spans(self) -> list[Span]:
+        guards, puts, deletes = self.transaction
+        if self.landed and puts:
+            return [Span(puts[0][0])]
+        if self.landed and deletes:
+            return _limited(deletes, 1)
+        return [Span(guard.key) for guard in guards]
+
+    def shows_in(self, pages: Pages | None, revision: int) -> bool:
+        guards, puts, deletes = self.transaction
+        if pages is None:
+            return False
+        if self.landed and puts:
+            return [pair[:3] for pair in pages[0].pairs] == [(*puts[0], revision)]
+        values = [page.pairs[0].value if page.pairs else None for page in pages]
+        if self.landed and deletes:
+            return all(value is None for value in values)
+        return self.landed == (values == [guard.value for guard in guards])
+
+
 class EtcdStore:
     """A `Store` on etcd. Make it inside a running event loop."""
 
-    def __init__(self, config: EtcdConfig) -> None:
+    def __init__(self, config: EtcdConfig, is_whole: IsWhole = lambda key, value: True) -> None:
         self._config = config
-        self._failover = Failover(Members(config.cluster_id, config.tls), config.endpoints)
+        members = Members(config.cluster_id, config.tls, config.last_term)
+        self._failover = Failover(members, config.endpoints)
+        self._witnesses = Witnesses(members, self._failover, is_whole)
+        self._confirmed = 0
+        """The newest revision that a caller has been given."""
+        self._doubts: dict[int, asyncio.Task[None]] = {}
         self._jumped = partial(jumped, config.jumps)
         self._loop = asyncio.get_running_loop()
         self._waiting: list[_Read] = []
@@ -63,26 +108,29 @@ class EtcdStore:
     async def read(self, *spans: Span) -> Snapshot:
         check_spans(spans)
         self._waiting.append(read := _Read(spans, self._loop.time(), self._loop.create_future()))
-        self._readers = {reader for reader in self._readers if not reader.done()}
-        if len(self._readers) < READS_AT_ONCE:
+        if self._spare_readers() > 0:
             self._readers.add(asyncio.create_task(self._read_waiting()))
         return await self._whole(spans, await read.answer)
 
     async def glance(self, *spans: Span) -> Snapshot:
         check_spans(spans)
-        ranges = [_range(span, FIRST_PAGE_ENTRIES, serializable=True) for span in spans]
-        if (reply := await self._failover.glance({"success": ranges})) is None:
-            return await self.read(*spans)
-        pages = [outcome.response_range for outcome in reply.responses]
-        return await self._whole(spans, _FirstPages(reply.header.revision, pages))
+        first, seen = _limited(spans, FIRST_PAGE_ENTRIES), self._confirmed
+        reply = await self._failover.glance(reading(first, 0, serializable=True))
+        if reply is not None and reply.header.revision >= seen:
+            with contextlib.suppress(_Parted):
+                return await self._whole(spans, await self._confirm(Copy.of(reply), first))
+        return await self.read(*spans)
 
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.check()
         puts = [{"request_put": {"key": key, "value": value}} for key, value in transaction.puts]
-        deletes = [{"request_delete_range": _bounds(span)} for span in transaction.deletes]
+        deletes = [{"request_delete_range": bounds(span)} for span in transaction.deletes]
         request = {"compare": list(map(_compare, transaction.guards)), "success": deletes + puts}
         reply = await self._failover.call("Txn", request | THROUGH_THE_LOG, repeatable=False)
-        return self._jumped(reply.header.revision) if reply.succeeded else None
+        member, revision = reply.header.member_id, reply.header.revision
+        await self._confirm_outcome(member, revision, _Outcome(transaction, reply.succeeded))
+        self._confirmed = max(self._confirmed, revision)
+        return self._jumped(revision) if reply.succeeded else None
 
     async def usage(self) -> Usage:
         status = await self._failover.call("Status", {}, repeatable=True)
@@ -91,23 +139,28 @@ class EtcdStore:
         return Usage(used_bytes, quota_bytes, shutil.disk_usage(self._config.folder).free)
 
     async def close(self) -> None:
-        for reader in self._readers:
-            reader.cancel()
-        await asyncio.gather(*self._readers, return_exceptions=True)
+        tasks = [*self._readers, *self._doubts.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         await self._failover.close()
+
+    def _spare_readers(self) -> int:
+        self._readers = {reader for reader in self._readers if not reader.done()}
+        return (1 if self._failover.slowest_s > BUSY_S else READS_AT_ONCE) - len(self._readers)
 
     async def _read_waiting(self) -> None:
         """Each call is sent after all of its reads were asked for, so none of them is stale."""
-        while reads := self._next_reads():
+        while self._spare_readers() >= 0 and (reads := self._next_reads()):
             spans = [span for read in reads for span in read.spans]
             try:
-                reply = await self._read_pages(spans, FIRST_PAGE_ENTRIES, revision=0)
+                revision, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES), 0)
             except Exception as error:
                 _fail(reads, error)
                 continue
-            pages = (outcome.response_range for outcome in reply.responses)
+            pages = iter(found)
             for read in reads:
-                own = _FirstPages(reply.header.revision, list(islice(pages, len(read.spans))))
+                own = _FirstPages(revision, tuple(islice(pages, len(read.spans))))
                 if not read.answer.done():
                     read.answer.set_result(own)
 
@@ -122,31 +175,83 @@ class EtcdStore:
         self._waiting = reads[fit:]
         return reads[:fit]
 
-    async def _read_pages(self, spans: Sequence[Span], most: int, revision: int) -> Message:
-        ranges = [_range(span, most, revision=revision) for span in spans]
-        request: dict[str, object] = {"success": ranges}
+    async def _read_pages(self, spans: Sequence[Span], revision: int) -> _FirstPages:
+        with contextlib.suppress(_Parted):
+            return await self._try_reading(spans, revision)
+        return await self._try_reading(spans, revision)
+
+    async def _try_reading(self, spans: Sequence[Span], revision: int) -> _FirstPages:
+        request = reading(spans, revision, serializable=False)
         if not revision:  # A read at a named revision is right, or is refused.
             request |= THROUGH_THE_LOG
-        return await self._failover.call("Txn", request, repeatable=True)
+        first = Copy.of(await self._failover.call("Txn", request, repeatable=True), revision)
+        if revision or not (second := await self._witnesses.second(first.member, spans, 0)):
+            return await self._confirm(first, spans)
+        if second.pages == first.pages and second.revision >= first.revision:
+            return await self._agreed(first, second, spans)
+        # A member that alone refused the last commit is right about every revision that it has.
+        return await self._confirm(max(first, second, key=lambda copy: copy.revision), spans)
+
+    async def _confirm(self, first: Copy, spans: Sequence[Span]) -> _FirstPages:
+        """The pages at its revision."""
+        second = await self._witnesses.second(first.member, spans, first.revision)
+        return await self._agreed(first, second, spans)
+
+    async def _agreed(self, first: Copy, second: Copy | None, spans: Sequence[Span]) -> _FirstPages:
+        pages = first.pages
+        if second and (second.pages != pages or broken(pages, self._witnesses.is_whole)):
+            verdict = await self._verdict([first, second], spans, first.revision)
+            pages = None if first.member in verdict.parted else verdict.pages
+        if pages is None:
+            raise _Parted("a node's store differs from the others': try again")
+        self._confirmed = max(self._confirmed, first.revision)
+        return _FirstPages(first.revision, pages)
+
+    async def _confirm_outcome(self, member: int, revision: int, outcome: _Outcome) -> None:
+        """Raise Unavailable unless another member decided the commit alike, at that revision."""
+        spans = outcome.spans()
+        second = await self._witnesses.second(member, spans, revision)
+        if second and not outcome.shows_in(second.pages, revision):
+            verdict = await self._verdict([second], spans, revision)
+            if not outcome.shows_in(verdict.pages, revision):
+                self._failover.shun(member, self._confirmed)
+                raise _Parted("a node decided a commit otherwise than the others")
+
+    async def _verdict(self, known: list[Copy], spans: Sequence[Span], revision: int) -> Verdict:
+        verdict = await self._witnesses.verdict(known, spans, revision)
+        for member in verdict.parted:
+            self._failover.shun(member, self._confirmed)
+        for member, key in verdict.differing.items():
+            if member not in self._doubts or self._doubts[member].done():
+                self._doubts[member] = asyncio.create_task(self._doubt(member, key))
+        return verdict
+
+    async def _doubt(self, member: int, key: bytes) -> None:
+        """Its node would find out by itself, but later."""
+        log.error("the store of member %x differs from the others' at %r", member, key)
+        note = {"request_put": {"key": DOUBTED + b"%x" % member, "value": key}}
+        with contextlib.suppress(Unavailable):
+            await self._failover.call("Txn", {"success": [note]}, repeatable=True)
+        await asyncio.sleep(_DOUBT_AGAIN_S)
 
     async def _whole(self, spans: Sequence[Span], first: _FirstPages) -> Snapshot:
         pages = zip(spans, first.pages, strict=True)
         entries = [await self._read_on(span, page, first.revision) for span, page in pages]
         return Snapshot(self._jumped(first.revision), entries)
 
-    async def _read_on(self, span: Span, page: Message, revision: int) -> list[Entry]:
+    async def _read_on(self, span: Span, page: Page, revision: int) -> list[Entry]:
         """All of a span, given its first page. Later pages are sized to hold about `PAGE_BYTES`."""
         entries = self._entries(page)
         while page.more and len(entries) != span.limit:
-            page_bytes = sum(len(pair.key) + len(pair.value) for pair in page.kvs)
-            most = max(1, min(4 * len(page.kvs), len(page.kvs) * PAGE_BYTES // page_bytes))
+            page_bytes = sum(len(pair.key) + len(pair.value) for pair in page.pairs)
+            most = max(1, min(4 * len(page.pairs), len(page.pairs) * PAGE_BYTES // page_bytes))
             rest = Span(entries[-1].key + b"\0", span.end, span.limit and span.limit - len(entries))
-            page = (await self._read_pages([rest], most, revision)).responses[0].response_range
+            [page] = (await self._read_pages(_limited([rest], most), revision)).pages
             entries += self._entries(page)
         return entries
 
-    def _entries(self, page: Message) -> list[Entry]:
-        return [Entry(pair.key, pair.value, self._jumped(pair.mod_revision)) for pair in page.kvs]
+    def _entries(self, page: Page) -> list[Entry]:
+        return [Entry(pair.key, pair.value, self._jumped(pair.revision)) for pair in page.pairs]
 
 
 def _fail(reads: Sequence[_Read], error: Exception) -> None:
@@ -155,12 +260,8 @@ def _fail(reads: Sequence[_Read], error: Exception) -> None:
             read.answer.set_exception(copy.copy(error))
 
 
-def _bounds(span: Span) -> dict[str, object]:
-    return {"key": span.start, "range_end": span.end}
-
-
-def _range(span: Span, most: int, **options: int) -> dict[str, object]:
-    return {"request_range": _bounds(span) | {"limit": min(span.limit or most, most)} | options}
+def _limited(spans: Sequence[Span], most: int) -> list[Span]:
+    return [Span(start, end, min(limit or most, most)) for start, end, limit in spans]
 
 
 def _compare(guard: Guard) -> dict[str, object]:

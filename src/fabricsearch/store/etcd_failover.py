@@ -24,6 +24,8 @@ PAUSE_S = 0.03
 LONGEST_PAUSE_S = 0.25
 ANSWERS_TO_MOVE = 3
 """What another member must give in a row, before the one in use gives one."""
+SHUNNED_S = 10.0
+"""Time for a node whose store has parted from the others' to stop, and fetch theirs."""
 _ANY_READ = {"success": [{"request_range": {"key": b"~"}}]}
 
 
@@ -46,9 +48,12 @@ class Failover:
         self._found.set()
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._in_flight: dict[asyncio.Timeout, _Route] = {}
-        self._slowest_s = 0.0
+        self.slowest_s = 0.0
+        """The longest that an answer has taken lately."""
         self._trouble = ""
         self._revision = 0
+        self._endpoint_of: dict[int, str] = {}
+        self._shunned_until: dict[str, float] = {}
 
     async def call(
         self, method: Method, request: Mapping[str, object], *, repeatable: bool
@@ -76,6 +81,14 @@ class Failover:
                 return await self._ask(self._route.endpoint, "Txn", request, self._late_s())
         return None
 
+    def shun(self, member: int, confirmed: int) -> None:
+        """Leave a member whose store is not the others'. Only `confirmed` is surely a revision."""
+        if endpoint := self._endpoint_of.get(member):
+            self._shunned_until[endpoint] = self._loop.time() + SHUNNED_S
+            if endpoint == self._route.endpoint:
+                self._revision = confirmed
+                self._search(f"the store at {endpoint} differs from the other nodes'")
+
     async def close(self) -> None:
         """End the search, and close every connection."""
         for probe in self._probes.values():
@@ -83,8 +96,11 @@ class Failover:
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
         await self._members.close()
 
+    def _is_shunned(self, endpoint: str) -> bool:
+        return self._loop.time() < self._shunned_until.get(endpoint, 0)
+
     def _late_s(self) -> float:
-        return max(LATE_S, 4 * self._slowest_s)
+        return max(LATE_S, 4 * self.slowest_s)
 
     async def _has_route(self, give_up_at: float) -> bool:
         if self._found.is_set():
@@ -109,7 +125,7 @@ class Failover:
             late.cancel()
             self._in_flight.pop(limit, None)
         if reply.header.raft_term == route.term:  # A wait for an election says nothing of speed.
-            self._slowest_s = max(self._loop.time() - sent_at, 0.9 * self._slowest_s)
+            self.slowest_s = max(self._loop.time() - sent_at, 0.9 * self.slowest_s)
         elif route == self._route:
             self._route = _Route(route.endpoint, reply.header.raft_term)
         return reply
@@ -124,7 +140,8 @@ class Failover:
         """A member whose revision has fallen counts as failed, so no further call goes to it."""
         seen = self._revision
         reply = await self._members.call(endpoint, method, request, timeout_s)
-        if method == "Txn":  # A status is one member's own view, which may lag.
+        self._endpoint_of[reply.header.member_id] = endpoint
+        if method == "Txn" and not self._is_shunned(endpoint):  # A status may lag.
             if reply.header.revision < seen:
                 raise WentBack(seen, reply.header.revision)
             self._revision = max(self._revision, reply.header.revision)
@@ -145,6 +162,9 @@ class Failover:
         if endpoint != self._route.endpoint:
             await asyncio.sleep(PAUSE_S)
         while not self._found.is_set():
+            if self._is_shunned(endpoint):
+                await asyncio.sleep(LONGEST_PAUSE_S)
+                continue
             try:
                 reply = await self._ask(endpoint, "Txn", _ANY_READ)
             except Unavailable as error:

@@ -17,8 +17,12 @@ from fabricsearch.store.etcd_member import NEEDS_LEADER, UNREACHED_MS, NotSent, 
 from fabricsearch.store.etcd_messages import CLASSES, Message
 from fabricsearch.store.tls import Tls
 
-Method = Literal["Txn", "Status"]
-PATHS = {"Txn": "/etcdserverpb.KV/Txn", "Status": "/etcdserverpb.Maintenance/Status"}
+Method = Literal["Txn", "Status", "MemberList"]
+PATHS = {
+    "Txn": "/etcdserverpb.KV/Txn",
+    "Status": "/etcdserverpb.Maintenance/Status",
+    "MemberList": "/etcdserverpb.Cluster/MemberList",
+}
 _OPTIONS = {
     "grpc.enable_retries": 0,
     "grpc.enable_http_proxy": 0,
@@ -40,8 +44,9 @@ class Members:
     gRPC has threads, so a process that is forked after this cannot make such calls.
     """
 
-    def __init__(self, cluster_id: int, tls: Tls | None) -> None:
+    def __init__(self, cluster_id: int, tls: Tls | None, last_term: int = 0) -> None:
         self._cluster_id = cluster_id
+        self._last_term, self._term = last_term, 0
         self._credentials = _credentials(tls)
         self._channels: dict[str, grpc.aio.Channel] = {}
 
@@ -49,6 +54,7 @@ class Members:
         self, endpoint: str, method: Method, request: Mapping[str, object], timeout_s: float
     ) -> Message:
         """Send `request` once, and take the answer only if it comes from this cluster."""
+        self._check_term()
         message = CLASSES[f"{method}Request"](**request).SerializeToString()
         try:
             async with asyncio.timeout(timeout_s):
@@ -60,6 +66,8 @@ class Members:
             raise Unavailable(f"{endpoint} did not answer as etcd does: {error}") from error
         if reply.header.cluster_id != self._cluster_id:
             raise Unavailable(f"{endpoint} belongs to another cluster")
+        self._term = max(self._term, reply.header.raft_term)
+        self._check_term()
         return reply
 
     async def exchange(self, endpoint: str, method: Method, message: bytes) -> bytes:
@@ -73,6 +81,10 @@ class Members:
         """Close every connection."""
         while self._channels:
             await self._channels.popitem()[1].close()
+
+    def _check_term(self) -> None:
+        if 0 < self._last_term < self._term:
+            raise Unavailable("the store's positions have jumped, and this server is to restart")
 
     def _open(self, endpoint: str) -> grpc.aio.Channel:
         self._channels[endpoint] = _channel(endpoint, self._credentials, _OPTIONS)

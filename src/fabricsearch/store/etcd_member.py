@@ -30,6 +30,8 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True):
     """A folder on the disk that the nearest member writes to."""
     tls: Tls | None = None
     jumps: tuple[Jump, ...] = ()
+    last_term: int = 0
+    """If set, the last Raft term for which those are all the jumps. A later one ends all calls."""
 
 
 class NotSent(Unavailable):
@@ -38,6 +40,10 @@ class NotSent(Unavailable):
 
 class Outlived(Unavailable):
     """A read in pages took so long that its revision is gone. The member is not at fault."""
+
+
+class NotReached(Unavailable):
+    """The member does not have the revision that was named."""
 
 
 def socket_for(address: tuple[Any, ...]) -> socket.socket:
@@ -54,6 +60,8 @@ def refusal(message: str) -> Unavailable:
         return StoreFull("the store is full: delete or archive campaigns, or free disk space")
     if "revision has been compacted" in message:
         return Outlived("a long read was overtaken by the store's compaction: try again")
+    if "is a future revision" in message:
+        return NotReached(message)
     if any(reason in message for reason in _REFUSED_UNTRIED):
         return NotSent(message)
     return Unavailable(message)

@@ -4,16 +4,18 @@ A field that is zero or empty is left out, which matters: etcd would take a `ran
 present but empty for "all later keys". Of a `oneof`, callers set one field at most.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+
+from fabricsearch.store.base import Span
 
 Message = Any
 _FIELD = descriptor_pb2.FieldDescriptorProto
 
 _MESSAGES = {
-    "Header": "uint64 cluster_id=1, int64 revision=3, uint64 raft_term=4",
+    "Header": "uint64 cluster_id=1, uint64 member_id=2, int64 revision=3, uint64 raft_term=4",
     "KeyValue": "bytes key=1, int64 mod_revision=3, int64 version=4, bytes value=5",
     "Range": "bytes key=1, bytes range_end=2, int64 limit=3, int64 revision=4, bool serializable=7",
     "Page": "KeyValue[] kvs=2, bool more=3",
@@ -25,10 +27,24 @@ _MESSAGES = {
     "TxnResponse": "Header header=1, bool succeeded=2, Outcome[] responses=3",
     "StatusRequest": "",
     "StatusResponse": "Header header=1, string[] errors=8, int64 db_size_in_use=9",
+    "Member": "uint64 id=1, string[] client_urls=4, bool is_learner=5",
+    "MemberListRequest": "",
+    "MemberListResponse": "Header header=1, Member[] members=2",
     "SnapshotResponse": "bytes blob=3",
 }
 VERSION, VALUE = 0, 3
 """A comparison's targets. The version of a key that does not exist is 0, which is the default."""
+
+
+def bounds(span: Span) -> dict[str, object]:
+    return {"key": span.start, "range_end": span.end}
+
+
+def reading(spans: Sequence[Span], revision: int, serializable: bool) -> dict[str, object]:
+    """A transaction that reads at that revision, or for 0 at the newest."""
+    options = {"revision": revision, "serializable": serializable}
+    ranges = (bounds(span) | options | {"limit": span.limit} for span in spans)
+    return {"success": [{"request_range": each} for each in ranges]}
 
 
 def classes_of(messages: Mapping[str, str]) -> dict[str, Any]:

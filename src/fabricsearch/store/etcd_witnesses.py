@@ -1,0 +1,167 @@
+"""Check one member's answer against the other voters' copies.
+
+Raft makes the members' logs equal, but each applies the log to its own file, judges guards on that
+file, and answers alone. So one changed bit can give a wrong read, or a commit that no other made.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Collection, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from fabricsearch.store.base import Span, Unavailable
+from fabricsearch.store.etcd_copies import Copy, IsWhole, Verdict, broken, judge
+from fabricsearch.store.etcd_failover import LONGEST_S, PATIENCE_S, PAUSE_S, Failover
+from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_member import NotReached, Outlived
+from fabricsearch.store.etcd_messages import reading
+
+LIST_S = 2.0
+"""How long a list of the voters is used, while one of them answers."""
+LATE_S = 0.05
+"""The least wait before a further voter is asked. It is longer while answers are slow."""
+POLL_S = 1.5
+"""The wait for a voter that would only add to a verdict."""
+
+
+class Voter(NamedTuple):
+    id: int
+    endpoint: str
+
+
+class Witnesses:
+    """For answers that came through `failover`. Make it inside a running event loop."""
+
+    def __init__(self, members: Members, failover: Failover, is_whole: IsWhole) -> None:
+        self.is_whole = is_whole
+        self._members = members
+        self._failover = failover
+        self._loop = asyncio.get_running_loop()
+        self._voters: list[Voter] = []
+        """The last to answer first comes first."""
+        self._listed_at = -math.inf
+        self._slowest_s = 0.0
+
+    async def others(self, member: int) -> list[Voter]:
+        """The voters besides that one. One that has never run has no endpoint."""
+        if not self._voters:
+            await self._list()
+        elif self._loop.time() > self._listed_at + LIST_S:
+            with contextlib.suppress(Unavailable):
+                await self._list()
+        return [voter for voter in self._voters if voter.id != member]
+
+    async def second(self, member: int, spans: Sequence[Span], revision: int) -> Copy | None:
+        """Another voter's copy, at that revision or else the newest. None if there is no other."""
+        give_up_at = self._loop.time() + PATIENCE_S
+        while others := await self.others(member):
+            try:
+                return await self._first_of(others, spans, revision)
+            except Outlived:
+                raise
+            except Unavailable as error:
+                if self._loop.time() > give_up_at:
+                    why = f"no majority of the nodes answered (none confirmed an answer: {error})"
+                    raise Unavailable(why) from error
+                self._listed_at = min(self._listed_at, self._loop.time() - LIST_S + 4 * PAUSE_S)
+                await asyncio.sleep(PAUSE_S)
+        return None
+
+    async def poll(
+        self,
+        known: Sequence[Copy],
+        spans: Sequence[Span],
+        revision: int,
+        *,
+        hears_all: bool = False,
+    ) -> list[Copy]:
+        """Those copies, and other voters' until a verdict that is whole."""
+        copies, heard = list(known), {copy.member for copy in known}
+        unheard = [voter for voter in await self.others(0) if voter.id not in heard]
+        asked = {asyncio.create_task(self.ask(voter, spans, revision)) for voter in unheard}
+        try:
+            while asked:
+                verdict = judge(copies, self.is_whole)
+                if verdict and not hears_all and not broken(verdict.pages, self.is_whole):
+                    break
+                done, asked = await _next_done(asked, POLL_S if verdict else None)
+                copies += [task.result() for task in done if not task.exception()]
+                if not done:
+                    break
+        finally:
+            _drop(asked)
+        return copies
+
+    async def verdict(self, known: Sequence[Copy], spans: Sequence[Span], revision: int) -> Verdict:
+        """For copies that differ or fail their checksums. Those that differ are asked last."""
+        if not (verdict := judge(await self.poll(known, spans, revision), self.is_whole)):
+            raise Unavailable("two nodes' stores differ, and no majority says which is right")
+        self._voters.sort(key=lambda voter: voter.id in verdict.differing)
+        return verdict
+
+    async def ask(self, voter: Voter, spans: Sequence[Span], revision: int) -> Copy:
+        """A member that lags is asked again in the way that makes it catch up first."""
+        if not voter.endpoint:
+            raise Unavailable("a new node has yet to start")
+        call = partial(self._members.call, voter.endpoint, "Txn", timeout_s=LONGEST_S)
+        for serializable in (True, False) if revision else (False,):
+            with contextlib.suppress(NotReached):
+                copy = Copy.of(await call(reading(spans, revision, serializable)), revision)
+                if copy.member != voter.id:
+                    raise Unavailable(f"another member answers at {voter.endpoint}")
+                return copy
+        return Copy(voter.id, revision, None)
+
+    async def _list(self) -> None:
+        self._listed_at = self._loop.time()
+        reply = await self._failover.call("MemberList", {}, repeatable=True)
+        listed = [each for each in reply.members if not each.is_learner]
+        voters = [Voter(each.id, next(iter(each.client_urls), "")) for each in listed]
+        ranks = {voter: rank for rank, voter in enumerate(self._voters)}
+        self._voters = sorted(voters, key=lambda voter: ranks.get(voter, len(ranks)))
+
+    async def _first_of(
+        self, voters: Sequence[Voter], spans: Sequence[Span], revision: int
+    ) -> Copy:
+        """The next is asked when one fails or is late."""
+        waiting, asked, trouble = list(voters), set[asyncio.Task[Copy]](), None
+        sent_at = {}
+        try:
+            while waiting or asked:
+                if waiting:
+                    sent_at[waiting[0].id] = self._loop.time()
+                    asked.add(asyncio.create_task(self.ask(waiting.pop(0), spans, revision)))
+                done, asked = await _next_done(asked, self._late_s() if waiting else None)
+                errors = [task.exception() for task in done]
+                for task in done:
+                    if not task.exception():
+                        return self._note(copy := task.result(), sent_at[copy.member])
+                trouble = next(iter(errors), trouble)
+        finally:
+            _drop(asked)
+        assert trouble
+        raise trouble
+
+    def _late_s(self) -> float:
+        """Asking further voters makes busy machines busier."""
+        return max(LATE_S, 4 * self._slowest_s, 4 * self._failover.slowest_s)
+
+    def _note(self, copy: Copy, sent_at: float) -> Copy:
+        self._slowest_s = max(self._loop.time() - sent_at, 0.9 * self._slowest_s)
+        self._voters.sort(key=lambda voter: voter.id != copy.member)
+        return copy
+
+
+_Asked = set[asyncio.Task[Copy]]
+
+
+async def _next_done(asked: _Asked, timeout_s: float | None) -> tuple[_Asked, _Asked]:
+    return await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+
+
+def _drop(asked: Collection[asyncio.Task[Copy]]) -> None:
+    for task in asked:
+        task.cancel()
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
