@@ -9,12 +9,11 @@ from google.protobuf.message import DecodeError
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch
-from fabricsearch.service.log.records import body_of
+from fabricsearch.service.log.records import FORMAT, body_of
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.store.base import Entry
 from fabricsearch.store.etcd_messages import CLASSES
 
-_NODES_OWN = b"~"
 _DELETION = b"t"
 """Ends the name of an entry of etcd's history, after the 17 bytes of its revision."""
 
@@ -25,7 +24,7 @@ def is_whole(key: bytes, value: bytes) -> bool:
     try:
         if key.startswith(layout.TOKENS):
             token_in(entry)
-        elif not key.startswith(_NODES_OWN):
+        elif key[1:2] == b"/" or value.startswith(FORMAT):  # Nodes' own keys have no envelope.
             _check_if_a_batch(key, body_of(entry))
     except Damaged:
         return False

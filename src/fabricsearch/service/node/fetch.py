@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bolt import Pair
 from fabricsearch.service.node.disk import read_ahead
@@ -19,7 +20,8 @@ from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.draft import Draft
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.log_tail import LogTail
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.remote import Remote, Withheld
+from fabricsearch.store.base import Unavailable
 
 ROUND_S = 6.0
 """Values that are deleted meanwhile need not be fetched, and a new round finds that out."""
@@ -145,6 +147,7 @@ class Fetcher:
                         continue
                     if (pairs := task.result()) or peer == via:  # Otherwise it may be far behind.
                         idle.append(peer)
+                    pairs = await self._checked(pairs, peer, {via, *others} - {peer})
                     await asyncio.to_thread(self._draft.add, pairs)
                     if peer != via and len(pairs) < len(keys):
                         left_over.append(sorted({*keys} - {key for key, _ in pairs}))
@@ -152,6 +155,22 @@ class Fetcher:
             for task in asked:
                 task.cancel()
             await asyncio.gather(*asked, return_exceptions=True)
+
+    async def _checked(self, pairs: list[Pair], giver: Address, others: set[Address]) -> list[Pair]:
+        """A value that fails its checksum is kept only if no other peer gives it whole."""
+        if not (damaged := await asyncio.to_thread(_damaged_in, pairs)):
+            return pairs
+        held, cures, is_answered = set[bytes](), dict[bytes, bytes](), False
+        for peer in others:
+            with contextlib.suppress(Unavailable):
+                found = await self._remote.fetch(peer, "values", damaged, list[Pair], PATIENCE_S)
+                cures |= {key: value for key, value in found if is_whole_history(key, value)}
+                held, is_answered = held | {key for key, _ in found}, True
+        if cures:
+            log.error("the store at %s is damaged: %d values come from others", giver, len(cures))
+        if is_answered and not held >= {*damaged}:
+            raise Withheld(f"the node at {giver} has a damaged entry that the others lack")
+        return [(key, cures.get(key, value)) for key, value in pairs]
 
     @contextlib.asynccontextmanager
     async def _syncing(self) -> AsyncIterator[None]:
@@ -169,6 +188,10 @@ class Fetcher:
         finally:
             ended.set_result(None)
             await task
+
+
+def _damaged_in(pairs: Sequence[Pair]) -> list[bytes]:
+    return [key for key, value in pairs if not is_whole_history(key, value)]
 
 
 def _pieces(keys: Sequence[bytes], sizes: Mapping[bytes, int]) -> Iterator[list[bytes]]:

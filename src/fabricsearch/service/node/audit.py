@@ -1,0 +1,166 @@
+"""Compare this node's store with the other voters', and give it up if it is the odd one.
+
+It goes page by page, each at a revision of its own. etcd's hash would hold up every write while it
+ran, and could not say where two stores differ, or which of them passes its checksums.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.integrity import is_whole
+from fabricsearch.service.node.address import ETCD, Member
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.site import Site
+from fabricsearch.store.base import Span, StoreFull, Unavailable, prefix
+from fabricsearch.store.etcd import DOUBTED
+from fabricsearch.store.etcd_copies import Copy, Page, broken, judge
+from fabricsearch.store.etcd_failover import Failover
+from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_messages import reading
+from fabricsearch.store.etcd_witnesses import Witnesses
+
+MENDING = b"~mending/"
+"""With a member's id, the key by which its node asks for a turn to stop."""
+PAGE_ENTRIES = 32
+WATCH_S = 1.0
+REST_S = 30.0
+"""Between one pass over all keys and the next."""
+SPRINT_S = 1.0
+"""A pass that has taken longer goes on at `SHARE` of its speed."""
+SHARE = 0.1
+_WAIT_S = 0.05
+_NO_MORE = b"\0"
+"""As the end of a span, etcd takes it for "all later keys"."""
+log = logging.getLogger(__name__)
+
+
+class Audit:
+    """`discard` stops the member and has its store fetched anew. Make it inside an event loop."""
+
+    def __init__(
+        self,
+        site: Site,
+        remote: Remote,
+        is_serving: Callable[[], bool],
+        discard: Callable[[str], Awaitable[None]],
+    ) -> None:
+        self._site, self._remote = site, remote
+        self._is_serving, self._discard = is_serving, discard
+        members = Members(site.plan.etcd_cluster_id, site.tls)
+        self._own = Failover(members, [site.nearest.url(ETCD, site.plan.tls)])
+        self._witnesses = Witnesses(members, self._own, is_whole)
+        self._next_key = b"\0"
+        self._pass_at = 0.0
+        self._suspect: bytes | None = None
+        """The start of a page that differed, until it no longer does or is given up."""
+        self._said = ""
+
+    async def run(self) -> None:
+        """Until the process ends."""
+        watch_at = 0.0
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._own.close)
+            while True:
+                try:
+                    if not self._is_serving():
+                        self._pass_at = time.monotonic()
+                    elif time.monotonic() >= watch_at:
+                        watch_at = time.monotonic() + WATCH_S * random.uniform(0.5, 1.5)
+                        await self._watch()
+                        continue
+                    elif time.monotonic() >= self._pass_at:
+                        await self._pass_on()
+                        continue
+                except Unavailable as error:
+                    log.debug("comparing the stores is put off: %s", error)
+                    await asyncio.sleep(WATCH_S)
+                await asyncio.sleep(_WAIT_S)
+
+    async def _watch(self) -> None:
+        """Heartbeats show at once if its revisions have slipped. Servers note what else differs."""
+        own = await self._read(prefix(DOUBTED), prefix(MENDING))
+        notes = _values_in(own)
+        if mine := [key for key in _keys_of(own.member) if key in notes]:
+            await self._write([{"request_delete_range": {"key": key}} for key in mine])
+        doubted = notes.get(_keys_of(own.member)[0])
+        for start in dict.fromkeys(filter(None, [self._suspect, doubted, layout.SERVERS])):
+            await self._compare(start)
+
+    async def _pass_on(self) -> None:
+        began = time.monotonic()
+        pairs, more = await self._compare(self._next_key)
+        self._next_key = max(self._next_key, pairs[-1].key) + b"\0" if more else b"\0"
+        if not more:
+            self._pass_at = time.monotonic() + REST_S
+        elif began > self._pass_at + SPRINT_S:
+            await asyncio.sleep(min(WATCH_S, (time.monotonic() - began) * (1 / SHARE - 1)))
+
+    async def _compare(self, start: bytes) -> Page:
+        """This member's page from that key on. Raises Unavailable if it has been given up."""
+        span = Span(start, _NO_MORE, PAGE_ENTRIES)
+        own = await self._read(span)
+        assert own.pages
+        other = await self._witnesses.second(own.member, [span], own.revision)
+        if self._suspect == start:
+            self._suspect = None
+        is_in_doubt = other and (other.pages != own.pages or broken(own.pages, is_whole))
+        if is_in_doubt and await self._outvoted_by(own, span):
+            self._suspect = start
+            await self._mend(own, span)
+        return own.pages[0]
+
+    async def _outvoted_by(self, own: Copy, span: Span, rivals: Sequence[int] = ()) -> list[int]:
+        """If its page is wrong, the other members that answered, unless a rival is among them."""
+        copies = await self._witnesses.poll([own], [span], own.revision, hears_all=True)
+        if not (verdict := judge(copies, is_whole)):
+            self._say(f"the nodes' stores differ after {span.start!r}, and none has a majority")
+        elif own.member in verdict.differing:
+            self._say(f"this node's store is damaged at {verdict.differing[own.member]!r}")
+            others = [copy.member for copy in copies if copy.member != own.member]
+            return [] if {*others} & {*rivals} else others
+        elif lost := broken(verdict.pages, is_whole):
+            self._say(f"{lost[0].key!r} is damaged on every node that answers")
+        return []
+
+    async def _mend(self, own: Copy, span: Span) -> None:
+        """Only if the others are a majority, and none of them is about to stop too."""
+        with contextlib.suppress(StoreFull):
+            await self._write([{"request_put": {"key": _keys_of(own.member)[1]}}])
+        asking = _values_in(await self._read(prefix(MENDING)))
+        voters = await self._witnesses.others(own.member)
+        rivals = [voter.id for voter in voters if _keys_of(voter.id)[1] in asking]
+        others = await self._outvoted_by(own, span, rivals)
+        if 2 * len(others) > len(voters) + 1:
+            reason, self._said = self._said, ""
+            self._suspect, self._next_key = None, b"\0"
+            await self._discard(reason)
+            raise Unavailable(reason)
+        await self._write([{"request_delete_range": {"key": _keys_of(own.member)[1]}}])
+        if others:  # A leader's file is what a node gets that is too far behind for its log.
+            with contextlib.suppress(Unavailable):
+                await self._remote.hand_lead_over(self._site.nearest, Member("", others[0]))
+
+    async def _read(self, *spans: Span) -> Copy:
+        return Copy.of(await self._own.call("Txn", reading(spans, 0, False), repeatable=True))
+
+    async def _write(self, operations: Sequence[object]) -> None:
+        """With no guard, so that even a damaged member does as the others do."""
+        await self._own.call("Txn", {"success": operations}, repeatable=True)
+
+    def _say(self, finding: str) -> None:
+        if finding != self._said:
+            log.error("%s", finding)
+            self._said = finding
+
+
+def _values_in(copy: Copy) -> dict[bytes, bytes]:
+    return {pair.key: pair.value for page in copy.pages or () for pair in page.pairs}
+
+
+def _keys_of(member: int) -> tuple[bytes, bytes]:
+    return DOUBTED + b"%x" % member, MENDING + b"%x" % member
