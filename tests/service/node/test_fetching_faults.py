@@ -92,7 +92,7 @@ async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, o
     change_the_price(nodes, "n1")
     nodes.start("n1")
     await nodes.serving()
-    assert await values_at(nodes, "n1", b"fill/0") != [PRICE]
+    assert PRICE not in store_file(nodes, "n1").read_bytes()
     nodes.cut_power("n3")
     odd("asking_n1")
     nodes.start("n3")
