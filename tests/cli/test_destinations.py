@@ -1,5 +1,6 @@
 """No command destroys its input, an archive or a run's files, or drops what its file lacks."""
 
+import json
 import os
 import shutil
 import sqlite3
@@ -13,6 +14,9 @@ import pytest
 from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.errors import Failure
 from fabricsearch.client import InputError, Saved
+from fabricsearch.service.deploy.history import write_store
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.etcd_log import write_empty_log
 from fabricsearch.service.system import files
 from tests.cli.support import service_in, small, spawn, write_campaign
 from tests.cli.test_client_commands import vendor_cable_list
@@ -235,9 +239,12 @@ def test_a_run_that_cannot_reuse_any_more_says_so(here, command):
 
 def test_a_backup_replaces_only_a_backup(here, command):
     assert command("cluster", "init", "127.0.0.1:7000", "--data", "prod", "--no-tls").status == 0
+    (here / "disk").mkdir()
     database = here / "disk/etcd/member/snap/db"
-    database.parent.mkdir(parents=True)
-    database.write_bytes(b"the last copy")
+    write_empty_log(here / "disk/etcd", 1, 1)
+    write_store(database, [], [], {b"meta": [], b"alarm": []})
+    owner = {"cluster": Plan.load(here / "prod").cluster, "name": "n1"}
+    (here / "disk/member.json").write_text(json.dumps(owner))
     shutil.make_archive("a", "zip", "out")
     backup = ("cluster", "backup", "--data", "prod", "--from-disk", "disk", "--out")
     assert [command(*backup, "monday.zip").status for _ in range(2)] == [0, 0]

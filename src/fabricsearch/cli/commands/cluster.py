@@ -73,7 +73,8 @@ def down(data: Data) -> None:
     """Stop a cluster on this machine, and keep its data."""
     from fabricsearch.service.deploy import local
 
-    local.down(data)
+    with _failing_if_unavailable():
+        local.down(data)
 
 
 @cluster.command()
@@ -156,15 +157,10 @@ def backup(
     ] = None,
 ) -> None:
     """Copy all that is saved to one file, while the cluster runs."""
-    from fabricsearch.cli.destination import check_destination, output_path
-    from fabricsearch.service.deploy.backup import back_up, salvage
+    from fabricsearch.cli.local.backup import write_backup
 
-    check_destination(out)
-    with _admin(data) as admin, output_path(out, private=True) as new, new.open("wb") as file:
-        if from_disk:
-            salvage(admin.plan, from_disk, file)
-        else:
-            back_up(admin, file)
+    with _admin(data) as admin:
+        write_backup(admin, out, from_disk)
 
 
 @cluster.command()
@@ -181,6 +177,7 @@ def restore(
     quota_mib: Quota = QUOTA_MIB,
 ) -> None:
     """Write a new cluster, with new certificates and tokens, that starts from a backup."""
+    from fabricsearch.cli.local.backup import doubts_in
     from fabricsearch.service.deploy import backup, layout, local
     from fabricsearch.service.node.address import Address
 
@@ -191,6 +188,8 @@ def restore(
         list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
     )
     _say_how_to_start(data, backup.restore(file, data, addresses, settings))
+    if (manifest := backup.read_manifest(file)).doubts:
+        note(f"When {file} was made, it was noted that {doubts_in(manifest)}")
 
 
 @app.command()

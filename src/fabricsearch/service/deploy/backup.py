@@ -1,83 +1,187 @@
-"""Backups: a zip file that holds an etcd snapshot and what a new cluster takes over with it."""
+"""Backups: a zip file that holds an etcd snapshot and what a new cluster takes over with it.
 
+An etcd snapshot is its database followed by that file's SHA-256.
+"""
+
+import asyncio
+import contextlib
+import errno
 import hashlib
 import shutil
-import tempfile
+import struct
 import zipfile
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
-from typing import IO, Literal
+from typing import IO, Literal, NamedTuple
 
 import msgspec
+from google.protobuf.message import DecodeError
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import layout
+from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.deploy import history, layout
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node import etcd_command
+from fabricsearch.service.deploy.copying import copy_store
+from fabricsearch.service.deploy.history import Agreed, KeyValue, Spool, name_of, nameless
+from fabricsearch.service.deploy.salvage import read_disk
+from fabricsearch.service.log.layout import SERVERS, TOKENS
+from fabricsearch.service.log.token_records import token_in
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.store.jumps import Jump, with_jump
+from fabricsearch.store.base import Entry
+from fabricsearch.store.jumps import Jump, jumped, with_jump
 
 _MANIFEST, _SNAPSHOT = "backup.json", "snapshot.db"
+_CHECKSUM_BYTES = 32
+_READ_BYTES = 2**20
 
 
-class _Manifest(msgspec.Struct, kw_only=True):
+class Manifest(msgspec.Struct, kw_only=True):
+    """What a backup says of itself."""
+
     format: Literal[1, 2] = 1
     """2 if there are jumps, which 0.3.0 would ignore."""
     cluster: str
     partitions: int
     jumps: tuple[Jump, ...] = ()
+    position: int = 0
+    """It holds all that was saved up to here. Backups of 0.4.0 and earlier do not say."""
+    doubts: list[str] = []
+    """What no node could vouch for."""
 
 
-def back_up(admin: Admin, out: IO[bytes]) -> None:
+class Made(NamedTuple):
+    """A backup that has been written."""
+
+    manifest: Manifest
+    outvoted: list[str]
+    """The nodes whose own copy is damaged."""
+
+
+def back_up(admin: Admin, out: IO[bytes]) -> Made:
     """Write all that was saved before this call, but not the cluster's own tokens or keys."""
-    with tempfile.TemporaryDirectory(dir=admin.folder) as scratch:
-        snapshot = Path(scratch, _SNAPSHOT)
-        tls = admin.plan.tls_files(admin.folder)
-        etcd_command.save_snapshot(admin.agreement().via, tls, snapshot)
-        _pack(admin.plan, snapshot, b"", out)
+    copying = partial(copy_store, admin.plan, admin.folder, admin.agreement().via)
+    return _write(admin, lambda spool: asyncio.run(copying(spool)), out)
 
 
-def salvage(plan: Plan, data: Path, out: IO[bytes]) -> None:
-    """Back up one stopped node's data folder, which may lack the last writes."""
-    database = data / "etcd/member/snap/db"
-    if not database.is_file():
-        raise InputError(f"{data} is not a node's data folder, or is empty")
-    with database.open("rb") as file:
-        _pack(plan, database, hashlib.file_digest(file, "sha256").digest(), out)
+def salvage(admin: Admin, data: Path, out: IO[bytes]) -> Made:
+    """Write all that one stopped node had received."""
+    return _write(admin, partial(read_disk, admin.plan, data), out)
+
+
+def read_manifest(backup: Path) -> Manifest:
+    with _opened(backup) as archive:
+        return msgspec.json.decode(archive.read(_MANIFEST), type=Manifest)
+
+
+def check(backup: Path) -> None:
+    """Raise InputError unless all of it reads back as it was written."""
+    _unpack(backup, lambda _: None)
 
 
 def restore(
     backup: Path, folder: Path, addresses: Sequence[Address], settings: layout.Settings
 ) -> Plan:
     """Write a new cluster, with a new identity, whose nodes start from a backup."""
+    manifest = read_manifest(backup)
     folder.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=folder.parent) as scratch:
+    with nameless(folder.parent) as (file, snapshot):
+        _unpack(backup, file.write)
+        file.flush()
         try:
-            with zipfile.ZipFile(backup) as archive:
-                manifest = msgspec.json.decode(archive.read(_MANIFEST), type=_Manifest)
-                snapshot = Path(archive.extract(_SNAPSHOT, scratch))
-        except (zipfile.BadZipFile, zlib.error, KeyError, EOFError, msgspec.DecodeError) as error:
-            raise InputError(f"{backup} is not a whole backup of this format: {error}") from error
-        settings = replace(settings, partitions=manifest.partitions)
-        last_kept = etcd_command.last_revision(snapshot)
+            last_kept = _forget_the_cluster(file, snapshot)
+        except (ValueError, LookupError, struct.error, DecodeError) as error:
+            raise InputError(f"the store in {backup} is damaged: {error}") from error
+        _append_checksum(snapshot)
         try:
             jumps = with_jump(manifest.jumps, last_kept, datetime.now(UTC))
         except ValueError as error:
             raise InputError(f"new positions come from the time, but {error}: set it") from error
+        settings = replace(settings, partitions=manifest.partitions)
         return layout.create(folder, addresses, settings, snapshot, jumps)
 
 
-def _pack(plan: Plan, database: Path, missing_checksum: bytes, out: IO[bytes]) -> None:
-    """An etcd snapshot is its database followed by that file's SHA-256."""
-    manifest = _Manifest(
-        format=plan.format, cluster=plan.cluster, partitions=plan.partitions, jumps=plan.jumps
-    )
-    with zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
-        archive.writestr(_MANIFEST, msgspec.json.encode(manifest))
-        with database.open("rb") as source, archive.open(_SNAPSHOT, "w", force_zip64=True) as sink:
-            shutil.copyfileobj(source, sink)
-            sink.write(missing_checksum)
+def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Made:
+    plan = admin.plan
+    with nameless(admin.folder) as (database, path):
+        with nameless(admin.folder) as (scratch, _):
+            agreed = read(spool := Spool(scratch))
+            pairs = ((change.name, spool.read(change)) for change in agreed.changes)
+            history.write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
+        written = history.history_in(history.tree_in(database))
+        digests = [(name, hashlib.sha256(data).digest()) for name, data in written]
+        if digests != [(change.name, change.digest) for change in agreed.changes]:
+            raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
+        manifest = Manifest(
+            format=2 if plan.jumps else 1,
+            cluster=plan.cluster,
+            partitions=plan.partitions,
+            jumps=plan.jumps,
+            position=jumped(plan.jumps, agreed.revision),
+            doubts=agreed.doubts,
+        )
+        with zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+            archive.writestr(_MANIFEST, msgspec.json.encode(manifest))
+            _append_checksum(path)
+            database.seek(0)
+            with archive.open(_SNAPSHOT, "w", force_zip64=True) as sink:
+                shutil.copyfileobj(database, sink)
+    return Made(manifest, agreed.outvoted)
+
+
+def _append_checksum(database: Path) -> None:
+    with database.open("r+b") as file:
+        file.seek(0)  # Some systems give each opener of a nameless file the same place in it.
+        file.write(hashlib.file_digest(file, "sha256").digest())
+
+
+@contextlib.contextmanager
+def _opened(backup: Path) -> Iterator[zipfile.ZipFile]:
+    try:
+        with zipfile.ZipFile(backup) as archive:
+            yield archive
+    except (
+        *(zipfile.BadZipFile, zlib.error, KeyError, EOFError, ValueError, RuntimeError),
+        msgspec.DecodeError,
+    ) as error:
+        raise InputError(f"{backup} is not a whole backup of this format: {error}") from error
+
+
+def _unpack(backup: Path, write: Callable[[bytes], object]) -> None:
+    """The database, without its checksum."""
+    with _opened(backup) as archive, archive.open(_SNAPSHOT) as source:
+        left, digest = archive.getinfo(_SNAPSHOT).file_size - _CHECKSUM_BYTES, hashlib.sha256()
+        while left > 0 and (data := source.read(min(left, _READ_BYTES))):
+            digest.update(data)
+            write(data)
+            left -= len(data)
+        if source.read() != digest.digest():
+            raise ValueError("its store fails its checksum")
+
+
+def _forget_the_cluster(file: IO[bytes], path: Path) -> int:
+    """Delete its servers' heartbeats and its own tokens. Returns the revision before that."""
+    tree = history.tree_in(file)
+    names, is_spent = [], {}
+    for name, data in history.history_in(tree):
+        names.append(name)
+        stored = KeyValue.FromString(data)
+        is_spent[stored.key] = bool(stored.version) and _is_its_own(stored.key, stored.value)
+    last_kept = int.from_bytes(names[-1][:8]) if names else 1
+    deletions = {
+        name_of(last_kept + 1, number, deletes=True): KeyValue(key=key).SerializeToString()
+        for number, key in enumerate(sorted(filter(is_spent.get, is_spent)))
+    }
+    history.write_store(path, deletions.items(), [*names, *deletions], history.tables_in(tree))
+    return last_kept
+
+
+def _is_its_own(key: bytes, value: bytes) -> bool:
+    if key.startswith(TOKENS):
+        with contextlib.suppress(Damaged):  # Such a token allows nothing.
+            return token_in(Entry(key, value, 0)).token.role in ("admin", "worker")
+    return key.startswith(SERVERS)

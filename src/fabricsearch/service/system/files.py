@@ -1,6 +1,7 @@
 """Write files that are whole or absent, whatever happens."""
 
 import contextlib
+import glob
 import os
 import secrets
 from collections.abc import Callable, Iterator
@@ -56,8 +57,13 @@ def _take_if_free(path: Path, file: Path) -> bool:
 
 def discard_unfinished(path: Path) -> None:
     """Delete what killed writers of this file left behind. No other may be at work on it."""
-    for partial in path.parent.glob(f".{path.name[:_NAME_KEPT]}.*partial"):
+    for partial in unfinished_of(path):
         partial.unlink()
+
+
+def unfinished_of(path: Path) -> list[Path]:
+    """What writers of this file are at work on, or have left behind."""
+    return list(path.parent.glob(f".{glob.escape(path.name[:_NAME_KEPT])}.*partial"))
 
 
 @contextlib.contextmanager

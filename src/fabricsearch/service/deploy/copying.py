@@ -1,0 +1,97 @@
+"""Copy the store from running nodes, in short calls, so that a stalled copy holds nothing open."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Sequence
+from itertools import accumulate, groupby
+from pathlib import Path
+
+from fabricsearch.service.deploy.history import Agreed, Change, Copy, Spool, agree
+from fabricsearch.service.node.address import Address
+from fabricsearch.service.node.bolt import Pair
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.donor import Contents
+from fabricsearch.service.node.fetch import PATIENCE_S, PIECE_BYTES, PIECE_KEYS
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.store.base import Unavailable
+
+_TRIES = 3
+_PAUSE_S = 0.5
+_FRUITLESS_ROUNDS = 10
+
+
+class _Source:
+    """One node, and what it has given so far."""
+
+    def __init__(self, remote: Remote, name: str, address: Address, spool: Spool) -> None:
+        self.name = name
+        self.failures = 0
+        self._remote, self._address, self._spool = remote, address, spool
+        self._given: dict[bytes, Change] = {}
+        self._withheld: set[bytes] = set()
+        self._least_lacking, self._fruitless = math.inf, 0
+
+    async def go_round(self, since: int) -> Copy | None:
+        """None if the node compacted something that it had listed before it could be fetched."""
+        listed = await self._remote.fetch(self._address, "contents", None, Contents, PATIENCE_S)
+        for name in self._withheld & listed.sizes.keys():  # So it was not compacted.
+            self._given[name] = Change(name, b"")
+        lacking = [name for name in listed.sizes if name not in self._given]
+        ends = accumulate(max(listed.sizes[name], PIECE_BYTES // PIECE_KEYS) for name in lacking)
+        for _, piece in groupby(zip(ends, lacking, strict=True), lambda at: at[0] // PIECE_BYTES):
+            names = [name for _, name in piece]
+            pairs = await self._remote.fetch(self._address, "values", names, list[Pair], PATIENCE_S)
+            self._given |= {name: self._spool.add(name, data) for name, data in pairs}
+        self._withheld = {*lacking} - self._given.keys()
+        if self._withheld:
+            self._check_progress(sum(map(listed.sizes.__getitem__, lacking)))
+            return None
+        copy = Copy(self.name, [self._given[name] for name in listed.sizes], listed.tables)
+        if copy.revision < since:
+            raise Unavailable(f"the node at {self._address} is behind the others")
+        return copy
+
+    def _check_progress(self, lacking_bytes: int) -> None:
+        self._fruitless += lacking_bytes >= self._least_lacking
+        self._least_lacking = min(self._least_lacking, lacking_bytes)
+        if self._fruitless >= _FRUITLESS_ROUNDS:
+            raise Unavailable(f"the node at {self._address} saves faster than this link can copy")
+
+
+async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Agreed:
+    """All that the node at `via` has applied, from two nodes, or from all if those two differ."""
+    async with contextlib.aclosing(Remote(plan, folder)) as remote:
+        since = (await remote.status(via)).header.revision
+        sources = [_Source(remote, name, address, spool) for name, address in plan.nodes.items()]
+        problems: dict[str, str] = {}
+        wanted = 2
+        while sources := [each for each in sources if each.failures < _TRIES]:
+            sources.sort(key=lambda each: each.failures)
+            rounds = (_attempt(each, since, problems) for each in sources[:wanted])
+            copies = [copy for copy in await asyncio.gather(*rounds) if copy]
+            if len(copies) < len(sources[:wanted]) or not _overlap(copies):
+                continue
+            agreed = agree(copies)
+            if (agreed.outvoted or agreed.doubts) and wanted < len(sources):
+                wanted = len(sources)
+                continue
+            if len(copies) == 1 < len(plan.nodes):
+                agreed.doubts.append(f"only {copies[0].node} gave a copy, so none was compared")
+            return agreed
+    raise Unavailable("\n".join(["no node gave a copy of the store", *problems.values()]))
+
+
+async def _attempt(source: _Source, since: int, problems: dict[str, str]) -> Copy | None:
+    try:
+        return await source.go_round(since)
+    except Unavailable as error:
+        source.failures += 1
+        problems[source.name] = f"{source.name}: {error}"
+        await asyncio.sleep(_PAUSE_S)
+        return None
+
+
+def _overlap(copies: Sequence[Copy]) -> bool:
+    """Whether each still has the history that leads to the revision which all have reached."""
+    return max(copy.compacted for copy in copies) < min(copy.revision for copy in copies)

@@ -1,0 +1,183 @@
+"""Read a stopped node's disk: its store, and the writes that had only reached its Raft log.
+
+etcd's own way, `--force-new-cluster`, drops the entries after the last that the log notes as
+committed. That note is written late, so acknowledged writes would be among them.
+"""
+
+import fcntl
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from google.protobuf.message import DecodeError
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.deploy import history
+from fabricsearch.service.deploy.history import Agreed, Copy, KeyValue, Spool, name_of
+from fabricsearch.service.node import etcd_log
+from fabricsearch.service.node.bundle import Plan
+from fabricsearch.store.etcd_messages import Message, classes_of
+
+_MESSAGES = classes_of(
+    {
+        "Entry": "int32 type=1, uint64 index=3, bytes data=4",
+        "Request": "Put put=4, Span delete=5, Txn txn=6, Alarm alarm=10",
+        "Put": "bytes key=1, bytes value=2",
+        "Span": "bytes key=1, bytes range_end=2",
+        "Txn": "Compare[] compare=1, Operation[] success=2, Operation[] failure=3",
+        "Compare": "int32 result=1, int32 target=2, bytes key=3, int64 version=4,"
+        " int64 create_revision=5, int64 mod_revision=6, bytes value=7",
+        "Operation": "Put put=2, Span delete=3",
+        "Alarm": "int32 action=1, uint64 member=2",
+        "Raised": "uint64 member=1",
+    }
+)
+"""Numbered as in etcd's `raft.proto`, `raft_internal.proto` and `rpc.proto`."""
+_TARGETS = "version", "create_revision", "mod_revision", "value"
+_ENTRY, _ACTIVATE, _DEACTIVATE = 2, 1, 2
+_FRAME_BYTES = 2 * 2**20
+"""No record of the log is longer."""
+
+
+class _Owner(msgspec.Struct):
+    cluster: str
+    name: str
+
+
+def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
+    """Nothing on the disk is changed."""
+    folder = data / "etcd"
+    if not etcd_log.store_file(folder).is_file():
+        raise InputError(f"{data} is not a node's data folder, or is empty")
+    node = _owner_of(plan, data)
+    if (folder / "unchecked").exists():
+        raise InputError(f"{data} is of a node that had yet to catch up: use another node's")
+    with etcd_log.store_file(folder).open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # etcd holds this lock as it runs.
+        except BlockingIOError:
+            raise InputError(f"{data} is in use: stop its node first") from None
+        try:
+            tree = history.tree_in(file)
+            changes = [spool.add(name, value) for name, value in history.history_in(tree)]
+            copy = Copy(node, changes, history.tables_in(tree))
+            requests, doubts = _requests_after(folder, copy)
+            _Replay(copy, spool).run(requests)
+        except (ValueError, LookupError, struct.error, DecodeError) as error:
+            raise InputError(f"{data} is damaged: {error}. Use another node's") from error
+    if (folder / "damaged").exists():
+        doubts.append("the node had found that its store is damaged")
+    agreed = history.agree([copy])
+    return agreed._replace(doubts=agreed.doubts + doubts)
+
+
+def _owner_of(plan: Plan, data: Path) -> str:
+    try:
+        owner = msgspec.json.decode((data / "member.json").read_bytes(), type=_Owner)
+    except (FileNotFoundError, msgspec.DecodeError) as error:
+        raise InputError(f"{data}/member.json does not say whose data this is: {error}") from error
+    if owner.cluster != plan.cluster:
+        raise InputError(
+            f"{data} holds the data of cluster {owner.cluster}, and --data names {plan.cluster}"
+        )
+    return owner.name
+
+
+def _requests_after(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
+    """Those that the store's file has yet to apply, and why they may not be all."""
+    applied = int.from_bytes(copy.noted(b"consistent_index"))
+    place, entries, has_more = etcd_log.LogPlace(applied), list[Message](), True
+    try:
+        while has_more:
+            records, place, has_more = etcd_log.read_on(folder, place)
+            for entry in (
+                _MESSAGES["Entry"].FromString(r) for kind, r in records if kind == _ENTRY
+            ):
+                if entry.index > applied + len(entries) + 1:
+                    raise ValueError(f"it lacks entry {applied + len(entries) + 1}")
+                entries[entry.index - applied - 1 :] = [entry]  # A later leader's replace the rest.
+        _check_end(etcd_log.segments(folder)[0].with_name(place.segment), place.offset)
+        doubts = []
+    except (ValueError, FileNotFoundError) as error:
+        doubts = [f"the node's log cannot be read to its end, as {error}"]
+    return [_MESSAGES["Request"].FromString(e.data) for e in entries if not e.type], doubts
+
+
+def _check_end(segment: Path, offset: int) -> None:
+    """A crash may tear the last record, which was never acknowledged. Nothing follows that one."""
+    rest = segment.read_bytes()[offset:].rstrip(b"\0")
+    size = int.from_bytes(rest[:7], "little")
+    if size > _FRAME_BYTES or len(rest) > 8 + size:
+        raise ValueError(f"{segment.name} is garbled at byte {offset}")
+
+
+class _Replay:
+    """Applies requests to a copy as etcd would. An entry may be applied before it is known to be
+    committed: one that the others went on to drop was reported to nobody as refused."""
+
+    def __init__(self, copy: Copy, spool: Spool) -> None:
+        self._copy, self._spool = copy, spool
+        self._revision = copy.revision
+        last = {change.key: change for change in copy.changes if change.key}
+        self._live = {key: change for key, change in last.items() if not change.deletes}
+
+    def run(self, requests: list[Message]) -> None:
+        """The file's alarms may be newer than its place in the log, so they are wound back."""
+        raised = [_MESSAGES["Raised"].FromString(key) for key, _ in self._copy.tables[b"alarm"]]
+        alarms = {each.member for each in raised}
+        for request in reversed(requests):
+            _switch(alarms, request.alarm, raising=_DEACTIVATE)
+        for request in requests:
+            _switch(alarms, request.alarm, raising=_ACTIVATE)
+            txn = request.txn
+            if alarms and any(op.HasField("put") for op in (request, *txn.success, *txn.failure)):
+                continue
+            branch = txn.success if all(map(self._holds, txn.compare)) else txn.failure
+            self._commit([request, *branch])
+
+    def _stored(self, key: bytes) -> Message:
+        change = self._live.get(key)
+        return KeyValue.FromString(self._spool.read(change) if change else b"")
+
+    def _holds(self, compare: Message) -> bool:
+        target = _TARGETS[compare.target]
+        if target == "value" and compare.key not in self._live:
+            return False
+        has, given = getattr(self._stored(compare.key), target), getattr(compare, target)
+        return bool((has == given, has > given, has < given, has != given)[compare.result])
+
+    def _commit(self, operations: list[Message]) -> None:
+        revision, number = self._revision + 1, 0
+        for operation in operations:
+            for stored in self._writes(operation, revision):
+                name = name_of(revision, number, deletes=not stored.version)
+                self._copy.changes.append(
+                    change := self._spool.add(name, stored.SerializeToString())
+                )
+                self._live[stored.key] = change
+                if change.deletes:
+                    del self._live[stored.key]
+                self._revision, number = revision, number + 1
+
+    def _writes(self, operation: Message, revision: int) -> Iterator[Message]:
+        if operation.HasField("put"):
+            old = self._stored(operation.put.key)
+            yield KeyValue(
+                key=operation.put.key,
+                value=operation.put.value,
+                create_revision=old.create_revision or revision,
+                mod_revision=revision,
+                version=old.version + 1,
+            )
+        elif operation.HasField("delete"):
+            start, end = operation.delete.key, operation.delete.range_end
+            within = [key for key in self._live if start <= key < end] if end else [start]
+            yield from (KeyValue(key=key) for key in sorted(within) if key in self._live)
+
+
+def _switch(alarms: set[int], alarm: Message, *, raising: int) -> None:
+    if alarm.action == raising:
+        alarms.add(alarm.member)
+    elif alarm.action:
+        alarms.discard(alarm.member)
