@@ -1,4 +1,4 @@
-"""The embedded store after crashes and damage: a torn tail recovers, and the rest is reported."""
+"""The embedded store after crashes and damage: nothing saved is lost without a word."""
 
 import random
 import shutil
@@ -23,7 +23,7 @@ async def values(path):
 
 @pytest.fixture
 async def folders(tmp_path):
-    """The same commits as a crash leaves them, in the log, and as a clean exit does."""
+    """The same commits as a crash leaves them, and as a clean exit does."""
     store = SqliteStore(tmp_path / "closed/store.db")
     for number, value in enumerate(VALUES):
         await store.commit(Transaction(puts=[(b"k/%02d" % number, value)]))
@@ -37,20 +37,28 @@ async def test_everything_is_there_after_reopening(folders, how):
     assert await values(folders / how / "store.db") == VALUES
 
 
-async def test_a_torn_tail_loses_only_the_commit_that_was_being_written(folders):
-    log = folders / "crashed/store.db-wal"
-    log.write_bytes(log.read_bytes()[:-1000])
-    assert await values(folders / "crashed/store.db") == VALUES[:-1]
-
-
-async def test_damage_in_the_middle_of_the_log_is_not_skipped(folders):
+@pytest.mark.parametrize("share", [0, 0.5, 0.99])
+@pytest.mark.parametrize("harm", ["cut", "flipped", "left behind"])
+async def test_no_harm_to_the_log_loses_a_commit_that_returned(folders, harm, share):
     log = folders / "crashed/store.db-wal"
     content = bytearray(log.read_bytes())
-    content[len(content) // 2] ^= 1
-    log.write_bytes(content)
+    content[at := int(share * len(content))] ^= 1
+    log.write_bytes(content[:at] if harm == "cut" else content)
+    if harm == "left behind":
+        log.unlink()
+    (folders / "crashed/store.db-mark").unlink()
+    assert await values(folders / "crashed/store.db") == VALUES
+
+
+async def test_a_database_that_lacks_only_the_last_commit_is_refused(folders):
+    path = folders / "closed/store.db"
+    before, store = path.read_bytes(), SqliteStore(path)
+    await store.commit(Transaction(puts=[(b"k/99", b"last")]))
+    await store.close()
+    path.write_bytes(before)
     for _ in range(2):
         with pytest.raises(Damaged, match="was saved"):
-            SqliteStore(folders / "crashed/store.db")
+            SqliteStore(path)
 
 
 async def test_a_lost_database_is_not_taken_for_a_new_one(folders):

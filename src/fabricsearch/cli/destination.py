@@ -10,10 +10,15 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.local.folder import REPORT, belongs_to_run
 from fabricsearch.service.system.files import atomic_path
 
+_MAPPINGS = ".mapping.yaml", ".mapping.yml"
+"""A vendor's file is read with the mapping beside it."""
+
 
 def check_destination(path: Path, inputs: Iterable[str | Path] = ()) -> None:
     """Refuse one of the command's inputs or of a run's files, by whatever link it is named."""
-    if path.is_file() and any(Path(each).is_file() and path.samefile(each) for each in inputs):
+    named = [Path(each) for each in inputs if Path(each).is_file()]
+    mappings = (each.with_suffix(suffix) for each in named for suffix in _MAPPINGS)
+    if path.is_file() and any(map(path.samefile, [*named, *filter(Path.is_file, mappings)])):
         raise InputError(f"{path} is this command's input. Name another file.")
     if belongs_to_run(path):
         raise InputError(f"{path} belongs to the run in its folder. Name another file.")

@@ -30,6 +30,12 @@ _SCHEMA = f"""
     PRAGMA user_version = {FORMAT};
     COMMIT;
 """
+_PRAGMAS = (
+    "locking_mode = EXCLUSIVE",
+    "journal_mode = WAL",
+    "synchronous = FULL",
+    "wal_autocheckpoint = 1",
+)
 _IN_SPAN = "FROM entries WHERE key >= ? AND key < ?"
 Value = TypeVar("Value")
 
@@ -42,8 +48,8 @@ class SqliteStore:
     """A `Store` at `path`, which is made if need be. One process at a time may have it open.
 
     SQLite drops everything after a bad frame of its write-ahead log, and does not check values.
-    So each entry has a checksum, the head has their total, and a file beside the database holds
-    a revision that is known to have been saved.
+    So each commit is copied from the log to the database before it returns, each entry has a
+    checksum, the head has their total, and a file beside the database holds the last revision.
     """
 
     def __init__(self, path: Path) -> None:
@@ -82,7 +88,7 @@ class SqliteStore:
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
 
     def _open(self) -> None:
-        for pragma in ("locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL"):
+        for pragma in _PRAGMAS:
             self._db.execute(f"PRAGMA {pragma}")
         saved = int.from_bytes(self._mark.read_bytes()) if self._mark.exists() else 0
         (found,) = self._db.execute("PRAGMA user_version").fetchone()
@@ -92,6 +98,8 @@ class SqliteStore:
             raise InputError(f"{self._path} has format {found}, and this version reads {FORMAT}")
         self._verify(saved)
         self._mark.touch()
+        if self._revision > saved:
+            self._write_mark()
 
     def _verify(self, saved: int) -> None:
         (verdict,) = self._db.execute("PRAGMA integrity_check(1)").fetchone()
@@ -118,8 +126,6 @@ class SqliteStore:
         for key, expected in transaction.guards:
             if next((entry.value for entry in self._select(Span(key))), None) != expected:
                 return None
-        with self._mark.open("r+b") as mark:
-            mark.write(self._revision.to_bytes(8))
         revision = self._revision + 1
         written = [Entry(key, value, revision) for key, value in transaction.puts]
         with self._db:
@@ -135,7 +141,12 @@ class SqliteStore:
                 (revision, growth),
             )
         self._revision = revision
+        self._write_mark()
         return revision
+
+    def _write_mark(self) -> None:
+        with self._mark.open("r+b") as mark:
+            mark.write(self._revision.to_bytes(8))
 
     def _delete(self, span: Span) -> list[int]:
         """Delete a span, and return its entries' checksums."""

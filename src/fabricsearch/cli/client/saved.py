@@ -34,10 +34,16 @@ FRONTS: dict[Stage, str] = {"fine": "front.json", "screen": "front-screen.json"}
 
 
 class Saved(Source):
-    """The folder that `run` wrote, or the file that `archive` wrote."""
+    """The folder that `run` wrote, or the file that `archive` wrote.
+
+    A folder's status is active for as long as its other files are outdated or being replaced. So
+    a file goes with the status that is the same before and after it is opened.
+    """
 
     def __init__(self, path: str | Path) -> None:
         self._path = Path(path)
+        self._status: bytes | None = None
+        self._has_given_records = False
         try:
             self._root = self._path if self._path.is_dir() else zipfile.Path(self._path)
         except zipfile.BadZipFile:
@@ -56,7 +62,9 @@ class Saved(Source):
             raise self._damaged(INPUT, " ".join([*map(str, first["loc"]), first["msg"]])) from None
 
     def status(self) -> Status:
-        return self._decode(STATUS, self._read(STATUS), Status)
+        data = self._read(STATUS)
+        self._keep_to(data, strictly=self._has_given_records)
+        return self._decode(STATUS, data, Status)
 
     def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
         last = self._decode(FRONTS[stage], self._read(FRONTS[stage]), Front)
@@ -73,11 +81,15 @@ class Saved(Source):
         )
 
     def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
+        last = 0
         with self._open(RESULTS) as lines:
             for line in lines:
                 result = self._decode(RESULTS, line, Result)
+                last = max(last, result.position)
                 if stage in (None, result.stage) and result.position > after:
                     yield result
+        if after > last:
+            raise InputError(f"Position {after} is in the future: the last is {last}.")
 
     def marked(self, stage: Stage = "fine") -> list[Result]:
         both = self._decode(MARKED, self._read(MARKED), list[Result])
@@ -93,14 +105,36 @@ class Saved(Source):
 
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[IO[bytes]]:
-        file = self._root / name
+        file, is_record = self._root / name, name not in (INPUT, STATUS)
+        if is_record:
+            self._check_whole()
         if not file.is_file():
             raise InputError(f"{self._path} has no {name}. `run` writes it when it finishes.")
         try:
             with file.open("rb") as opened:
+                if is_record:
+                    self._check_whole()
                 yield opened
         except (zipfile.BadZipFile, zlib.error, EOFError) as error:
             raise self._damaged(name, error) from None
+
+    def _check_whole(self) -> None:
+        if not (self._path / STATUS).is_file():  # An archive is written in one step.
+            return
+        data = self._read(STATUS)
+        if self._decode(STATUS, data, Status).active:
+            raise InputError(
+                f"The run in {self._path} is unfinished, so its files lack what it has saved."
+                " `run` writes them when it finishes: wait for it, or run it again."
+            )
+        self._keep_to(data, strictly=True)
+        self._has_given_records = True
+
+    def _keep_to(self, status: bytes, *, strictly: bool) -> None:
+        before, self._status = self._status, status
+        if strictly and before not in (None, status):
+            self._has_given_records = False
+            raise InputError(f"{self._path} was written again while it was read. Try again.")
 
     def _read(self, name: str) -> bytes:
         with self._open(name) as file:

@@ -98,6 +98,7 @@ def score(
         from fabricsearch.service.system.resources import usable_cores
 
         result = score_in(Path(target), wanted, name, usable_cores())[stage]
+        campaign = open_source(target)
     if json:
         print_json(result)
     if result.outcome == "failed":

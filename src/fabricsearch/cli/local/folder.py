@@ -14,11 +14,12 @@ from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.saved import FRONTS, INPUT, MARKED, PROPOSALS, RESULTS, STATUS, Saved
-from fabricsearch.service.common.errors import Damaged, NotFound
-from fabricsearch.service.common.versions import is_older
-from fabricsearch.service.reader.view import read_header
+from fabricsearch.report.records import Status
+from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.log import layout
+from fabricsearch.service.reader.view import View, read_header
 from fabricsearch.service.system.files import atomic_path, discard_unfinished, write_atomically
-from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.store.base import prefix
 from fabricsearch.store.sqlite import SqliteStore
 
 REPORT = "report.html"
@@ -80,38 +81,50 @@ def check_store(store: Path) -> None:
     asyncio.run(SqliteStore(store).close())
 
 
-def is_outdated(folder: Path) -> bool:
-    """Whether the folder holds a run of older simulators. No server may have its store open."""
+def check_nothing_lost(folder: Path) -> View | None:
+    """Refuse a store that is damaged, emptied or swapped for an older copy: the files hold more.
 
-    async def ask(campaign: str) -> bool:
-        store = SqliteStore(folder / STORE)
-        try:
-            return is_older((await read_header(store, campaign)).simulators, SIMULATOR)
-        finally:
-            await store.close()
-
-    if not all((folder / name).is_file() for name in (STORE, STATUS)):
-        return False
-    try:
-        campaign = Saved(folder).status().id
-    except InputError:
-        return False  # A run writes its status afresh.
-    with contextlib.suppress(NotFound, Damaged):
-        return asyncio.run(ask(campaign))
-    return False
-
-
-def check_nothing_lost(folder: Path, stored_results: int) -> None:
-    """Refuse a store that was emptied or swapped for an older copy: the files hold more."""
+    Returns the folder's campaign, if it has one yet. No server may have the store open.
+    """
+    status, counts = _status_in(folder), {}
+    if status:
+        counts[STATUS] = sum(status.saved.values())
     if (folder / RESULTS).exists():
         with (folder / RESULTS).open("rb") as lines:
-            written = sum(1 for _ in lines)
-        if written > stored_results:
+            counts[RESULTS] = sum(1 for _ in lines)
+    view = asyncio.run(_stored_campaign(folder / STORE, status.id if status else None))
+    stored = sum(view.tally.counts().saved.values()) if view else 0
+    for name, written in counts.items():
+        if written > stored:
             raise InputError(
-                f"{folder / STORE} lacks results: it has {stored_results:,}, and {RESULTS} has"
-                f" {written:,}. The files can still be read. To search on, restore a copy of the"
-                " whole folder, or choose another --out."
+                f"{folder / STORE} lacks results: it has {stored:,}, and {name} has {written:,}."
+                " The files of a finished run can still be read. To search on, restore a copy of"
+                " the whole folder, or start afresh in another."
             )
+    return view
+
+
+def _status_in(folder: Path) -> Status | None:
+    with contextlib.suppress(InputError):  # A run writes its status afresh.
+        return Saved(folder).status()
+    return None
+
+
+async def _stored_campaign(path: Path, name: str | None) -> View | None:
+    """With no name the newest, since any other is the copy of an earlier run's."""
+    store = SqliteStore(path)
+    try:
+        [entries] = (await store.read(prefix(layout.HEADERS))).spans
+        for entry in sorted(entries, key=lambda entry: -entry.revision):
+            if name in (None, found := layout.name_in(entry.key)):
+                view = View(store, found, await read_header(store, found))
+                await view.refresh()
+                return view
+        return None
+    except Damaged as error:
+        raise InputError(f"{path} is damaged: {error}") from error
+    finally:
+        await store.close()
 
 
 def claim(folder: Path, campaign: Campaign, earlier: Path | None) -> None:
@@ -137,7 +150,8 @@ def _create_store(folder: Path, earlier: Path | None) -> None:
     if not all((earlier / name).is_file() for name in (STORE, STATUS)):
         raise InputError(f"{earlier} is not the folder of a run.")
     with locked(earlier):
-        check_store(earlier / STORE)
+        if not check_nothing_lost(earlier):
+            raise InputError(f"{earlier / STORE} does not hold the campaign of its {STATUS}.")
         with (
             atomic_path(folder / STORE) as partial,
             contextlib.closing(sqlite3.connect(earlier / STORE)) as database,

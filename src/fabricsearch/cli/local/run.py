@@ -21,7 +21,6 @@ from fabricsearch.cli.local.folder import (
     check_nothing_lost,
     check_same,
     claim,
-    is_outdated,
     locked,
     prepare_to_write,
 )
@@ -34,6 +33,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.document import Section
 from fabricsearch.report.records import Status
+from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
@@ -59,14 +59,14 @@ def run_in(
     Returns its status, and how firm its pick is.
     """
     with locked(folder):
-        if is_outdated(folder):
+        stored = check_nothing_lost(folder) if (folder / STORE).exists() else None
+        if stored and (folder / STATUS).exists() and is_older(stored.header.simulators, SIMULATOR):
             _close_outdated(folder, workers)
         claim(folder, campaign, earlier)
         with (
             LiveProgress() as progress,
             local_service(folder / STORE, folder / LOG, workers) as service,
         ):
-            _check_store_is_current(service.client, folder)
             running = _start(service.client, campaign, folder, earlier)
             _finish_reusing(running, service, progress)
             _follow(running, service, folder, progress)
@@ -76,26 +76,19 @@ def run_in(
 
 def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict[Stage, Result]:
     """Add a wiring to a finished run, at both stages, and write the run's files again."""
-    saved = Saved(folder)
-    assemble(design, saved.input())  # Refuse it before starting anything.
+    assemble(design, Saved(folder).input())  # Refuse it before starting anything.
     with locked(folder):
-        status = saved.status()
-        if status.state != "done" or not (folder / STORE).exists():
+        stored = check_nothing_lost(folder) if (folder / STORE).exists() else None
+        if not stored or stored.control.state != "done" or not (folder / STATUS).exists():
             raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
         prepare_to_write(folder)
         with local_service(folder / STORE, folder / LOG, workers=1) as service:
-            _check_store_is_current(service.client, folder)
-            finished = service.client.campaign(status.id)
+            finished = service.client.campaign(stored.campaign)
             _check_simulators(finished, folder)
             service.wait_for_worker()
             results = {stage: finished.score(design, stage, name=name) for stage in STAGES}
             _write_files(finished, folder, cores)
     return results
-
-
-def _check_store_is_current(client: Client, folder: Path) -> None:
-    statuses = (client.campaign(listed.id).status() for listed in client.campaigns())
-    check_nothing_lost(folder, max((sum(s.saved.values()) for s in statuses), default=0))
 
 
 def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgress) -> None:
@@ -147,6 +140,8 @@ def _write_files(campaign: Remote, folder: Path, workers: int) -> tuple[Status, 
         write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
 
     overview = campaign.whole_overview()
+    unfinished = replace(overview.status, state="running", message="writing the files")
+    write_atomically(folder / STATUS, pretty_json(unfinished))
     firmness = write_report_file(overview, folder / REPORT, workers, meanwhile=write_the_rest)
     # The status comes last, because `done` vouches for the rest.
     write_atomically(folder / STATUS, pretty_json(overview.status))
@@ -184,7 +179,6 @@ def _close_outdated(folder: Path, cores: int) -> None:
     with local_service(folder / STORE, folder / LOG, workers=0) as service:
         old = service.client.campaign(status.id)
         if status.active:
-            _check_store_is_current(service.client, folder)
             service.persist(lambda: old.wait(patience_s=_PATIENCE_S))
             _write_files(old, folder, cores)
         _check_simulators(old, folder)

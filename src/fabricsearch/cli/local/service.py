@@ -23,6 +23,8 @@ from fabricsearch.store.base import StoreFull
 T = TypeVar("T")
 
 _SERVER = "embedded"
+_OF_THE_OTHER = {_SERVER: '"process": "worker on ', "agent": f'"process": "{_SERVER}"'}
+"""They share a log, in which each goes on to note that the other has gone."""
 _POLL_S = 0.1
 _STOP_S = 5
 _PATIENCE_S = 10
@@ -60,7 +62,8 @@ class LocalService:
                 if module == _SERVER:  # Running again would not mend a damaged store.
                     with contextlib.suppress(StoreFull):
                         check_store(self._store)
-                last_lines = self._log.read_text(errors="replace").splitlines()[-1:]
+                lines = self._log.read_text(errors="replace").splitlines()
+                last_lines = [line for line in lines if _OF_THE_OTHER[module] not in line][-1:]
                 ended = f"The {module} process ended with status {code}. {self._log} ends with:"
                 raise Failure("\n".join([ended, *last_lines, "Run again to resume."]))
 

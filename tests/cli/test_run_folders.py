@@ -1,0 +1,79 @@
+"""A run's folder is whole, or says that it is not."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fabricsearch.cli.local import run
+from fabricsearch.client import InputError, Saved
+from tests.cli.support import spawn
+from tests.cli.test_client_commands import vendor_cable_list
+from tests.cli.test_destinations import first_run as first_run
+from tests.cli.test_destinations import here as here
+from tests.cli.test_run import screened
+from tests.waiting import until
+
+STORE = "store.sqlite", "store.sqlite-mark"
+READERS = "results", "front", "audit", "shortlist"
+
+
+def check_unfinished(command):
+    assert command("status", "out", "--json").json["state"] == "running"
+    for reader in READERS:
+        outcome = command(reader, "out")
+        assert (outcome.status, outcome.out) == (2, "") and "unfinished" in outcome.err
+
+
+def test_a_killed_extension_says_so_and_its_old_store_is_refused(here, command):
+    shutil.copytree("out", "before")
+    with spawn("run", "c.yaml", "--out", "out", "--workers", 1, "--evaluations", 99_999) as process:
+        until(lambda: screened(here / "out") > 20)
+        process.kill()
+    check_unfinished(command)
+    for name in STORE:
+        shutil.copy(Path("before", name), "out")
+    Path("out/store.sqlite-wal").unlink(missing_ok=True)
+    for arguments in (("--out", "out"), ("--out", "new", "--from", "out")):
+        outcome = command("run", "c.yaml", *arguments)
+        assert outcome.status == 2 and "lacks results" in outcome.err
+
+
+def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeypatch):
+    cables, create = vendor_cable_list(here / "vendor.csv"), run.atomic_file
+
+    def fail_at_the_results(path):
+        if path.name == "results.jsonl":
+            raise OSError("No space left on device")
+        return create(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(run, "atomic_file", fail_at_the_results)
+        assert command("score", "out", cables).status == 1
+    check_unfinished(command)
+    assert command("score", "out", cables).status == 0
+    assert command("audit", "out", "--json").json["ok"]
+
+
+def test_a_reader_never_mixes_the_files_of_two_moments(here, command):
+    saved = Saved("out")
+    before = saved.front()
+    assert command("score", "out", vendor_cable_list(here / "vendor.csv")).status == 0
+    with pytest.raises(InputError, match="written again"):
+        list(saved.results())
+    assert saved.front().saved == before.saved + 1
+
+
+def test_a_position_in_the_future_is_refused(here, command):
+    last = json.loads(Path("out/front.json").read_text())["upto"]
+    assert command("results", "out", "--after", last)[:2] == (0, "")
+    assert command("results", "out", "--after", last + 1).status == 2
+
+
+def test_an_export_does_not_replace_the_mapping_that_it_reads(here, command):
+    cables, mapping = vendor_cable_list(here / "vendor.csv"), here / "vendor.mapping.yaml"
+    mapping.write_text("ignore: []\n")
+    outcome = command("export", "c.yaml", cables, "--format", "bom", "--out", mapping)
+    assert outcome.status == 2 and "this command's input" in outcome.err
+    assert mapping.read_text() == "ignore: []\n"
