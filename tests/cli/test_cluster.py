@@ -21,7 +21,8 @@ def folder(tmp_path, monkeypatch):
     monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "memory"))
     yield tmp_path / "my cluster"
     for plan in tmp_path.glob("*/plan.json"):
-        local.down(plan.parent)
+        if json.loads(plan.read_text())["local"]:
+            local.down(plan.parent)
         shutil.rmtree(plan.parent)
 
 

@@ -55,7 +55,8 @@ async def serve_api(
     }
     metrics = Metrics(server.counters)
     offload = Offload(_OFFLOAD_PROCESSES, campaign_routes.__name__, front_pages.__name__)
-    relay = Relay(server.homes, tls.client_context() if tls else None)
+    cluster = token_hash(f"the cluster of {worker_token}")  # No other has this token.
+    relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     app = web.Application(
         middlewares=[metrics.observe, json_errors, relay.pass_on, check_token, deliver]
     )

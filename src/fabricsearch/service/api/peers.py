@@ -14,6 +14,8 @@ from yarl import URL
 
 from fabricsearch.service.api.sending import BUFFERS_BYTES
 
+CLUSTER = "X-Relayed-Within"
+"""Names the cluster that asks. A restored one has the same teams' tokens and campaigns."""
 _LOOK_S = 0.25
 _CONNECT_S = 1.5
 _TIMEOUT_S = 5
@@ -37,7 +39,9 @@ class Question(NamedTuple):
 class Peers:
     """One that fails a read is not asked again for a while."""
 
-    def __init__(self, is_alive: Callable[[str], bool], tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, is_alive: Callable[[str], bool], cluster: str, tls: ssl.SSLContext | None
+    ) -> None:
         self._is_alive = is_alive
         self._shunned_until_s: dict[str, float] = {}
         self._turns: dict[str, tuple[asyncio.Semaphore, float]] = {}
@@ -48,6 +52,7 @@ class Peers:
                 limit=0, ssl=tls or True, keepalive_timeout=_KEPT_OPEN_S
             ),
             read_bufsize=BUFFERS_BYTES // 4,
+            headers={CLUSTER: cluster},
             auto_decompress=False,
             trace_configs=[tracing],
             skip_auto_headers=[hdrs.ACCEPT_ENCODING],

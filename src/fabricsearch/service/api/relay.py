@@ -20,7 +20,7 @@ from aiohttp.typedefs import Handler
 from fabricsearch.report.records import Status
 from fabricsearch.service.api.call import BACKEND, is_small
 from fabricsearch.service.api.middleware import route_of
-from fabricsearch.service.api.peers import Peers, Question, body_of
+from fabricsearch.service.api.peers import CLUSTER, Peers, Question, body_of
 from fabricsearch.service.api.sending import (
     ANSWERS,
     BUFFERS_BYTES,
@@ -81,14 +81,16 @@ class _Copy:
 class Relay:
     """The server that answers checks the caller's token, so a relayed request gains no rights."""
 
-    def __init__(self, homes: Homes, tls: ssl.SSLContext | None) -> None:
-        self._homes = homes
-        self._peers = Peers(homes.is_alive, tls)
+    def __init__(self, homes: Homes, cluster: str, tls: ssl.SSLContext | None) -> None:
+        self._homes, self._cluster = homes, cluster
+        self._peers = Peers(homes.is_alive, cluster, tls)
         self._copy = lru_cache(_COPIES)(partial(_Copy, self._peers))
 
     @web.middleware
     async def pass_on(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Another server's answer if it gives one soon, and otherwise this server's."""
+        if request.headers.get(CLUSTER, self._cluster) != self._cluster:
+            raise Unavailable("This server belongs to another cluster.")
         response = await self._answer_of_another(request) if _may_be_relayed(request) else None
         return await handler(request) if response is None else response
 

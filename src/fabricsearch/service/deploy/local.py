@@ -19,6 +19,7 @@ from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import Address, port_count, server_offsets
 from fabricsearch.service.node.bundle import DATA, Plan
+from fabricsearch.service.node.supervisor import LOCK_PATIENCE_S
 from fabricsearch.service.system.files import pretty_json, write_private
 from fabricsearch.service.system.lifetime import module_command
 from fabricsearch.service.system.resources import usable_cores
@@ -30,6 +31,8 @@ PORTS = range(20_000, 32_000)
 STRAGGLER_S = 30.0
 """How long to wait for the other nodes once the service answers."""
 STOP_S = 10.0
+_STAMP = "FABRICSEARCH_STARTED_AS"
+"""In the environment of what `up` starts. It outlasts a renaming of the folder, but no copying."""
 
 
 class RunningNode(msgspec.Struct):
@@ -105,9 +108,27 @@ def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Runni
     folder = folder.resolve()
     with children.locked(folder, timeout_s):
         before = Running.load(folder)
-        _stop(folder, [node.pid for node in before.nodes if node.name not in plan.nodes])
-        nodes = [_node(folder, plan, name, before) for name in plan.nodes]
-        agents = _agents(folder, workers, before)
+        shares = _shares(workers, before)
+        wanted = [*plan.nodes, *_agent_names(len(shares))]
+        has_other_shares = shares != [agent.evaluators for agent in before.workers]
+        kept = list(plan.nodes) if has_other_shares else wanted
+        found = _processes(folder, before)
+        pids = {
+            name: pid
+            for name, pid in found.items()
+            if name in kept and _runs_from(pid, _bundle(folder, name))
+        }
+        _stop([pid for name, pid in found.items() if name not in pids])
+        if busy := _first_busy(plan, plan.nodes.keys() - pids.keys(), LOCK_PATIENCE_S):
+            raise InputError(
+                f"{busy}, by something that `cluster up` did not start from {folder}. If this"
+                " folder is a copy, stop the original first, or use `cluster restore` to run both"
+            )
+        nodes = [_node(folder, plan, name, pids.get(name)) for name in plan.nodes]
+        agents = [
+            RunningAgent(pids.get(name) or _launch(folder, name, "worker", f"--workers={n}"), n)
+            for name, n in zip(_agent_names(len(shares)), shares, strict=True)
+        ]
         running = Running(plan.server_urls(), plan.admin_token, nodes, agents)
         write_private(folder / RUNNING_FILE, pretty_json(running))
     _wait_for_service(folder, running, timeout_s)
@@ -117,43 +138,48 @@ def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Runni
 def down(folder: Path) -> None:
     """Stop every process, and keep the data."""
     folder = folder.resolve()
-    Plan.load(folder)
+    plan = Plan.load(folder)
     with children.locked(folder, STOP_S):
-        running = Running.load(folder)
-        _stop(folder, [agent.pid for agent in running.workers] + [n.pid for n in running.nodes])
+        _stop([*_processes(folder, Running.load(folder)).values()])
+    if not plan.local:
+        raise InputError(f"{folder} is for other machines: stop `fabricsearch node` on each")
+    if left := [node.name for node in Admin(folder).status().nodes if node.state != "silent"]:
+        raise Unavailable(
+            f"not stopped, as `cluster up` did not start them from {folder}: {', '.join(left)}"
+        )
 
 
-def _node(folder: Path, plan: Plan, name: str, before: Running) -> RunningNode:
-    pid = next((node.pid for node in before.nodes if node.name == name), 0)
-    if not _is_ours(pid, folder):
-        pid = _launch(folder, name, "node", str(folder / name))
+def _node(folder: Path, plan: Plan, name: str, pid: int | None) -> RunningNode:
     urls = [plan.nodes[name].url(offset, plan.tls) for offset in server_offsets(plan.servers)]
-    return RunningNode(name, pid, str(folder / name / DATA), urls)
+    return RunningNode(name, pid or _launch(folder, name, "node"), str(folder / name / DATA), urls)
 
 
-def _agents(folder: Path, workers: int | None, before: Running) -> list[RunningAgent]:
-    had = [agent.evaluators for agent in before.workers]
+def _shares(workers: int | None, before: Running) -> list[int]:
     if workers is None:
-        workers = sum(had) if before.nodes else usable_cores()
-    shares = [share for share in (workers - workers // 2, workers // 2) if share]
-    pids = [agent.pid for agent in before.workers]
-    if shares != had:
-        _stop(folder, pids)
-        pids = [0] * len(shares)
-    agents = []
-    for number, (pid, share) in enumerate(zip(pids, shares, strict=True), 1):
-        if not _is_ours(pid, folder):
-            bundle = str(folder / layout.WORKER_FOLDER)
-            pid = _launch(folder, f"worker{number}", "worker", bundle, f"--workers={share}")
-        agents.append(RunningAgent(pid, share))
-    return agents
+        had = sum(agent.evaluators for agent in before.workers)
+        workers = had if before.nodes else usable_cores()
+    return [share for share in (workers - workers // 2, workers // 2) if share]
 
 
-def _launch(folder: Path, name: str, *arguments: str) -> int:
+def _agent_names(count: int) -> list[str]:
+    return [f"{layout.WORKER_FOLDER}{number + 1}" for number in range(count)]
+
+
+def _bundle(folder: Path, name: str) -> Path:
+    return folder / (layout.WORKER_FOLDER if name.startswith(layout.WORKER_FOLDER) else name)
+
+
+def _stamp(folder: Path, name: str) -> str:
+    identity = folder.stat()
+    return f"{name} of {Plan.load(folder).cluster} in {identity.st_dev}:{identity.st_ino}"
+
+
+def _launch(folder: Path, name: str, command: str, *options: str) -> int:
     _log_path(folder, name).parent.mkdir(exist_ok=True)
     with _log_path(folder, name).open("ab") as log:
         return subprocess.Popen(
-            module_command("fabricsearch", *arguments),
+            module_command("fabricsearch", command, str(_bundle(folder, name)), *options),
+            env=os.environ | {_STAMP: _stamp(folder, name)},
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
@@ -169,6 +195,8 @@ def _wait_for_service(folder: Path, running: Running, timeout_s: float) -> None:
     admin, give_up = Admin(folder), time.monotonic() + timeout_s
     while True:
         status = admin.status()
+        for node in running.nodes:
+            _check_alive(folder, node)
         answers = status.available and any(node.servers_up for node in status.nodes)
         if answers:
             give_up = min(give_up, time.monotonic() + STRAGGLER_S)
@@ -178,33 +206,65 @@ def _wait_for_service(folder: Path, running: Running, timeout_s: float) -> None:
         if overdue:
             lines = [f"{node.name}: {node.awaiting or node.state}" for node in status.nodes]
             raise Unavailable("\n".join(["the nodes are running, but do not serve yet", *lines]))
-        for node in running.nodes:
-            _check_alive(folder, node)
         time.sleep(0.15)
 
 
 def _check_alive(folder: Path, node: RunningNode) -> None:
-    if not _is_ours(node.pid, folder):
+    if not _is_ours(node.pid, folder, node.name):
         path = _log_path(folder, node.name)
         last_words = path.read_text(errors="replace").strip().rpartition("\n")[2]
         raise Unavailable(f"node {node.name} stopped: {last_words} (see {path})")
 
 
 def _is_free(port: int) -> bool:
+    """Whether a new node may have it."""
+    return _can_bind(port)
+
+
+def _can_bind(port: int) -> bool:
     with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
         return True
     return False
 
 
-def _is_ours(pid: int, folder: Path) -> bool:
-    """Whether `pid` is still the process that was started, and not a later one."""
-    with contextlib.suppress(psutil.Error):
-        return any(Path(word).parent == folder for word in psutil.Process(pid).cmdline())
+def _first_busy(plan: Plan, names: Iterable[str], patience_s: float) -> str | None:
+    """Says which of these nodes' ports stays in use, if one does."""
+    ports = {
+        plan.nodes[name].port + offset: name
+        for name in sorted(names)
+        for offset in range(port_count(plan.servers))
+    }
+    _wait_until(lambda: all(map(_can_bind, ports)), patience_s)
+    return next((f"port {p} of {ports[p]} is in use" for p in ports if not _can_bind(p)), None)
+
+
+def _processes(folder: Path, running: Running) -> dict[str, int]:
+    """Those that are still the ones that were started, by name."""
+    pids = dict(
+        zip(_agent_names(len(running.workers)), (a.pid for a in running.workers), strict=True)
+    )
+    pids |= {node.name: node.pid for node in running.nodes}
+    return {name: pid for name, pid in pids.items() if _is_ours(pid, folder, name)}
+
+
+def _is_ours(pid: int, folder: Path, name: str) -> bool:
+    """Whether `pid` is still the process that was started, and not a later one or its child."""
+    with contextlib.suppress(psutil.Error, ProcessLookupError):
+        stamp = psutil.Process(pid).environ().get(_STAMP)
+        is_named = (
+            stamp == _stamp(folder, name) if stamp else _runs_from(pid, _bundle(folder, name))
+        )
+        return is_named and os.getsid(pid) == pid
     return False
 
 
-def _stop(folder: Path, pids: Sequence[int]) -> None:
-    groups = [pid for pid in pids if _is_ours(pid, folder)]
+def _runs_from(pid: int, bundle: Path) -> bool:
+    with contextlib.suppress(psutil.Error):
+        return str(bundle) in psutil.Process(pid).cmdline()
+    return False
+
+
+def _stop(groups: Sequence[int]) -> None:
     for send, number, patience_s in (
         (os.kill, signal.SIGTERM, 0.0),
         (os.killpg, signal.SIGCONT, STOP_S),

@@ -1,0 +1,42 @@
+"""`cluster up` and `down` know their own processes, and say so when they meet another's."""
+
+import json
+import shutil
+
+from tests.cli.test_cluster import folder as folder
+from tests.cli.test_cluster import group
+
+
+def up(command, folder, nodes=1):
+    options = ["--nodes", nodes, "--workers", 0, "--servers", 1, "--timeout", 300, "--json"]
+    return command("cluster", "up", "--data", folder, *options)
+
+
+def test_a_copy_neither_passes_for_the_original_nor_stops_it(command, folder, tmp_path):
+    [node] = up(command, folder).json["nodes"]
+    skipped = shutil.ignore_patterns("data")
+    copy = shutil.copytree(folder, tmp_path / "copies" / "copy", ignore=skipped)
+    refusal = up(command, copy)
+    assert refusal.status == 2 and "is in use" in refusal.err
+    refusal = command("cluster", "down", "--data", copy)
+    assert refusal.status == 1 and "not stopped" in refusal.err
+    assert group(node["pid"])
+
+
+def test_a_renamed_folder_s_processes_are_stopped(command, folder):
+    [node] = up(command, folder).json["nodes"]
+    renamed = folder.rename(folder.with_name("renamed"))
+    assert command("cluster", "down", "--data", renamed).status == 0
+    assert not group(node["pid"])
+
+
+def test_one_node_is_not_taken_for_another_that_had_its_process_id(command, folder):
+    running = up(command, folder, 3).json
+    first, _, last = running["nodes"]
+    for process in group(last["pid"]):
+        process.kill()
+    last["pid"] = first["pid"]
+    (folder / "cluster.json").write_text(json.dumps(running))
+    assert len({node["pid"] for node in up(command, folder, 3).json["nodes"]}) == 3
+    status = command("cluster", "status", "--data", folder, "--json").json
+    assert [node["state"] for node in status["nodes"]] == ["serving"] * 3
