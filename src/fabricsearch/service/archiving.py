@@ -19,6 +19,7 @@ async def try_archiving(context: Context, view: View, upto: int) -> bool:
     await view.refresh()
     control, campaign = view.control, view.campaign
     if control.archived:
+        _check_copied(view, upto)
         return True
     if control.state == "running":
         raise Conflict(f"campaign {campaign} is still running: cancel it or let it finish")
@@ -27,8 +28,7 @@ async def try_archiving(context: Context, view: View, upto: int) -> bool:
             raise _no_room(campaign)
         return False
     guards = [*await view.nothing_newer(), await no_running_heir(context.store, campaign)]
-    if view.tally.position > upto:
-        raise Conflict(f"campaign {campaign} has results after position {upto}: archive again")
+    _check_copied(view, upto)
     if view.control != control:
         return False
     try:
@@ -45,6 +45,21 @@ async def add_stand_ins(store: Store) -> None:
             put = stand_in(layout.name_in(entry.key), control)
             if control.repacked and not control.archived and not await _is_stored(store, put):
                 await landed(store, Transaction([Guard(entry.key, entry.value)], [put]))
+
+
+def _check_copied(view: View, upto: int) -> None:
+    """Refuse a copy that lacks results, or that was not read from this log."""
+    if upto > max(view.tally.position, view.cursor.revision):
+        raise Conflict(
+            f"this cluster has not given out position {upto}, so that copy is of another's results:"
+            " archive again"
+        )
+    if view.tally.position > upto:
+        advice = "another's archive has them" if view.control.archived else "archive again"
+        raise Conflict(
+            f"campaign {view.campaign} has results after position {upto}, which that copy lacks:"
+            f" {advice}"
+        )
 
 
 async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) -> bool:

@@ -16,7 +16,8 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.cable_lists import stored_form
+from fabricsearch.service.log.blobs import Blob
+from fabricsearch.service.log.cable_lists import INLINE_BYTES, stored_form
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.naming import new_id
 from fabricsearch.service.log.records import (
@@ -116,7 +117,27 @@ class Campaigns(Readers):
     async def store_design(self, team: str | None, campaign: str, design: Design) -> Design:
         """The design as a result holds it: a long cable list is stored, and named by its hash."""
         header = await self.header(team, campaign)
+        await self.takes_room(team, campaign, design)
         return await stored_form(self._store, campaign, header.exists(campaign), design)
+
+    async def takes_room(self, team: str | None, campaign: str, design: Design) -> bool:
+        """Whether it is a long cable list that has yet to be stored. Raises if it may not be."""
+        if not isinstance(design, CableList) or len(data := design.csv.encode()) <= INLINE_BYTES:
+            return False
+        await self.header(team, campaign)
+        puts = (await Blob.of(data)).puts(campaign)
+        keys = puts[0][0], layout.named(layout.CONTROLS, campaign)
+        first_parts, controls = (await self._store.read(*map(Span, keys))).spans
+        if first_parts:
+            return False
+        if not controls or decode(controls[0], Control).archived:
+            raise Archived(campaign)
+        await self._context.room.check_fits(sum(len(part) for _, part in puts))
+        return True
+
+    def check_room(self) -> None:
+        """Raise StoreFull if all that is left is kept for making room."""
+        self._context.room.check()
 
     async def evaluate(
         self, team: str | None, campaign: str, design: Design, stage: Stage

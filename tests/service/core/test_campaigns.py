@@ -159,6 +159,19 @@ def unless_it_gives_the_campaign_up(apply, transaction):
 
 
 @simulated()
+async def test_only_a_whole_copy_from_this_log_passes_for_the_archive(world):
+    api, campaign = api_of(world), await put_away(world)
+    copied_to = checks.newest_position(world, campaign)
+    await api.evaluate(None, campaign, CableList(csv="late"), "screen")
+    for is_archived in (False, True):
+        for upto in (copied_to, 10**9, 2 * 10**14):
+            with pytest.raises(Conflict, match=f"position {upto}"):
+                await api.archive(None, campaign, upto)
+        assert (await api.status(None, campaign)).archived == is_archived
+        await api.archive(None, campaign, checks.newest_position(world, campaign))
+
+
+@simulated()
 async def test_archiving_keeps_the_input_and_fronts_and_never_an_unseen_result(world):
     api, campaign = api_of(world), await put_away(world)
     copied_to = checks.newest_position(world, campaign)
@@ -187,9 +200,12 @@ async def test_archiving_keeps_the_input_and_fronts_and_never_an_unseen_result(w
 async def test_a_full_store_refuses_new_campaigns_while_reads_and_deletion_go_on(world):
     api, campaign = api_of(world), await world.submit(campaign_named("full", 500))
     await asyncio.sleep(3)
-    for room in (Usage(81, 100, 2**40), Usage(1, 100, 2**20)):
+    for room, advice in (
+        (Usage(81, 100, 2**40), "archive or"),
+        (Usage(1, 100, 2**20), ": free disk"),
+    ):
         world.store.room = room
-        with pytest.raises(StoreFull, match="archive or delete"):
+        with pytest.raises(StoreFull, match=advice):
             await api.submit("team", campaign_named("refused", 10))
     world.store.is_full = True
     await asyncio.sleep(10)
@@ -234,7 +250,7 @@ async def test_extensions_and_refused_archivings_leave_one_summary(world):
         assert len(world.store.select(blobs)) == 1
     await api.evaluate(None, campaign, CableList(csv="late"), "screen")
     apis = [api_of(world, name) for name in world.servers] * 3
-    await asyncio.gather(*(each.archive(None, campaign, 10**9) for each in apis))
+    await asyncio.gather(*(each.archive(None, campaign, world.store.revision) for each in apis))
     assert len(world.store.select(blobs)) == 1
     await fresh_api(world)
     await checks.check_front(world, campaign, "screen")

@@ -104,7 +104,7 @@ async def test_archivings_that_race_in_a_full_store_both_succeed(world):
         await asyncio.sleep(after_s)
         while True:
             with contextlib.suppress(Unavailable):
-                return await api_of(world, server).archive(None, campaign, 10**9)
+                return await api_of(world, server).archive(None, campaign, world.store.revision)
 
     for after_ms in range(0, 40, 2):
         campaign = await world.submit(campaign_named(f"raced {after_ms}", 5))

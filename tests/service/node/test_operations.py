@@ -9,6 +9,7 @@ import pytest
 from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.etcd_command import limit_bytes
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from tests.service.node.nodes import Nodes
@@ -65,7 +66,7 @@ async def test_a_restore_is_a_new_cluster_with_the_same_revisions(cluster, tmp_p
         else:
             old.processes["n1"].terminate()
             old.processes["n1"].wait()
-            backup.salvage(old.plan, old.data("n1"), file)
+            backup.salvage(Admin(old.folder), old.data("n1"), file)
     new = Nodes(tmp_path / "new")
     settings = layout.Settings(servers=1)
     backup.restore(tmp_path / "backup", new.folder, free_addresses(3, 1), settings)
@@ -103,4 +104,4 @@ async def test_a_full_store_takes_writes_again_once_something_is_deleted(cluster
     await nodes.save()
     await nodes.check()
     status = await nodes.admin(Admin.status)
-    assert all((node.file_bytes or 0) < 0.9 * status.quota_bytes for node in status.nodes)
+    assert all((node.file_bytes or 0) < 0.9 * limit_bytes(nodes.plan) for node in status.nodes)

@@ -30,7 +30,8 @@ def write_archive(source: Source, path: Path) -> int:
         with zipfile.ZipFile(unfinished, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
             written = write_records(source, lambda name: archive.open(name, "w", force_zip64=True))
             archive.writestr(STATUS, pretty_json(status))
-        if any(Saved(unfinished).front(stage).upto < written for stage in STAGES):
+        fronts = [Saved(unfinished).front(stage) for stage in STAGES]
+        if any(each.upto != written or each.saved != status.saved[each.stage] for each in fronts):
             raise Failure(f"Campaign {status.id} gained a result meanwhile. Archive it again.")
     return _last_position(path, status.id)
 

@@ -40,6 +40,7 @@ from fabricsearch.service.api.shapes import (
     SubmitQuery,
 )
 from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.store.base import StoreFull
 
 MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 11 // 8  # With room for base64.
 _MAX_IDEMPOTENCY_KEY = 200
@@ -161,8 +162,20 @@ async def evaluate(call: Call) -> web.Response:
     evaluation = call.campaigns.evaluate(call.team, call.id, design, stage)
     saved = await while_wanted(call.request, evaluation)
     if name or isinstance(design, CableList):
-        await note_proposal(call, saved, name)
+        await _note_unless_full(call, saved, name)
     return reply(msgspec.json.decode(saved) | {"inferred": notes} if notes else saved)
+
+
+async def _note_unless_full(call: Call, saved: bytes, name: str) -> None:
+    """A full store gives a saved score, unless it comes with a new name that would be lost."""
+    try:
+        call.campaigns.check_room()
+        await note_proposal(call, saved, name)
+    except StoreFull:
+        key = msgspec.json.decode(saved, type=Result).key
+        known = await proposals_of(call.backend, call.team, call.id)
+        if name.strip() and (key, name.strip()) not in {(each.key, each.name) for each in known}:
+            raise
 
 
 async def _wanted(call: Call) -> tuple[Design, Stage, str, list[str]]:
@@ -177,6 +190,9 @@ async def _wanted(call: Call) -> tuple[Design, Stage, str, list[str]]:
         reading = call.backend.offload.run_for(call.grant.team, _design, body, campaign)
         del body
         design, stage, name, notes = await while_wanted(call.request, reading)
+        if await call.campaigns.takes_room(call.team, call.id, design):
+            checking = call.backend.offload.run_for(call.grant.team, _check, design, campaign)
+            await while_wanted(call.request, checking)
         return await call.campaigns.store_design(call.team, call.id, design), stage, name, notes
 
 
@@ -184,6 +200,13 @@ def _design(body: bytes, campaign: Campaign) -> tuple[Design, Stage, str, list[s
     wanted = decode_body(body, Evaluation)
     design = design_from_json(wanted.design, campaign)
     return design, wanted.stage, wanted.name, inferred(design)
+
+
+def _check(design: Design, campaign: Campaign) -> None:
+    """Refuse what a worker would, before it is stored for one to fetch."""
+    from fabricsearch.simulate.evaluator import Evaluator
+
+    Evaluator(campaign).prepare(design)
 
 
 async def extend(call: Call) -> web.Response:

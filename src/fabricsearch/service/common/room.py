@@ -39,12 +39,23 @@ class Room:
     async def check_for_new_work(self) -> None:
         """Raise StoreFull well before running campaigns would have to stop."""
         used_bytes, quota_bytes, free_bytes = await self._store.usage()
-        if used_bytes > NEW_WORK_SHARE * quota_bytes or free_bytes < LEAST_FREE_BYTES:
+        if free_bytes < LEAST_FREE_BYTES:
+            raise StoreFull(
+                f"the store's disk is nearly full ({free_bytes / 2**20:,.0f} MiB free, and new work"
+                f" needs {LEAST_FREE_BYTES / 2**20:,.0f}): free disk space"
+            )
+        if used_bytes > NEW_WORK_SHARE * quota_bytes:
             raise StoreFull(
                 f"the store is nearly full ({used_bytes / quota_bytes:.0%} of"
-                f" {quota_bytes / 2**20:,.0f} MiB used, {free_bytes / 2**20:,.0f} MiB free on"
-                f" disk): {_ADVICE}"
+                f" {quota_bytes / 2**20:,.0f} MiB used): archive or delete a finished campaign"
             )
+
+    async def check_fits(self, size_bytes: int) -> None:
+        """Raise StoreFull if so much more would take the room that is kept."""
+        self.check()
+        usage = await self._store.usage()
+        if _is_crowded(usage._replace(used_bytes=usage.used_bytes + size_bytes)):
+            raise StoreFull(f"the store is too full for {size_bytes:,} more bytes: {_ADVICE}")
 
     async def until_results_fit(self) -> None:
         while self._is_crowded:

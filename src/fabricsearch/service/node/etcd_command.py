@@ -1,6 +1,5 @@
 """The command lines of etcd and its tools."""
 
-import json
 import math
 import re
 import shutil
@@ -85,13 +84,18 @@ def serving(me: Member, listen: Address, plan: Plan, tls: Tls | None, *, new: bo
         "listen-peer-urls": listen.url(PEER, plan.tls),
         "listen-client-urls": listen.url(ETCD, plan.tls),
         "advertise-client-urls": me.address.url(ETCD, plan.tls),
-        "quota-backend-bytes": plan.quota_bytes,
+        "quota-backend-bytes": limit_bytes(plan),
     }
     if tls:
         secure = {"cert-file": tls.certificate, "key-file": tls.key, "trusted-ca-file": tls.ca}
         for name, value in (secure | {"client-cert-auth": "true"}).items():
             options[name] = options[f"peer-{name}"] = value
     return _flags(options | TUNING)
+
+
+def limit_bytes(plan: Plan) -> int:
+    """Where etcd refuses all writes. Beyond the quota is room to cancel, repack and archive."""
+    return plan.quota_bytes + min(plan.quota_bytes // 4 + 4 * 2**20, 2**30)
 
 
 def restore(
@@ -105,13 +109,6 @@ def restore(
     for path in [*draft.rglob("*"), draft]:
         sync(path)
     sync(draft.rename(folder).parent)
-
-
-def last_revision(snapshot: Path) -> int:
-    """The newest that a snapshot holds."""
-    tool = find_program("etcdutl", "etcdctl")
-    status = run_tool([tool, "snapshot", "status", str(snapshot), "--write-out=json"])
-    return int(json.loads(status)["revision"])
 
 
 def defragment(folder: Path) -> list[str]:

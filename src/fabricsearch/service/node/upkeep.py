@@ -22,7 +22,7 @@ ROUND_S = 1.0
 WAIT_S = 0.05
 RESTART_S = RETRY_S = 60.0
 ROOMY_SHARE = 0.9
-"""Writes resume once every member's file is below this share of the quota."""
+"""Writes resume once every member's file is below this share of etcd's limit."""
 WASTE_BYTES = 256 * 2**20
 TIGHT_BYTES = 2 * 2**30
 """A disk is tight if a copy of the store would leave less than this free."""
@@ -78,9 +78,9 @@ class Upkeep:
             await asyncio.sleep(ROUND_S if self._keeper.serving else WAIT_S)
 
     async def _round(self) -> None:
-        quota_bytes = self._site.plan.quota_bytes
+        limit_bytes = etcd_command.limit_bytes(self._site.plan)
         status = await self._remote.status(self._site.nearest)
-        crowded = status.db_size >= ROOMY_SHARE * quota_bytes
+        crowded = status.db_size >= ROOMY_SHARE * limit_bytes
         free_bytes = shutil.disk_usage(self._site.data).free
         has_space_to_copy = free_bytes > status.db_size_in_use + SHORT_BYTES // 4
         try:
@@ -89,7 +89,7 @@ class Upkeep:
             log.info("compacting is put off: %s", error)
         # etcd counts freed pages only after later writes, so a full member has to try and see.
         may_gain = bool(status.out_of_space) and crowded and self._compactor.drained > self._tried
-        is_needed = may_gain or is_wasteful(status, quota_bytes, free_bytes)
+        is_needed = may_gain or is_wasteful(status, self._site.plan.quota_bytes, free_bytes)
         self._wants = is_needed and has_space_to_copy and time.monotonic() >= self._retry_at
         me = self.report()
         asks = self._wants or me.short_of_disk or status.out_of_space
