@@ -1,6 +1,7 @@
 """A port of one name is cabled into one plane on every host, so that like ports are joined."""
 
 import csv
+import json
 from collections import defaultdict
 
 import networkx
@@ -38,3 +39,22 @@ def test_a_port_of_one_name_is_in_one_plane(command, tmp_path, copper):
     planes = planes_of_ports(out)
     assert len(set().union(*planes.values())) > 1
     assert {port: each for port, each in planes.items() if len(each) > 1} == {}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a GPU's ports are numbered by peer, and the planes' leaves alternate"
+)
+def test_planes_of_unlike_leaves_are_not_crossed(command, tmp_path):
+    campaign = small()
+    cables = campaign["hardware"]["cables"]
+    cables[:] = [cable for cable in cables if "optic" in cable["name"]]
+    file, out = write_campaign(tmp_path / "campaign.json", campaign), tmp_path / "cables.csv"
+    tiers = [
+        {"kind": "attached", "gbps": 200, "group": group, "dimensions": [ring]}
+        for group, size in ((16, 4), (22, 3))
+        for ring in [{"kind": "ring", "gbps": 200, "size": size}]
+    ]
+    design = tmp_path / "design.json"
+    design.write_text(json.dumps({"kind": "genome", "tiers": tiers}))
+    assert command("export", file, design, "--format", "cables", "--out", out).status == 0
+    assert {port: each for port, each in planes_of_ports(out).items() if len(each) > 1} == {}

@@ -1,0 +1,14 @@
+# What goes wrong
+
+Kind: broken promise. Status: open.
+
+docs/report.md says that until a campaign is done, its fine front and its shortlist come with a warning that the re-check is
+unfinished. `front --csv`, `front --json` and `shortlist --json` give none, not even on standard error, and their data does not show
+the campaign's state. So a spreadsheet of a cancelled or running campaign's front passes for the final one.
+
+Found by the tester of clients. A campaign of `examples/16k.yaml` that was cancelled at once, with four wirings scored by hand,
+gave a `recommended` wiring in silence. The terminal's tables and `export ID recommended` did warn.
+
+The cause is in `cli/commands/read.py`: `front` drops the warnings for `--csv` and `--json`, and `shortlist` returns before any.
+
+The test is `tests/cli/test_unfinished_fronts.py`.
