@@ -83,7 +83,7 @@ def test_a_bare_name_is_the_cheapest_non_blocking_build_at_the_most_bandwidth():
 
 def test_rail_only_is_also_built_with_several_short_rails_on_a_switch():
     question = campaign(1024, 128, {"gpus_per_server": 64, "servers_per_rack": 1})
-    for name, switches in ("rail-only", 64), ("rail-only:sw:1x400G:shared", 8):
+    for name, switches in ("rail-only:sw:1x400G:per-gpu", 64), ("rail-only:sw:1x400G:shared", 8):
         assert named_baseline(name, question).candidate.bill.switches == switches
     found = {b.candidate.bill.switches for b in baselines(question) if b.family == "rail-only"}
     assert {8, 64} <= found

@@ -9,6 +9,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report import firmness, text
+from fabricsearch.report.filters import UNFILTERED
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import points
 from fabricsearch.report.ranking import Ranking
@@ -51,11 +52,12 @@ def results():
     return screened(campaign(), [build.candidate.design for build in baselines(campaign())])
 
 
-def tried(results, asked=None):
+def tried(results, asked=None, filters=UNFILTERED):
     front = samples.front(front_of(results), stage="screen")
     overview = Overview(asked or campaign(), samples.status(), front, results)
-    trials = firmness.trials(overview)
-    return trials, firmness.firmness_section(overview, trials, list(map(firmness.screen, trials)))
+    trials = firmness.trials(overview, filters)
+    screens = list(map(firmness.screen, trials))
+    return trials, firmness.firmness_section(overview, filters, trials, screens)
 
 
 def test_each_case_is_what_a_campaign_with_that_change_would_give(results):
@@ -67,7 +69,7 @@ def test_each_case_is_what_a_campaign_with_that_change_would_give(results):
     ):
         changed = campaign(**change)
         afresh = screened(changed, [wiring.design for wiring in wirings])
-        best = Ranking(changed, points(afresh)).best_first(points(afresh))[0]
+        best = Ranking(changed, points(afresh)).order[0]
         assert row[1].startswith(text.seconds(afresh[0].step_time_s))
         assert (key or wirings[0].key) == best.key
     assert any(section.table.keys) and not all(section.table.keys)
@@ -91,10 +93,10 @@ def test_wirings_that_are_slow_to_screen_are_left_out_and_counted(
     assert words in str(tried(results)[1].sentences)
 
 
-def test_without_a_price_a_cheaper_wiring_wins_once_it_survives(results):
+def test_without_a_price_a_cheaper_wiring_wins_once_all_fare_alike(results):
     _, section = tried(results, campaign(cluster={"gpu_price": None}))
     replaced = [row[0] for row in section.table.rows if row[2] != "the pick"]
-    assert replaced == ["A GPU can relay around a dead NIC"]
+    assert replaced == ["A GPU can relay around a dead NIC", "A dead port always stops the job"]
 
 
 def test_a_host_link_that_caps_a_nic_is_tried_faster(results):

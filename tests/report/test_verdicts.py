@@ -24,6 +24,7 @@ def folder_of(path, state, fine, screen):
     }
     for name, record in records.items():
         (path / name).write_bytes(msgspec.json.encode(record))
+    (path / "results.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(fine + screen))
     (path / "campaign.json").write_text(samples.campaign().model_dump_json())
     return path
 

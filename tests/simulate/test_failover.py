@@ -137,10 +137,11 @@ def test_a_re_check_reports_no_slowdown_if_every_failure_loses_servers():
     assert (result.resilience, result.failure_slowdown) == (-1, None)
 
 
-def test_links_go_down_under_stress_but_no_gpu_loses_its_last():
+def test_under_stress_a_gpu_s_only_link_stops_the_job_and_other_links_slow_it():
     evaluator = Evaluator(job(256, 8))
     stress = evaluator.stress(evaluator.prepare(RAIL_OPTIMIZED))
-    assert all(step_s > stress.packed_s for step_s in stress.links_down[1].step_times_s)
+    assert stress.links_down[1].step_times_s == [None] * 3
+    assert all(step_s > stress.packed_s for step_s in stress.trunks_down[1].step_times_s)
 
 
 @pytest.mark.parametrize("stage", STAGES)

@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from fabricsearch.cli.client.remote import Remote
     from fabricsearch.cli.client.source import Source
     from fabricsearch.fabric.design import Design
+    from fabricsearch.report.filters import Filters
+    from fabricsearch.simulate.result import Result
 
 StageName = Literal["screen", "fine"]
 
@@ -81,20 +83,42 @@ def open_campaign(argument: str) -> "tuple[Campaign, Source | None]":
     return load_campaign(path), None
 
 
+def names_a_role(argument: str) -> bool:
+    """Whether a DESIGN argument is a role on a shortlist."""
+    key = _KEY.fullmatch(argument)
+    return bool(key and re.fullmatch(_ROLES, key[2], re.I)) and not Path(argument).is_file()
+
+
+def open_saved(
+    argument: str,
+    source: "Source | None",
+    filters: "Filters | None" = None,
+    gpu_price: float | None = None,
+    stage: StageName = "fine",
+) -> "tuple[Source, Result] | None":
+    """The saved result that a DESIGN argument names, if it names one, and its campaign."""
+    from fabricsearch.report.progress import unfinished_notes
+
+    if not (key := _KEY.fullmatch(argument)) or Path(argument).is_file():
+        return None
+    holder = open_source(key[1]) if key[1] else source
+    if holder is None:
+        raise InputError(f"{argument} names a saved result. Say whose: FOLDER/{argument}.")
+    if names_a_role(argument):
+        for warning in unfinished_notes(holder.status(), stage):
+            note(warning)
+    return holder, holder.named(key[2], filters, gpu_price, stage)
+
+
 def open_design(argument: str, campaign: "Campaign", source: "Source | None") -> "Design":
     """What a DESIGN argument stands for."""
     from fabricsearch.fabric.resolve import read_design
     from fabricsearch.fabric.sheets.convert import inferred
-    from fabricsearch.report.progress import unfinished_notes
+    from fabricsearch.report.as_saved import design_as_saved
 
-    if (key := _KEY.fullmatch(argument)) and not Path(argument).is_file():
-        holder = open_source(key[1]) if key[1] else source
-        if holder is None:
-            raise InputError(f"{argument} names a saved result. Say whose: FOLDER/{argument}.")
-        if re.fullmatch(_ROLES, key[2], re.IGNORECASE):
-            for warning in unfinished_notes(holder.status(), "fine"):
-                note(warning)
-        return holder.design(key[2])
+    if saved := open_saved(argument, source):
+        holder, result = saved
+        return design_as_saved(holder.input(), result)
     design = read_design(argument, campaign)
     if lines := inferred(design):
         note("\n  ".join([f"How {argument} was read:", *lines]))

@@ -77,7 +77,8 @@ def named_baseline(name: str, campaign: Campaign) -> Baseline:
     """The build that FAMILY or FAMILY:SWITCH:NIC stands for.
 
     That is the cheapest non-blocking one at the most bandwidth a GPU that the family can have. If
-    the limits leave only oversubscribed builds, a bare name means the least oversubscribed.
+    the limits leave only oversubscribed builds, a bare name means the least oversubscribed. It
+    never means a variant.
     """
     if (family := family_named(name)) is None:
         raise InputError(f"{name[:100]!r} is not a textbook design: {', '.join(FAMILIES)}")
@@ -85,14 +86,19 @@ def named_baseline(name: str, campaign: Campaign) -> Baseline:
     if not builds:
         needs = _NEEDS.get(family, "a switch with enough ports at the speed of a NIC and a cable")
         raise Unbuildable("switch_ports", f"{family} does not fit this campaign: it needs {needs}")
+    others: list[Build] = []
     if ":" in name:
         builds = _builds_named(name, builds)
+    else:
+        builds, others = ([b for b in builds if b.variant == odd] for odd in (False, True))
     builds.sort(key=_merit)
     for _, equals in groupby(builds, _merit):
         if fitting := list(_fitting(equals, campaign)):
             return min(fitting, key=lambda baseline: baseline.candidate.bill.cost)
+    if other := next(_fitting(sorted(others, key=_merit), campaign), None):
+        raise InputError(f"No plain {family} fits this campaign. Name a variant: {other.name}")
     try:
-        return Baseline(family, builds[0].name, assemble(builds[0].genome, campaign))
+        return Baseline(family, name, assemble([*builds, *others][0].genome, campaign))
     except Unbuildable as error:
         raise Unbuildable(error.limit, f"{name} does not fit this campaign: {error}") from None
 
@@ -187,8 +193,12 @@ def _dies_with_a_leaf(genome: Genome, cluster: Cluster) -> bool:
 
 
 def _builds_named(name: str, builds: list[Build]) -> list[Build]:
-    exact = [build for build in builds if build.name == name]
-    if named := exact or [b for b in builds if b.name.casefold() == name.strip().casefold()]:
+    exact = [build for build in builds if name in (build.name, build.full_name)]
+    loose = name.strip().casefold()
+    alike = [b for b in builds if loose in (b.name.casefold(), b.full_name.casefold())]
+    if not exact and len(spellings := dict.fromkeys(build.name for build in alike)) > 1:
+        raise InputError(f"{name[:100]!r} may be {' or '.join(map(repr, spellings))}")
+    if named := exact or alike:
         return named
     names = list(dict.fromkeys(build.name for build in builds))
     raise InputError(
@@ -197,8 +207,8 @@ def _builds_named(name: str, builds: list[Build]) -> list[Build]:
     )
 
 
-def _merit(build: Build) -> tuple[int, int, bool]:
-    return build.oversubscription, -build.gpu_gbps, build.variant
+def _merit(build: Build) -> tuple[int, int]:
+    return build.oversubscription, -build.gpu_gbps
 
 
 def _thrift(build: Build) -> tuple[bool, int, int, int]:

@@ -30,8 +30,9 @@ def host_sizes(server_gpus: int) -> list[int]:
 class Build(NamedTuple):
     """One textbook design. Its `name` is FAMILY:SWITCH:NIC, then `:2:1` or `:4:1` if it blocks.
 
-    A rail-only build whose planes carry several rails each ends with `:shared`, and a build whose
-    leaves are filled with no regard to racks ends with `:packed`.
+    A rail-only build whose planes carry several rails each ends with `:shared`, one with a rail for
+    each GPU of a rack with `:per-gpu`, and a build whose leaves are filled with no regard to racks
+    with `:packed`.
     """
 
     family: str
@@ -41,7 +42,16 @@ class Build(NamedTuple):
     gpu_gbps: int
     """What one GPU can send, within the host link."""
     variant: bool = False
-    """Whether it is shared or packed."""
+    """Whether it has one of those three endings."""
+
+    @property
+    def full_name(self) -> str:
+        """Its name, and what tells it from the other builds of that name."""
+        leaves = self.genome.tiers[0]
+        assert isinstance(leaves, Attached)
+        if self.family == "multi-plane":
+            return f"{self.name}:{leaves.copies}-planes" + ":rails" * (leaves.stride > 1)
+        return self.name + f":side-{leaves.group}" * (self.family in ("zcube", "bcube"))
 
 
 class _Parts(NamedTuple):
@@ -86,8 +96,10 @@ def _builds(family: str, name: str, parts: _Parts) -> Iterator[Build]:
     usual, full_leaves = list(_RECIPES[family](parts)), parts._replace(packed=True)
     full = _RECIPES[family](full_leaves) if parts.is_rack else ()
     packed = [genome for genome in full if genome not in usual]
-    shared = _shared_rails(full_leaves, usual + packed) if family == "rail-only" else []
-    for variant, genomes in ("", usual), (":packed", packed), (":shared", shared):
+    own = list(_rail_for_each_gpu(parts)) if family == "rail-only" else []
+    shared = _shared_rails(full_leaves, usual + own + packed) if family == "rail-only" else []
+    variants = {"": usual, ":per-gpu": own, ":packed": packed, ":shared": shared}
+    for variant, genomes in variants.items():
         for genome in genomes:
             gbps = sum(t.gbps * t.copies for t in genome.tiers if isinstance(t, Attached))
             gbps = min(gbps, parts.campaign.cluster.host_gbps)
@@ -103,10 +115,14 @@ def _rail_optimized(parts: _Parts) -> Iterator[Genome]:
 
 
 def _rail_only(parts: _Parts) -> Iterator[Genome]:
-    """A rack may also have a rail for each of its GPUs, which needs the fewest tiers."""
-    for rails in sorted({parts.rails, parts.campaign.cluster.gpus_per_server}):
-        if rails > 1 or not parts.is_rack:
-            yield from _clos(parts, rails, separate_rails=True)
+    if parts.rails > 1 or not parts.is_rack:
+        yield from _clos(parts, parts.rails, separate_rails=True)
+
+
+def _rail_for_each_gpu(parts: _Parts) -> Iterator[Genome]:
+    """On racks this needs the fewest tiers, but fewer jobs have routes on it."""
+    if parts.is_rack:
+        yield from _clos(parts, parts.campaign.cluster.gpus_per_server, separate_rails=True)
 
 
 def _shared_rails(parts: _Parts, separate: list[Genome]) -> list[Genome]:

@@ -1,13 +1,18 @@
 """Never show or export, under a saved result's name, other hardware than it was scored with."""
 
+from collections.abc import Iterable
+
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.report import text
+from fabricsearch.report.outdated import outdated_notes, version_of
 from fabricsearch.report.point import KEY_DIGITS
+from fabricsearch.report.records import Proposal
 from fabricsearch.simulate.result import SIMULATOR, Result
 
-_READ_LITERALLY = ("1", "2")
+_READ_LITERALLY = 1, 2
 """The versions of the simulators under which a cable list was not checked for mistakes."""
 
 
@@ -18,7 +23,7 @@ def design_as_saved(campaign: Campaign, result: Result) -> Design:
     from fabricsearch.fabric.assemble import assemble
 
     design = result.design
-    if isinstance(design, CableList) and result.simulator.rpartition("-")[2] in _READ_LITERALLY:
+    if isinstance(design, CableList) and version_of(result.simulator) in _READ_LITERALLY:
         design = CableList(design.csv, design.sha256, literal=True)
     try:
         _, wiring, bill = assemble(design, campaign)
@@ -33,3 +38,18 @@ def design_as_saved(campaign: Campaign, result: Result) -> Design:
         f"{result.key[:KEY_DIGITS]} was scored by {result.simulator}, and this fabricsearch"
         f" {change}. Use the version that scored it, or run the campaign again."
     )
+
+
+def saved_notes(result: Result, proposals: Iterable[Proposal]) -> list[str]:
+    """What whoever exports a saved result must know. A key has one design: the first scored."""
+    notes = outdated_notes(result.simulator)
+    if names := [each.name or "a list" for each in proposals if each.key == result.key]:
+        whose = "generic ones"
+        if isinstance(result.design, CableList):
+            whose = "those of the first list that had this wiring"
+        notes.append(
+            f"{result.key[:KEY_DIGITS]} was proposed as {text.listed(names)}. The names of hosts,"
+            f" switches and ports here are {whose}. For a proposal's own, give its file to the"
+            " export command."
+        )
+    return notes

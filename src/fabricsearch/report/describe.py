@@ -1,6 +1,7 @@
 """Describe a wiring in plain words."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.report import text
@@ -57,7 +58,8 @@ def _contents(anatomy: Anatomy, group: Integers) -> str:
 
 def _tier(anatomy: Anatomy, tier: Tier) -> str:
     arcs = anatomy.arcs.where(np.isin(anatomy.arcs.source, tier.nodes))
-    phrases, down_gbps, up_gbps, meshes = [], 0, 0, ""
+    phrases, meshes = [], ""
+    down_gbps, up_gbps = np.zeros((2, len(tier.nodes)))
     for index in np.unique(anatomy.tier[arcs.target]).tolist():
         other = anatomy.tiers[index]
         toward = arcs.where(anatomy.tier[arcs.target] == index)
@@ -67,7 +69,7 @@ def _tier(anatomy: Anatomy, tier: Tier) -> str:
         meshes += _meshes(anatomy, tier, numbers) if other is tier else ""
         pattern = f" ({_pattern(anatomy, toward)})" if index == 0 else ""
         phrases.append(f"{_ports(toward, tier.nodes)} to {neighbours}{pattern}")
-        gbps = int((toward.gbps * toward.links).sum())
+        gbps = np.bincount(toward.source, toward.gbps * toward.links, len(anatomy.tier))[tier.nodes]
         if other.level < tier.level:
             down_gbps += gbps
         elif other.level > tier.level:
@@ -88,12 +90,16 @@ def _meshes(anatomy: Anatomy, tier: Tier, peers: Integers) -> str:
     return f" The links among them form {text.count(len(sizes), shape)} of {_span(sizes)}."
 
 
-def _taper(down_gbps: int, up_gbps: int) -> str:
-    if not up_gbps or not down_gbps:
+def _taper(down_gbps: NDArray[np.float64], up_gbps: NDArray[np.float64]) -> str:
+    """Switch by switch, since spare uplinks on one carry none of another's traffic."""
+    if not up_gbps.any() or not down_gbps.any():
         return ""
-    if down_gbps <= up_gbps:
-        return " They are not oversubscribed."
-    return f" They are oversubscribed {down_gbps / up_gbps:,.3g}:1."
+    linked = up_gbps > 0
+    ratios, unlinked = down_gbps[linked] / up_gbps[linked], int((~linked).sum())
+    most = f"{ratios.max():,.3g}"
+    taper = f"oversubscribed {'' if f'{ratios.min():,.3g}' == most else 'by up to '}{most}:1"
+    subject = f"Links upward are missing on {unlinked:,}. The rest are" if unlinked else "They are"
+    return f" {subject} {taper if ratios.max() > 1 else 'not oversubscribed'}."
 
 
 def _pattern(anatomy: Anatomy, to_gpus: Arcs) -> str:

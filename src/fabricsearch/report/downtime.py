@@ -1,13 +1,16 @@
 """The training time that a wiring loses to failures of links, optics and switches."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.needs import Needs
 from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.survival import survives_dead_port, survives_dead_switch
 
 COPPER_REACH_M = 7
 """A cable that reaches further has a transceiver at each end."""
@@ -38,7 +41,7 @@ class _Links(NamedTuple):
 
 def downtime(result: Result, campaign: Campaign) -> Downtime:
     """A failure harms one job. One that would slow it for too long is mended by a restart."""
-    rates, cluster, links = campaign.failures, campaign.cluster, _links(result, campaign)
+    rates, links, cut_off = campaign.failures, _links(result, campaign), result.gpus_cut_off or 0
 
     def failing(count: int, copper: int) -> float:
         return count * rates.link_per_year + 2 * max(0, count - copper) * rates.optic_per_year
@@ -47,30 +50,44 @@ def downtime(result: Result, campaign: Campaign) -> Downtime:
     gpu_links = failing(links.to_gpus, links.copper)
     trunks = failing(links.in_all, links.copper) - gpu_links
     switches = (result.switches or 0) * rates.switch_per_year
-    relays = cluster.nic_failover == "server" and cluster.gpus_per_server > 1
-    fatal_share = 0 if relays else links.only / max(1, links.to_gpus) if rates.port_failover else 1
-    fatal_links = gpu_links * fatal_share
-    fatal_switches = switches if result.gpus_cut_off or fatal_share == 1 else 0
+    fatal_links = gpu_links * _fatal_gpu_links(links, cut_off, campaign) / max(1, links.to_gpus)
+    # With fewer links than switches, no link between them has a way around it.
+    is_tree = links.in_all - links.to_gpus < (result.switches or 0)
+    fatal_trunks = trunks if cut_off and is_tree else 0
+    fatal_switches = 0 if survives_dead_switch(cut_off, campaign) else switches
     worst = (result.failure_slowdown or 1) - 1
     # Where a switch can cut GPUs off, the saved slowdown is not that of a leaf.
-    one_link = max(GPU_LINK_HARM * worst, HPN_LINK_SLOWDOWN if result.gpus_cut_off else 0)
+    one_link = max(GPU_LINK_HARM * worst, HPN_LINK_SLOWDOWN if cut_off else 0)
     slowing = [
         (gpu_links - fatal_links, one_link),
-        (trunks, TRUNK_HARM * worst),
+        (trunks - fatal_trunks, TRUNK_HARM * worst),
         (switches - fatal_switches, worst),
     ]
-    stops = fatal_links + fatal_switches
+    stops = fatal_links + fatal_trunks + fatal_switches
     minutes = stops * rates.restart_minutes + sum(
         count * min(rates.restart_minutes, rates.repair_minutes * max(0, slower) / (1 + slower))
         for count, slower in slowing
     )
-    lost = minutes / _MINUTES_A_YEAR * _job_share(campaign)
-    return Downtime(stops, sum(count for count, _ in slowing), lost)
+    in_use = _mean_share(campaign, lambda workload: workload.gpus)
+    one_job = _mean_share(campaign, lambda workload: workload.gpus / workload.copies)
+    slowdowns = sum(count for count, _ in slowing)
+    return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * one_job)
 
 
-def _job_share(campaign: Campaign) -> float:
-    """The share of the cluster that one job has."""
-    gpus = sum(each.weight * each.gpus / each.copies for each in campaign.workloads)
+def _fatal_gpu_links(links: _Links, gpus_cut_off: int, campaign: Campaign) -> int:
+    """If a switch cuts off GPUs that have other ports, those ports cannot stand in for its own."""
+    if survives_dead_port(0, campaign):
+        return 0
+    if not survives_dead_port(1, campaign):
+        return links.to_gpus
+    if gpus_cut_off > links.only * campaign.cluster.gpus_per_server:
+        return min(campaign.cluster.gpus, links.to_gpus)
+    return links.only
+
+
+def _mean_share(campaign: Campaign, gpus_of: Callable[[Workload], float]) -> float:
+    """As a share of the cluster, over the workloads."""
+    gpus = sum(each.weight * gpus_of(each) for each in campaign.workloads)
     return gpus / sum(each.weight for each in campaign.workloads) / campaign.cluster.gpus
 
 

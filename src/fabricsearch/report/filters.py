@@ -1,13 +1,43 @@
-"""Keep the members of a front that a buyer could accept."""
+"""Keep the wirings that a buyer could accept."""
+
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from decimal import Decimal
 
 import msgspec
 
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.report import text
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.records import Front
 
+_FIGURE = re.compile(
+    r"[$€£¥]?(-?(?:[1-9]\d{0,2}(?:,\d{3})+|\d*)(?:\.\d*)?(?:e[+-]?\d+)?) ?(ms|[kmb]?)[ws]?",
+    re.ASCII,
+)
+_MULTIPLES = {"": "1", "k": "1e3", "m": "1e6", "b": "1e9", "ms": "1e-3"}
+
+
+class Figure(float):
+    """A number as somebody typed it. Its `digits` tell `60M` from `60.00M`."""
+
+    digits = ""
+
+
+def figure(typed: str) -> Figure:
+    """A number such as `60M`, `$60,000,000`, `6e7` or `900 kW`. filters.js reads the same."""
+    with suppress(ArithmeticError):
+        if match := _FIGURE.fullmatch(typed.strip().lower()):
+            digits = match[1].replace(",", "")
+            number = Figure(Decimal(digits) * Decimal(_MULTIPLES[match[2]]))
+            number.digits = digits
+            return number
+    raise InputError(f"{typed[:100]!r} is not a number such as 0.9, 60M or 60,000,000.")
+
 
 class Filters(msgspec.Struct, frozen=True):
-    """Inclusive bounds. None is no bound."""
+    """Inclusive bounds. None is no bound. A `Figure` also admits what is shown as that figure."""
 
     max_cost: float | None = None
     max_step_time_s: float | None = None
@@ -16,10 +46,10 @@ class Filters(msgspec.Struct, frozen=True):
 
     def admits(self, point: Point) -> bool:
         return (
-            (self.max_cost is None or point.cost <= self.max_cost)
-            and (self.max_step_time_s is None or point.step_time_s <= self.max_step_time_s)
-            and (self.min_resilience is None or point.resilience >= self.min_resilience)
-            and (self.max_watts is None or point.watts <= self.max_watts)
+            _keeps(self.max_cost, point.cost, text.money)
+            and _keeps(self.max_step_time_s, point.step_time_s, text.seconds)
+            and _keeps(self.min_resilience, point.resilience, text.resilience, sign=-1)
+            and _keeps(self.max_watts, point.watts, text.power)
         )
 
     def apply(self, front: Front) -> Front:
@@ -30,3 +60,16 @@ class Filters(msgspec.Struct, frozen=True):
 
 
 UNFILTERED = Filters()
+
+
+def _keeps(
+    bound: float | None, value: float | None, show: Callable[[float], str], sign: int = 1
+) -> bool:
+    if bound is None or value is None:
+        return bound is None
+    if sign * value <= sign * bound:
+        return True
+    if not isinstance(bound, Figure):
+        return False
+    shown = figure(show(value))
+    return shown == bound and shown.digits == bound.digits

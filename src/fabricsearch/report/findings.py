@@ -18,6 +18,7 @@ from fabricsearch.simulate.explanation import (
     Stress,
 )
 from fabricsearch.simulate.scores import over_workloads
+from fabricsearch.simulate.survival import fails_over
 
 FAILURES_SHOWN = 3
 STEP_PARTS = (
@@ -41,8 +42,7 @@ _PHASES: dict[PhaseName, str] = {
 _ROUTING = {"ecmp": "ECMP", "spray": "spraying"}
 _NIC_FAILOVER = {
     "port": (
-        "Some expert traffic leaves its server through the NIC of another GPU of its group, as "
-        "with NCCL's PXN.",
+        "Some traffic leaves its server through the NIC of another GPU, as with NCCL's PXN.",
         "A GPU with a second port must move its traffic there, which NCCL does only for ports "
         "merged into one NIC, with NCCL_IB_RESILIENCY_PORT_FAILOVER=1. A GPU with no other port "
         "is lost, and its server with it.",
@@ -121,19 +121,27 @@ def failure_section(explanation: Explanation, names: list[str], campaign: Campai
         max((failure.slowdown or 0 for failure in workload.worst_failures), default=0)
         for workload in explanation.workloads.values()
     ]
-    total = None
+    failures = (each for w in explanation.workloads.values() for each in w.worst_failures)
+    total, cut_off = None, max((failure.gpus_cut_off for failure in failures), default=0)
     sentences = ["By the screen, which fails every switch in turn. Like cases are shown once."]
-    if any(worst):
-        mean = over_workloads(campaign, (slowdown or 1 for slowdown in worst))
+    if any(worst) or cut_off:
+        mean = over_workloads(campaign, (each or 1 for each in worst)) if any(worst) else None
+        is_mean = len(worst) > 1 and any(worst)
         total = [
             "Worst switch down, by the screen",
-            "weighted mean" * (len(worst) > 1),
-            text.harm(mean, 0),
+            "weighted mean" * is_mean,
+            text.harm(mean, cut_off),
         ]
         sentences.append(
             "The last row is the wiring's one figure"
-            + ": the mean of each workload's worst, weighted as step time is" * (len(worst) > 1)
+            + ": its slowdown is the mean of each workload's worst, weighted as step time is"
+            * is_mean
             + ". Fine scores simulate the same failures in more detail, so theirs can differ."
+        )
+    if not fails_over(campaign):
+        sentences.append(
+            "These slowdowns need a library that fails over. With port_failover: false, any of "
+            "these failures is taken to stop the job."
         )
     table = Table(["Switch down", "Workload", "Effect"], list(rows.values()), (0, 1), total)
     return Section("Worst failures", sentences, table)
@@ -175,7 +183,8 @@ def stress_section(stress: Stress) -> Section:
     if stress.scattered_s:
         case = text.count(len(stress.scattered_s), "scattered placement")
         rows.append(_stress_row(case, stress.scattered_s, packed_s))
-    rows += [_links_down_row(down, packed_s) for down in stress.links_down]
+    rows += [_links_down_row("links", down, packed_s) for down in stress.links_down]
+    rows += [_links_down_row("links between switches", d, packed_s) for d in stress.trunks_down]
     switched_s = stress.other_routing_step_time_s
     return Section(
         "Under stress",
@@ -189,11 +198,11 @@ def stress_section(stress: Stress) -> Section:
     )
 
 
-def _links_down_row(down: LinksDown, packed_s: float) -> list[str]:
+def _links_down_row(links: str, down: LinksDown, packed_s: float) -> list[str]:
     times_s = [time_s for time_s in down.step_times_s if time_s is not None]
-    case = f"{down.share:.0%} of links down, {text.count(len(down.step_times_s), 'draw')}"
+    case = f"{down.share:.0%} of {links} down, {text.count(len(down.step_times_s), 'draw')}"
     if cut := len(down.step_times_s) - len(times_s):
-        return [case, text.MISSING, text.MISSING, f"GPUs cut off in {cut}"]
+        return [case, text.MISSING, text.MISSING, f"the job stops in {cut}"]
     return _stress_row(case, times_s, packed_s)
 
 

@@ -67,30 +67,34 @@ def screen(trial: Trial) -> Screens:
     return screens
 
 
-def firmness_section(overview: Overview, tried: list[Trial], screens: list[Screens]) -> Section:
-    """For each case, what the pick loses and what would replace it."""
+def firmness_section(
+    overview: Overview, filters: Filters, tried: list[Trial], screens: list[Screens]
+) -> Section:
+    """For each case, what the pick loses and what would replace it within the filters."""
     if not tried:
         return Section(TITLE, ["There is no recommendation."])
     saved, before = tried[0].results, screens[0]
     if isinstance(before[0], str):
         why = "is too slow to screen" if before[0] == UNTRIED else "cannot be built by this version"
         return Section(TITLE, [f"That is not known: the pick {why}."])
-    rows, keys, changes = [], [], []
+    rows, keys, changes, failures = [], [], [], []
     for trial, after in zip(tried[1:], screens[1:], strict=True):
         moved = [
             _moved(result, old, new)
             for result, old, new in zip(saved, before, after, strict=True)
             if isinstance(old, Result) and isinstance(new, Result)
         ]
+        case, best = trial.case[0].lower() + trial.case[1:], None
         if after[0] == UNTRIED or not moved:
-            row, best = [str(after[0]), "", "", "", ""], None
+            row = [str(after[0]), "", "", "", ""]
         else:
-            ranking = Ranking(trial.varied, overview.points(moved), overview.ranking.scale)
-            best = ranking.best_first(ranking.front)[0]
-            row = _row(ranking, saved[0], best)
+            ranking, weighed = _ranking_then(overview, trial, moved), {r.key for r in moved}
+            best = next((p for p in ranking.passing(filters) if p.key in weighed), None)
+            row = _row(ranking, filters, saved[0], best)
         rows.append([trial.case, *row])
         keys.append(best.key if best and best.key != saved[0].key else "")
-        changes += [trial.case[0].lower() + trial.case[1:]] if keys[-1] else []
+        changes += [case] if keys[-1] else []
+        failures += [case] if best is None and after[0] != UNTRIED else []
     last = "Resilience then" if overview.ranking.gpu_price is None else "Pick's extra training cost"
     columns = ["If", "Pick's step", "Best then", "Its cost", "Its step", last]
     slow = sum(UNTRIED in each for each in zip(*screens, strict=True))
@@ -100,6 +104,7 @@ def firmness_section(overview: Overview, tried: list[Trial], screens: list[Scree
             f"Another wiring would be better if {', or if '.join(changes)}."
             if changes
             else "No other wiring was better in any of these cases.",
+            *[f"None of them would do if {', or if '.join(failures)}."] * bool(failures),
             f"The pick and {text.count(len(saved) - 1, 'other')} were screened again, and their "
             "saved scores moved in proportion. A search for that case may find better."
             + f" Left out of some case as too slow to screen: {slow}."
@@ -109,12 +114,28 @@ def firmness_section(overview: Overview, tried: list[Trial], screens: list[Scree
     )
 
 
-def _row(ranking: Ranking, saved: Result, best: Point) -> list[str]:
-    pick = next((point for point in ranking.front if point.key == saved.key), None)
+def _ranking_then(overview: Overview, trial: Trial, moved: list[Result]) -> Ranking:
+    """The knee depends on all the wirings, so those that were not tried move as the first did."""
+    tried = {result.key: result for result in trial.results}
+    [was], [now] = points([tried[moved[0].key]]), points(moved[:1])
+    ratio = now.step_time_s / was.step_time_s
+    others = [
+        replace(point.result, step_time_s=point.step_time_s * ratio)
+        for point in overview.ranking.wirings
+        if point.key not in tried
+    ]
+    return Ranking(trial.varied, overview.points([*moved, *others]))
+
+
+def _row(ranking: Ranking, filters: Filters, saved: Result, best: Point | None) -> list[str]:
+    pick = next((point for point in ranking.wirings if point.key == saved.key), None)
     price, step, last = ranking.gpu_price, UNUSABLE, ""
     if pick:
         change = text.change(pick.step_time_s, saved.step_time_s or 0)
         step = f"{text.seconds(pick.step_time_s)} ({change})"
+        step += "" if filters.admits(pick) else ", fails a filter"
+    if best is None:
+        return [step, "none passes the filters", "", "", ""]
     if pick is best:
         return [step, "the pick", "", "", ""]
     if price is None:
@@ -151,10 +172,10 @@ def _moved(saved: Result, before: Result, after: Result) -> Result:
 def _wirings(overview: Overview, filters: Filters) -> list[Point]:
     """The pick, its neighbours, the finalists, and the best of each usable family."""
     ranking = overview.ranking
-    ranked = ranking.best_first(usable(list(filter(filters.admits, ranking.front))))
+    ranked = ranking.passing(filters)
     finalists = {finalist.result.key for finalist in shortlist(ranking, filters)}
     families: dict[str, Point] = {}
-    for point in ranked:
+    for point in usable(ranked):
         families.setdefault(family_of(point.result.design), point)
     wanted = [point for _, point in pick_rows(overview, filters)]
     others = finalists | {point.key for point in families.values()}
@@ -182,7 +203,7 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
     yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)
     if cluster.nic_failover == "port":
         yield "A GPU can relay around a dead NIC", with_cluster(nic_failover="server")
-        if cluster.gpu_price is not None and campaign.failures.port_failover:
+        if campaign.failures.port_failover:
             failures = campaign.failures.model_copy(update={"port_failover": False})
             yield (
                 "A dead port always stops the job",

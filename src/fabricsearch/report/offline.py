@@ -15,6 +15,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import design_as_saved
 from fabricsearch.report.document import Section
+from fabricsearch.report.filters import UNFILTERED
 from fabricsearch.report.firmness import UNTRIED, Screens, Trial, firmness_section, screen, trials
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows
@@ -49,7 +50,7 @@ def write_report(overview: Overview, path: Path, workers: int = 1, spread: Sprea
         [partial(_design_html, job) for job in jobs.values()],
     )
     done = list(spread(call, chain(*work)))
-    firmness = firmness_section(overview, tried, done[: len(tried)])
+    firmness = firmness_section(overview, UNFILTERED, tried, done[: len(tried)])
     designs = dict(zip(jobs, done[len(tried) :], strict=True))
     path.write_text(report_html(overview, designs, firmness), encoding="utf-8")
     return firmness

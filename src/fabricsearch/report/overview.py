@@ -10,8 +10,8 @@ from fabricsearch.report.document import Section, Table
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.progress import awaits_rechecks
 from fabricsearch.report.records import Front, Proposal, Status
-from fabricsearch.report.rivals import Contest, rivals_section, textbook_section
-from fabricsearch.simulate.result import Result
+from fabricsearch.report.rivals import Contest, elsewhere_section, rivals_section, textbook_section
+from fabricsearch.simulate.result import Result, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
@@ -34,16 +34,20 @@ class Overview:
     other_marked: Sequence[Result] = ()
     """The same for the other stage."""
     screen_front: Sequence[Result] = ()
-    """Its members, if the front awaits re-checks."""
+    """Its members, if `needs_screen_front`."""
     proposals: Sequence[Proposal] = ()
     """Newest first."""
+    rechecked: Sequence[Result] = ()
+    """Every fine result, if `weighs_all`. One that is off the front may still be the best buy."""
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""
-        scored_at = {proposal.key: proposal.scored_at for proposal in reversed(self.proposals)}
-        own = [result for result in self.marked if result.source == "user"]
-        own.sort(key=lambda result: (-scored_at.get(result.key, 0), -result.position))
-        return own[:OWN_WIRINGS_SHOWN]
+        return [result for result in self._latest if result.stage == self.front.stage]
+
+    def own_elsewhere(self) -> list[Point]:
+        """Those of the latest that have only the other stage's scores."""
+        elsewhere = (result for result in self._latest if result.stage != self.front.stage)
+        return [point for result in elsewhere for point in self.points([result])]
 
     def points(self, results: Iterable[Result]) -> list[Point]:
         """The scored results, cheapest first, under the names that users gave them."""
@@ -53,25 +57,37 @@ class Overview:
         """A finished search has re-checked all that could matter, but not users' later wirings."""
         here = {result.key for result in (*self.front.members, *self.marked)}
         own = (result for result in self.other_marked if result.source == "user")
-        others = {result.key: result for result in (*self.screen_front, *own)}
+        unfinished = awaits_rechecks(self.status, self.front.stage)
+        screened = self.screen_front if unfinished else ()
+        others = {result.key: result for result in (*screened, *own)}
         return Contest(
             front=self.points(self.front.members),
-            unfinished=awaits_rechecks(self.status, self.front.stage),
+            unfinished=unfinished,
             elsewhere=self.points(result for key, result in others.items() if key not in here),
             counterparts={p.key: p for p in points([*self.screen_front, *self.other_marked])},
         )
 
     @cached_property
     def ranking(self) -> "Ranking":
-        """What judges the front's members."""
+        """What judges the front's members, and every other wiring that is at hand."""
         from fabricsearch.report.ranking import Ranking  # It loads numpy.
 
-        return Ranking(self.campaign, self.points(self.front.members))
+        results = {r.key: r for r in (*self.rechecked, *self.front.members, *self.marked)}
+        return Ranking(self.campaign, self.points(results.values()))
 
     def at_gpu_price(self, price: float) -> "Overview":
         """As if the campaign had stated that price."""
         cluster = self.campaign.cluster.model_copy(update={"gpu_price": price})
         return replace(self, campaign=self.campaign.model_copy(update={"cluster": cluster}))
+
+    @cached_property
+    def _latest(self) -> list[Result]:
+        scored_at = {proposal.key: proposal.scored_at for proposal in reversed(self.proposals)}
+        here = {r.key: r for r in (*self.rechecked, *self.front.members, *self.marked)}
+        keys = {r.key: r for r in (*self.other_marked, *self.marked) if r.source == "user"}
+        own = [here.get(key, result) for key, result in keys.items()]
+        own.sort(key=lambda result: (-scored_at.get(result.key, 0), -result.position))
+        return own[:OWN_WIRINGS_SHOWN]
 
     @cached_property
     def _names(self) -> dict[str, str]:
@@ -82,11 +98,23 @@ class Overview:
         return {key: ", ".join(given[:NAMES_SHOWN]) for key, given in names.items()}
 
 
+def weighs_all(status: Status, stage: Stage) -> bool:
+    """Whether an overview has every result of its stage. Screens are too many to read."""
+    return stage == "fine" and not status.active and not status.archived
+
+
+def needs_screen_front(status: Status, stage: Stage, proposals: Sequence[Proposal]) -> bool:
+    """Whether an overview may have to judge a wiring by screen scores."""
+    return awaits_rechecks(status, stage) or (stage == "fine" and bool(proposals))
+
+
 def benchmark_sections(overview: Overview) -> list[Section]:
     """How the users' own wirings and the textbook designs fare against the front."""
     contest = overview.contest()
     own = (point for result in overview.own_wirings() for point in overview.points([result]))
     sections = [rivals_section(point, contest) for point in own]
+    screen_front = overview.points(overview.screen_front)
+    sections += [elsewhere_section(point, screen_front) for point in overview.own_elsewhere()]
     if textbook := overview.points(result for result in overview.marked if result.known_as):
         sections.append(textbook_section(textbook, contest))
     return sections

@@ -7,12 +7,14 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec import Struct
 
 from fabricsearch.report import findings, progress, text
+from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
-from fabricsearch.report.pick import contenders, pick_section
+from fabricsearch.report.pick import cautions, pick_section, risk
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
-from fabricsearch.report.ranking import Ranking
+from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import family_bests
 from fabricsearch.report.shortlist import ALIKE_COST, shortlist, tie_note, value_column
+from fabricsearch.search.match import MATCH
 
 STATIC = Path(__file__).with_name("static")
 ASSETS = [
@@ -33,12 +35,16 @@ class Mark(Struct, frozen=True):
     cost: float
     step_time_s: float
     resilience: float
-    watts: float
+    watts: float | None
     failure: float
     """Sorts by the worst failure: the slowdown, or a higher figure if GPUs are cut off."""
     error: float
     """The standard error of its step time, as a share."""
+    useful_step_s: float
+    fragility: float
+    """These two and the cost are its `Counts`."""
     training_cost: float | None
+    risk: str
     cells: list[str]
     on_front: bool
     own: bool
@@ -55,12 +61,16 @@ class FrontPage(Struct, frozen=True):
     stage: str
     resolution: float
     alike_cost: float
-    trust: str
+    alike_resilience: float
+    usable_slowdown: float
+    cautions: list[str]
     running: bool
     done: bool
+    archived: bool
+    budget: int
     columns: list[str]
     marks: list[Mark]
-    """Best first, so that a filter's pick is the first member that it admits."""
+    """Best first, so that a filter's pick is the first that it admits."""
     parts: dict[str, str]
 
 
@@ -76,26 +86,30 @@ def templates() -> Environment:
         finalize=lambda value: text.printable(value) if type(value) is str else value,
     )
     environment.globals.update(text=text, findings=findings, progress=progress)
+    environment.globals.update(outdated_notes=outdated_notes)
     return environment
 
 
 def front_page(overview: Overview) -> FrontPage:
     """What a campaign's page shows, apart from single designs."""
     ranking = overview.ranking
-    front = {point.key: point for point in ranking.front}
+    by_key = {point.key: point for point in ranking.wirings}
+    front = {member.key for member in overview.front.members}
     finalists = shortlist(ranking)
     roles = {finalist.result.key: finalist.roles for finalist in finalists}
     marked = overview.points(overview.marked)
     labelled = {point.key for point in family_bests(marked) + points(overview.own_wirings())}
+    shown = front | labelled | {point.key for point in (*ranking.contenders(), *marked)}
     marks = [
-        _mark(point, ranking, key in front, key in labelled, roles.get(key, []))
-        for key, point in {p.key: p for p in (*contenders(overview), *marked)}.items()
+        _mark(point, ranking, point.key in front, point.key in labelled, roles.get(point.key, []))
+        for point in ranking.order
+        if point.key in shown or point.key in roles
     ]
     value_title, values = value_column(ranking, finalists)
     cards = [
-        (point, f.roles, tie_note(point, [front[tie] for tie in f.ties]), value)
+        (point, f.roles, tie_note(point, [by_key[tie] for tie in f.ties]), value)
         for f, value in zip(finalists, values, strict=True)
-        for point in [front[f.result.key]]
+        for point in [by_key[f.result.key]]
     ]
     parts = {
         "heading": render("heading.html", overview=overview),
@@ -117,9 +131,13 @@ def front_page(overview: Overview) -> FrontPage:
         stage,
         RESOLUTION[stage],
         ALIKE_COST,
-        progress.trust_sentence(status),
+        MATCH.resilience,
+        USABLE_SLOWDOWN,
+        cautions(overview),
         status.active,
         status.state == "done",
+        status.archived,
+        status.budget,
         COLUMNS,
         marks,
         parts,
@@ -137,6 +155,9 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         watts=point.watts,
         failure=(0 if point.survives else 1e9) + 1e3 * cut_off + (result.failure_slowdown or 0),
         error=point.error,
+        useful_step_s=ranking.useful_step_s(point),
+        fragility=ranking.counts(point).fragility,
+        risk=risk(ranking, point),
         training_cost=None if price is None else ranking.training_cost(point, price),
         cells=point.cells(),
         on_front=on_front,

@@ -6,9 +6,12 @@ from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import COLUMNS, Point
 from fabricsearch.report.progress import trust_sentence
+from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
+from fabricsearch.report.rivals import beating
 from fabricsearch.report.shortlist import ALIKE_COST, BEST_VALUE, price_range, shortlist
 
 
@@ -19,29 +22,39 @@ class Row(NamedTuple):
     point: Point
 
 
-def contenders(overview: Overview) -> list[Point]:
-    """The front and the textbook designs, best first."""
-    textbook = overview.points(result for result in overview.marked if result.known_as)
-    wirings = {point.key: point for point in textbook + overview.ranking.front}
-    return overview.ranking.best_first(wirings.values())
-
-
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
     """The pick and those to hold it against, or none. pick.js chooses the same for a page."""
-    passing = list(filter(filters.admits, contenders(overview)))
-    members = {point.key for point in overview.ranking.front}
-    if not (front := [point for point in passing if point.key in members]):
+    ranking = overview.ranking
+    if not (passing := ranking.passing(filters)):
         return []
-    pick, family = front[0], front[0].result.known_as
+    pick, family, offers = passing[0], passing[0].result.known_as, ranking.worthwhile(passing)
+    dearer = (p for p in offers if p.cost > pick.cost * (1 + ALIKE_COST))
     choices = {
-        "Recommended": front,
-        "To spend less": [p for p in front if p.cost < pick.cost * (1 - ALIKE_COST)],
-        "To spend more": [p for p in front if p.cost > pick.cost * (1 + ALIKE_COST)],
+        "Recommended": passing,
+        "To spend less": [p for p in offers if p.cost < pick.cost * (1 - ALIKE_COST)],
+        "To spend more": [p for p in dearer if ranking.buys_more(p, pick)],
         f"Best {'other ' * bool(family)}textbook design": [
             p for p in passing if p.result.known_as not in (None, family)
         ],
     }
     return [Row(why, best[0]) for why, best in choices.items() if best]
+
+
+def cautions(overview: Overview) -> list[str]:
+    """Why not to order any pick yet."""
+    return outdated_notes(overview.front.simulator) or [trust_sentence(overview.status)]
+
+
+def risk(ranking: Ranking, point: Point) -> str:
+    """What would stop a job on a wiring, and how often. Empty if a job survives any switch."""
+    if ranking.job_survives(point):
+        return ""
+    stops, cut_off = downtime(point.result, ranking.campaign).stops, point.result.gpus_cut_off
+    cause = "With port_failover: false no dead port is survived"
+    if not point.survives:
+        cause = f"One switch can cut off {text.count(cut_off, 'GPU') if cut_off else 'GPUs'}"
+    often = f"{stops:,.{(stops < 10) + (stops < 0.1)}f}"
+    return f"{cause}, and failures of the fabric would stop a job about {often} times a year."
 
 
 def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
@@ -65,8 +78,10 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         [
             *_reasons(overview, filters, pick),
             *(_gain(overview, pick, row) for row in rows if "textbook" in row.why),
-            *_risks(overview, pick),
-            trust_sentence(overview.status),
+            *_slowness(ranking, filters, pick),
+            *_risks(ranking, filters, pick),
+            *_unweighed(overview, filters),
+            *cautions(overview),
         ],
         Table(columns, cells, words=(0, 1, 2), keys=[point.key for _, point in rows]),
     )
@@ -75,14 +90,16 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
 def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
     if (price := overview.ranking.gpu_price) is not None:
         whole = text.money(overview.campaign.cluster.gpus * price + pick.cost)
+        among = "" if overview.rechecked else " of the front, the textbook designs and your own"
         return [
-            f"It has the least training cost: the price of the whole cluster ({whole}, at "
-            f"{text.money(price)} a GPU) times the step time, with what failures lose."
+            f"It has the least training cost{among}: the price of the whole cluster ({whole}, at "
+            f"{text.money(price)} a GPU) times the step time, with what failures lose.",
+            *_off_the_front(overview, filters, pick),
         ]
     ranking, finalists = overview.ranking, shortlist(overview.ranking, filters)
     [prices] = (finalist.gpu_prices for finalist in finalists if finalist.result.key == pick.key)
     [value] = overview.points(f.result for f in finalists if BEST_VALUE in f.roles)
-    verdict = "Another finalist trains for less at every GPU price."
+    verdict = "At every GPU price some other finalist trains for less."
     if prices:
         verdict = (
             f"Of the finalists it trains for the least at these GPU prices: {price_range(prices)}."
@@ -91,9 +108,36 @@ def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
     if saving := ranking.training_cost(pick, guess) - ranking.training_cost(value, guess):
         share = text.percent(saving / ranking.training_cost(pick, guess))
         advice += f" If one costs {text.money(guess)}, {value.name} trains for {share} less."
+    why = "It is the knee, the best balance of cost, step time and resilience."
+    if pick not in ranking.serious(ranking.wirings):
+        why = "The filters leave no wiring near the knee, so this is the likely best value."
+    return [f"{why} {verdict}", advice, *_off_the_front(overview, filters, pick)]
+
+
+def _off_the_front(overview: Overview, filters: Filters, pick: Point) -> list[str]:
+    if not (better := beating(pick, overview.ranking.passing(filters))):
+        return []
+    return [f"{better[0].name} beats it on the front's scores, but loses more time to failures."]
+
+
+def _slowness(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
+    fastest = min(ranking.passing(filters), key=lambda point: (point.step_time_s, point.cost))
+    if (ratio := pick.step_time_s / fastest.step_time_s) <= USABLE_SLOWDOWN:
+        return []
+    return [f"Its step is {text.percent(ratio - 1)} longer than that of {fastest.name}."]
+
+
+def _unweighed(overview: Overview, filters: Filters) -> list[str]:
+    """A proposal that has only been screened is no candidate, but may be the best buy."""
+    screened = [point for point in overview.own_elsewhere() if point.result.stage == "screen"]
+    if not screened:
+        return []
+    wirings = overview.points(point.result for point in (*overview.ranking.wirings, *screened))
+    if (best := Ranking(overview.campaign, wirings).passing(filters)[0]) not in screened:
+        return []
     return [
-        f"It is the knee, the best balance of cost, step time and resilience. {verdict}",
-        advice,
+        f"{best.name} has only screen scores. If they hold it is the better buy, so score it with"
+        " --stage fine before you order."
     ]
 
 
@@ -116,13 +160,10 @@ def _more_or_less(amount: float) -> str:
     return f"{text.money(abs(amount))} {'less' if amount < 0 else 'more'}"
 
 
-def _risks(overview: Overview, pick: Point) -> list[str]:
-    if pick.survives:
+def _risks(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
+    """The filter is advised only if it leaves a pick, on which a job stops less often."""
+    if not (sentence := risk(ranking, pick)):
         return []
-    cut_off = text.count(pick.result.gpus_cut_off or 0, "GPU")
-    stops = downtime(pick.result, overview.campaign).stops
-    return [
-        f"One switch can cut off {cut_off}, and failures of the fabric would stop a job about "
-        f"{stops:,.{int(stops < 10)}f} times a year. To rule that out, filter for a "
-        "resilience of at least 0."
-    ]
+    if any(map(ranking.job_survives, ranking.passing(filters))):
+        sentence += " To survive any switch, filter for a resilience of at least 0."
+    return [sentence]

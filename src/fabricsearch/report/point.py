@@ -24,7 +24,7 @@ class Point(Struct, frozen=True):
     cost: float
     step_time_s: float
     resilience: float
-    watts: float
+    watts: float | None
     given_name: str | None = None
     """What users call it."""
 
@@ -64,7 +64,7 @@ class Point(Struct, frozen=True):
     @property
     def survives(self) -> bool:
         """Whether every GPU stays connected, whichever switch fails."""
-        return not self.result.gpus_cut_off
+        return not self.result.gpus_cut_off and self.resilience >= 0
 
     def cells(self) -> list[str]:
         """Its row under `COLUMNS`."""
@@ -73,7 +73,7 @@ class Point(Struct, frozen=True):
             family_of(self.result.design),
             text.money(self.cost),
             text.seconds(self.step_time_s),
-            f"{self.resilience:.3f}",
+            text.resilience(self.resilience),
             text.harm(self.result.failure_slowdown, self.result.gpus_cut_off or 0),
             text.power(self.watts),
         ]
@@ -81,7 +81,9 @@ class Point(Struct, frozen=True):
     def difference(self, base: "Point") -> list[str]:
         """A row under `COLUMNS` that says how it differs from another."""
         step = "tie" if self.as_fast_as(base) else text.change(self.step_time_s, base.step_time_s)
-        cost, power = text.change(self.cost, base.cost), text.change(self.watts, base.watts)
+        cost, power = text.change(self.cost, base.cost), text.MISSING
+        if self.watts is not None and base.watts is not None:
+            power = text.change(self.watts, base.watts)
         return [
             "Difference",
             "",
@@ -100,6 +102,12 @@ class Point(Struct, frozen=True):
         """Whether the simulator cannot tell their step times apart."""
         return math.isclose(self.step_time_s, other.step_time_s, rel_tol=self.noise(other))
 
+    def matches(self, other: "Point") -> bool:
+        """Whether it is as fast and as resilient as another, within the simulator's error."""
+        slack = self.noise(other) * abs(other.resilience) if other.survives else 0
+        fast_enough = self.step_time_s <= other.step_time_s or self.as_fast_as(other)
+        return fast_enough and self.resilience >= other.resilience - slack
+
     def ties_with(self, other: "Point") -> bool:
         """Whether it can tell neither step time nor resilience apart. Cost has no error."""
         return self.as_fast_as(other) and math.isclose(
@@ -110,7 +118,7 @@ class Point(Struct, frozen=True):
 def points(results: Iterable[Result], names: Mapping[str, str] = {}) -> list[Point]:
     """The scored results, cheapest first. `names` are users' own, by key."""
     scored = [
-        Point(r, r.cost, r.step_time_s, r.resilience, r.watts or 0, names.get(r.key))
+        Point(r, r.cost, r.step_time_s, r.resilience, r.watts, names.get(r.key))
         for r in results
         if r.cost is not None and r.step_time_s is not None and r.resilience is not None
     ]

@@ -1,18 +1,26 @@
 """Put wirings in the order in which a buyer should want them.
 
-There is one order for a whole front, and a filter takes the first that passes. So a filter that
-the pick passes never changes it, and a page can pick again without knowing these rules.
+There is one order for all of a campaign's wirings, and a filter takes the first that passes. So a
+filter that the pick passes never changes it, and a page can pick again without knowing these rules.
+No wiring comes before one that is better on every count.
 """
 
 import math
 from collections.abc import Iterable
+from functools import cached_property
+from itertools import compress
 from operator import mul
+from typing import NamedTuple
+
+import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.downtime import downtime
+from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import Point
-from fabricsearch.search.front import points_of
-from fabricsearch.search.match import Tolerance, matched
+from fabricsearch.search.front import Points, as_points, non_dominated
+from fabricsearch.search.match import MATCH, Tolerance, matched
+from fabricsearch.simulate.survival import survives_dead_switch
 
 USABLE_SLOWDOWN = 1.25
 MATCHED_FOR_LESS = Tolerance(cost=-0.1)
@@ -23,73 +31,128 @@ LEAST_SPANS = 0.1, 0.1 / GPUS_OVER_FABRIC, 0.1
 Place = tuple[float, ...]
 
 
+class Counts(NamedTuple):
+    """What a buyer gets from a wiring. Less is better in each."""
+
+    cost: float
+    useful_step_s: float
+    """Its step time with its share of what failures lose."""
+    fragility: float
+    """Minus its resilience, or 0 if a switch can stop the job: it then stops however many go."""
+
+    def beats(self, other: "Counts") -> bool:
+        return self != other and all(a <= b for a, b in zip(self, other, strict=True))
+
+
 class Scale:
-    """Each objective from 0, the best of some wirings, to 1, their worst.
+    """Each count from 0, the best of some wirings, to 1, their worst.
 
     Cost and time are logarithmic, so that one outlier does not make the rest look equal.
     """
 
-    def __init__(self, wirings: Iterable[Point]) -> None:
+    def __init__(self, wirings: Iterable[Counts]) -> None:
         columns = zip(zip(*map(self._objectives, wirings), strict=True), LEAST_SPANS, strict=False)
         self._ranges = [(min(each), max(max(each) - min(each), least)) for each, least in columns]
 
-    def place(self, point: Point) -> Place:
-        pairs = zip(self._objectives(point), self._ranges, strict=True)
+    def place(self, counts: Counts) -> Place:
+        pairs = zip(self._objectives(counts), self._ranges, strict=True)
         return tuple((value - best) / span for value, (best, span) in pairs)
 
-    def score(self, point: Point, weights: Place = (1, 1, 1)) -> float:
+    def score(self, counts: Counts, weights: Place = (1, 1, 1)) -> float:
         """The knee has the least."""
-        return math.fsum(map(mul, weights, self.place(point)))
+        return math.fsum(map(mul, weights, self.place(counts)))
 
     @staticmethod
-    def _objectives(point: Point) -> Place:
-        return math.log1p(point.cost), math.log(point.step_time_s), -point.resilience
+    def _objectives(counts: Counts) -> Place:
+        return math.log(counts.cost or 1e-9), math.log(counts.useful_step_s), counts.fragility
 
 
 class Ranking:
-    """Judges wirings by a campaign's GPU price and failure rates, or by the knee of its front."""
+    """Judges wirings by a campaign's GPU price and failure rates, or else by their knee.
 
-    def __init__(self, campaign: Campaign, front: list[Point], scale: Scale | None = None) -> None:
-        self.campaign, self.front, self.gpu_price = campaign, front, campaign.cluster.gpu_price
-        self._serious = serious(front)
-        self.scale = scale or Scale(self._serious)
-        self._useful_s: dict[str, float] = {}
+    Time lost to failures and power are no objectives of a front, so a pick may be off it.
+    """
+
+    def __init__(self, campaign: Campaign, wirings: list[Point]) -> None:
+        """The wirings are all of one stage, and come cheapest first."""
+        self.campaign, self.wirings, self.gpu_price = campaign, wirings, campaign.cluster.gpu_price
+        self._counts: dict[str, Counts] = {}
+
+    @cached_property
+    def order(self) -> list[Point]:
+        """All the wirings. The first is the one to recommend."""
+        if self.gpu_price is None:
+            return self.knee_order
+        return self.by_training_cost(self.wirings, self.gpu_price)
+
+    @cached_property
+    def knee_order(self) -> list[Point]:
+        """Serious wirings by their balance of the counts, and then the rest by their value."""
+        if not self.wirings:
+            return []
+        scale, keys = Scale(map(self.counts, self._serious)), {p.key for p in self._serious}
+        rest = (point for point in self.wirings if point.key not in keys)
+        return [
+            *sorted(self._serious, key=lambda p: (scale.score(self.counts(p)), p.cost, p.key)),
+            *self.by_training_cost(rest, self.guessed_price),
+        ]
+
+    def passing(self, filters: Filters = UNFILTERED) -> list[Point]:
+        """Those that the filters admit, best first."""
+        return list(filter(filters.admits, self.order))
 
     @property
     def guessed_price(self) -> float:
         """The GPU price at which GPUs cost ten times the cheapest serious fabric."""
         return GPUS_OVER_FABRIC * self._serious[0].cost / self.campaign.cluster.gpus
 
-    def best_first(self, wirings: Iterable[Point]) -> list[Point]:
-        """The first is the one to recommend."""
-        if (price := self.gpu_price) is None:
-            return self.knee_first(wirings)
-        return sorted(wirings, key=lambda p: (self.training_cost(p, price), p.cost, p.key))
+    def by_training_cost(self, wirings: Iterable[Point], gpu_price: float) -> list[Point]:
+        """The least first."""
+        return sorted(
+            wirings,
+            key=lambda p: (self.training_cost(p, gpu_price), self.counts(p), -p.resilience, p.key),
+        )
 
-    def knee_first(self, wirings: Iterable[Point]) -> list[Point]:
-        """Serious wirings by their balance of the objectives, and then the rest by their value."""
-        if not self.front:
-            return list(wirings)
-        wirings, price = list(wirings), self.guessed_price
-        weighed = {point.key for point in serious(wirings, among=self.front)}
+    def counts(self, point: Point) -> Counts:
+        if point.key not in self._counts:
+            useful_s = point.step_time_s * (1 + downtime(point.result, self.campaign).lost)
+            fragility = -point.resilience if self.job_survives(point) else 0
+            self._counts[point.key] = Counts(point.cost, useful_s, fragility)
+        return self._counts[point.key]
 
-        def place(point: Point) -> tuple[bool, float, float, str]:
-            if point.key in weighed:
-                return False, self.scale.score(point), point.cost, point.key
-            return True, self.training_cost(point, price), point.cost, point.key
+    def job_survives(self, point: Point) -> bool:
+        """Whether a job carries on, whichever switch fails."""
+        return survives_dead_switch(int(not point.survives), self.campaign)
 
-        return sorted(wirings, key=place)
+    def buys_more(self, point: Point, base: Point) -> bool:
+        """Whether it is faster or safer than another, by enough to mean something."""
+        ours, theirs = self.counts(point), self.counts(base)
+        faster = ours.useful_step_s < theirs.useful_step_s * (1 - point.noise(base))
+        return faster or ours.fragility < theirs.fragility - MATCH.resilience
+
+    def worthwhile(self, wirings: list[Point]) -> list[Point]:
+        """Those than which no other is better on every count."""
+        return list(compress(wirings, non_dominated(self._table(wirings))))
+
+    def serious(self, wirings: list[Point]) -> list[Point]:
+        """The usable ones that survive any switch, if any does, and that are not overpriced."""
+        kept = usable(self.worthwhile(wirings))
+        kept = list(filter(self.job_survives, kept)) or kept
+        overpriced = matched(self._table(kept), self._table(kept), MATCHED_FOR_LESS)
+        return [p for p, over in zip(kept, overpriced, strict=True) if not (over and p.cost)]
+
+    def contenders(self) -> list[Point]:
+        """Those that can be the pick, under some filters and at some price."""
+        bounded = [(p.step_time_s, -p.resilience, p.watts or 0) for p in self.wirings]
+        table = np.hstack([self._table(self.wirings)[:, :2], as_points(bounded)])
+        return list(compress(self.wirings, non_dominated(table)))
 
     def training_cost(self, point: Point, gpu_price: float) -> float:
         """What the whole cluster costs, times how long a useful step occupies it."""
         return (self.campaign.cluster.gpus * gpu_price + point.cost) * self.useful_step_s(point)
 
     def useful_step_s(self, point: Point) -> float:
-        """The step time with its share of what failures lose."""
-        if point.key not in self._useful_s:
-            lost = downtime(point.result, self.campaign).lost
-            self._useful_s[point.key] = point.step_time_s * (1 + lost)
-        return self._useful_s[point.key]
+        return self.counts(point).useful_step_s
 
     def winning_prices(self, wirings: list[Point]) -> dict[str, tuple[float, float]]:
         """The GPU prices between which each trains for less than the others, if there are any.
@@ -115,22 +178,22 @@ class Ranking:
             price, winner = max(price, until), wirings[index] if crossings else None
         return ranges
 
+    @cached_property
+    def _serious(self) -> list[Point]:
+        return self.serious(self.wirings)
 
-def usable(wirings: list[Point], among: list[Point] | None = None) -> list[Point]:
-    """Those that are not so much slower than the fastest that nobody would buy them."""
-    fastest_s = min((point.step_time_s for point in among or wirings), default=0)
-    return [point for point in wirings if point.step_time_s <= fastest_s * USABLE_SLOWDOWN]
+    def _table(self, wirings: list[Point]) -> Points:
+        return as_points(map(self.counts, wirings))
 
 
-def serious(wirings: list[Point], among: list[Point] | None = None) -> list[Point]:
-    """The usable ones that survive any switch, if any does, and that are not overpriced."""
-    rivals = usable(among or wirings)
-    must_survive = any(point.survives for point in rivals)
-    kept = [point for point in usable(wirings, among) if point.survives >= must_survive]
-    rivals = [point for point in rivals if point.survives >= must_survive]
-    overpriced = matched(
-        points_of(p.result for p in rivals), points_of(p.result for p in kept), MATCHED_FOR_LESS
-    )
-    return [
-        point for point, over in zip(kept, overpriced, strict=True) if not (over and point.cost)
-    ]
+def usable(wirings: list[Point], also: Iterable[Point] = ()) -> list[Point]:
+    """Those that are not much slower than the fastest, or no slower than one of `also`."""
+    fastest_s = min((point.step_time_s for point in wirings), default=0)
+    most_s = max([fastest_s * USABLE_SLOWDOWN, *(point.step_time_s for point in also)])
+    return [point for point in wirings if point.step_time_s <= most_s]
+
+
+def unbeaten(wirings: list[Point]) -> list[Point]:
+    """Their front, in the same order."""
+    scores = as_points((point.cost, point.step_time_s, -point.resilience) for point in wirings)
+    return list(compress(wirings, non_dominated(scores)))

@@ -70,6 +70,8 @@ class Status(Struct, frozen=True, kw_only=True):
     """Unix time."""
     started_at: float | None = None
     finished_at: float | None = None
+    idle_s: float = 0
+    """How long it lay ended before it was extended."""
     search: Trust | None = None
     """How the front has moved of late, and which families were tried."""
 

@@ -39,10 +39,15 @@ def beating(point: Point, front: Sequence[Point]) -> list[Point]:
     ]
 
 
+def matching_for_less(point: Point, front: Sequence[Point]) -> list[Point]:
+    """The cheaper ones that it does not outdo by more than the simulator's error."""
+    return [rival for rival in front if rival.cost < point.cost and rival.matches(point)]
+
+
 def rivals_section(point: Point, contest: Contest) -> Section:
     """The wiring, and under it those that beat it, from the cheapest to the fastest."""
     better = beating(point, contest.front)
-    shown = _best_for_their_price(better)
+    shown = _best_for_their_price(better or matching_for_less(point, contest.front))
     rows = [[*point.cells(), "", ""]] + [
         [*rival.cells(), *rival.difference(point)[2:4]] for rival in shown
     ]
@@ -50,6 +55,19 @@ def rivals_section(point: Point, contest: Contest) -> Section:
     table = Table([*COLUMNS, "Cost change", "Time change"], rows, words=(0, 1), keys=keys)
     verdict = _beaten(point, better) if better else _unbeaten(point, contest)
     return Section(f"What beats {point.name}", [verdict], table, point.key)
+
+
+def elsewhere_section(point: Point, screen_front: list[Point]) -> Section:
+    """A user's wiring that has scores only of the stage that is not shown."""
+    stage, other = ("screen", "fine") if point.result.stage == "screen" else ("fine", "screen")
+    sentences = [f"It has only {stage} scores, so it is in no plot or shortlist of {other} ones."]
+    if screen_front:
+        better = beating(point, screen_front)
+        verdict = _beaten(point, better) if better else _unbeaten(point, Contest(screen_front))
+        sentences.append(f"By screen scores: {verdict}")
+    sentences.append(f"To weigh it here, score it again with --stage {other}.")
+    table = Table(COLUMNS, [point.cells()], words=(0, 1))
+    return Section(f"What beats {point.name}", sentences, table, point.key)
 
 
 def textbook_section(marked: list[Point], contest: Contest) -> Section:
@@ -61,12 +79,14 @@ def textbook_section(marked: list[Point], contest: Contest) -> Section:
             rival, saving = better[0].name, text.change(better[0].cost, best.cost)
             if (stage := better[0].result.stage) != best.result.stage:
                 rival += f" ({stage})"
+        elif tied := matching_for_less(best, contest.front):
+            rival, saving = f"{tied[0].name} (tie)", text.change(tied[0].cost, best.cost)
         rows.append([*best.cells()[:5], rival, saving])
     return Section(
         "Against the textbook designs",
         [
             "Each family's fastest build (the cheapest, among ties), and the cheapest wiring that "
-            "is at least as fast and as resilient.",
+            "is at least as fast and as resilient. A tie is so within the simulator's error.",
             "A search skips a build that is slow to simulate if it is proved to be beaten. "
             "The evaluate command scores any build.",
         ],
@@ -92,6 +112,11 @@ def family_bests(marked: list[Point]) -> list[Point]:
 def _unbeaten(point: Point, contest: Contest) -> str:
     """The verdict on a wiring that no member of the front beats."""
     stage = point.result.stage
+    if tied := matching_for_less(point, contest.front):
+        return (
+            f"{tied[0].name} is as fast and as resilient within the simulator's error, for"
+            f" {text.money(point.cost - tied[0].cost)} less."
+        )
     if better := contest.beating_elsewhere(point):
         cheapest, other = better[0], better[0].result.stage
         who = (

@@ -9,7 +9,7 @@ from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, evenly_spaced, points
-from fabricsearch.report.ranking import Place, Ranking, Scale, serious, usable
+from fabricsearch.report.ranking import Place, Ranking, Scale, unbeaten, usable
 from fabricsearch.simulate.result import Result
 
 FEWEST, MOST = 5, 10
@@ -27,7 +27,7 @@ LEANINGS = {
 
 
 class Finalist(Struct, frozen=True):
-    """A member of the front, why it is worth a look, and the keys of those it ties with."""
+    """A wiring, why it is worth a look, and the keys of those it ties with."""
 
     roles: list[str]
     result: Result
@@ -40,22 +40,24 @@ class Finalist(Struct, frozen=True):
 
 def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]:
     """Up to ten finalists of those that pass the filters, cheapest first."""
-    front = list(filter(filters.admits, ranking.front))
-    if not front:
+    passing = list(filter(filters.admits, ranking.wirings))
+    if not passing:
         return []
-    pool = usable(front)
-    firsts = {"recommended": ranking.best_first(front)[0], "knee": ranking.knee_first(front)[0]}
+    firsts = {
+        "recommended": ranking.passing(filters)[0],
+        "knee": next(filter(filters.admits, ranking.knee_order)),
+    }
     if ranking.gpu_price is None:
-        firsts[BEST_VALUE] = min(
-            front, key=lambda p: ranking.training_cost(p, ranking.guessed_price)
-        )
+        firsts[BEST_VALUE] = ranking.by_training_cost(passing, ranking.guessed_price)[0]
+    front = unbeaten(passing)
     roles: dict[str, list[str]] = {}
-    for role, point in (firsts | _extremes(pool)).items():
+    for role, point in (firsts | _extremes(ranking, usable(front, firsts.values()))).items():
         roles.setdefault(point.key, []).append(role)
-    _add_leanings(roles, serious(pool))
-    for others in (serious(pool), pool):
-        _add_alternatives(roles, others)
-    finalists = [point for point in front if point.key in roles]
+    pool = ranking.worthwhile(usable(passing))
+    _add_leanings(roles, ranking, ranking.serious(pool))
+    for others in (ranking.serious(pool), pool):
+        _add_alternatives(roles, ranking, others)
+    finalists = [point for point in passing if point.key in roles]
     prices = {
         key: (low, high if high < math.inf else None)
         for key, (low, high) in ranking.winning_prices(finalists).items()
@@ -74,18 +76,19 @@ def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]
 
 def highlights(ranking: Ranking, most: int) -> list[Point]:
     """The whole front if it is short, or else the finalists and a spread of serious wirings."""
-    front = ranking.front
+    front = unbeaten(ranking.wirings)
     if len(front) <= most:
         return front
-    kept = {finalist.result.key for finalist in shortlist(ranking)}
-    others = [point for point in serious(front) if point.key not in kept]
+    members = {point.key for point in front}
+    kept = members & {finalist.result.key for finalist in shortlist(ranking)}
+    others = [point for point in ranking.serious(front) if point.key not in kept]
     kept |= {point.key for point in evenly_spaced(others, most - len(kept))}
     return [point for point in front if point.key in kept]
 
 
 def shortlist_section(ranking: Ranking, filters: Filters = UNFILTERED) -> Section:
     """The shortlist as a table, and a sentence for each finalist that has ties."""
-    by_key, finalists = {point.key: point for point in ranking.front}, shortlist(ranking, filters)
+    by_key, finalists = {p.key: p for p in ranking.wirings}, shortlist(ranking, filters)
     title, values = value_column(ranking, finalists)
     rows, notes = [], []
     for finalist, value in zip(finalists, values, strict=True):
@@ -128,7 +131,7 @@ def tie_note(point: Point, ties: list[Point]) -> str:
     return f"{note}; {cheapest.name} costs {text.money(point.cost - cheapest.cost)} less."
 
 
-def _extremes(pool: list[Point]) -> dict[str, Point]:
+def _extremes(ranking: Ranking, pool: list[Point]) -> dict[str, Point]:
     # The pool is in order of cost, so `min` and `next` give the cheapest of equals.
     fastest = min(pool, key=lambda p: p.step_time_s)
     best, tolerance = max(p.resilience for p in pool), RESOLUTION[fastest.result.stage]
@@ -137,7 +140,7 @@ def _extremes(pool: list[Point]) -> dict[str, Point]:
         "fastest": fastest,
         "most resilient": next(p for p in pool if best - p.resilience <= tolerance * abs(best)),
     }
-    if survivor := next((p for p in pool if p.survives), None):
+    if survivor := next(filter(ranking.job_survives, pool), None):
         winners["cheapest that survives any switch"] = survivor
     bargain = next(p for p in pool if p.as_fast_as(fastest) and p.survives >= fastest.survives)
     if bargain.cost < fastest.cost * (1 - ALIKE_COST):
@@ -145,20 +148,23 @@ def _extremes(pool: list[Point]) -> dict[str, Point]:
     return winners
 
 
-def _add_leanings(roles: dict[str, list[str]], pool: list[Point]) -> None:
-    """The knee again with one objective counting more, wherever that gives an unlike wiring."""
-    scale = Scale(pool)
-    places = {point.key: scale.place(point) for point in pool}
+def _add_leanings(roles: dict[str, list[str]], ranking: Ranking, pool: list[Point]) -> None:
+    """The knee again with one count weighing more, wherever that gives an unlike wiring."""
+    scale = Scale(map(ranking.counts, pool))
+    places = {point.key: scale.place(ranking.counts(point)) for point in pool}
     for role, weights in LEANINGS.items():
-        key = min(pool, key=lambda point: scale.score(point, weights)).key
-        if len(roles) < MOST and _gap(key, roles, places) >= ALIKE_DISTANCE:
-            roles[key] = [role]
+        leaning = min(pool, key=lambda point: scale.score(ranking.counts(point), weights))
+        if weights[-1] > 1 and not ranking.job_survives(leaning):
+            continue
+        is_new = leaning.key not in roles and _gap(leaning.key, roles, places) >= ALIKE_DISTANCE
+        if len(roles) < MOST and is_new:
+            roles[leaning.key] = [role]
 
 
-def _add_alternatives(roles: dict[str, list[str]], pool: list[Point]) -> None:
+def _add_alternatives(roles: dict[str, list[str]], ranking: Ranking, pool: list[Point]) -> None:
     """While the list is short, fill the widest gap between the finalists."""
-    scale = Scale(pool)
-    places = {point.key: scale.place(point) for point in pool}
+    scale = Scale(map(ranking.counts, pool))
+    places = {point.key: scale.place(ranking.counts(point)) for point in pool}
     while len(roles) < FEWEST and (others := [key for key in places if key not in roles]):
         roles[max(others, key=lambda key: _gap(key, roles, places))] = ["alternative"]
 

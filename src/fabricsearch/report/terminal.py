@@ -5,11 +5,13 @@ from typing import TYPE_CHECKING
 
 import rich.box
 import rich.table
+from msgspec.structs import replace
 from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.text import Text
 
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.report.progress import (
@@ -71,7 +73,11 @@ def shortlist_view(
 def rivals_view(result: Result, overview: Overview) -> RenderableType:
     """A scored wiring, and what beats it in an overview of the same stage."""
     contest = overview.contest()
-    return sections_view(rivals_section(point, contest) for point in overview.points([result]))
+    return sections_view(
+        replace(section, sentences=[*section.sentences, *outdated_notes(result.simulator)])
+        for point in overview.points([result])
+        for section in [rivals_section(point, contest)]
+    )
 
 
 def status_view(status: Status) -> RenderableType:

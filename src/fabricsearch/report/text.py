@@ -2,6 +2,7 @@
 
 import csv
 import io
+import math
 from collections.abc import Iterable, Sequence
 
 from fabricsearch.campaign.harmless import inert as inert
@@ -23,7 +24,14 @@ def money(amount: float) -> str:
     """A rounded price, as in `57.28M`. A campaign names no currency."""
     if abs(amount) >= 1e6:
         return f"{amount / 1e6:,.{2 if abs(amount) >= 1e7 else 3}f}M"
+    if abs(amount) < 1000 and amount != round(amount):  # Prices may be quoted in millions.
+        return f"{amount:,.{3 - math.floor(math.log10(abs(amount)))}f}"
     return f"{amount:,.0f}"
+
+
+def resilience(score: float) -> str:
+    """To three places."""
+    return f"{score:.3f}"
 
 
 def seconds(time_s: float) -> str:
@@ -33,8 +41,10 @@ def seconds(time_s: float) -> str:
     return f"{time_s * 1000:#.4g} ms" if time_s >= 1e-4 else f"{time_s * 1000:.4f} ms"
 
 
-def power(watts: float) -> str:
+def power(watts: float | None) -> str:
     """Power in W or kW."""
+    if watts is None:
+        return MISSING
     return f"{watts / 1000:,.{0 if watts >= 1e5 else 1}f} kW" if watts >= 1000 else f"{watts:.0f} W"
 
 
@@ -63,7 +73,9 @@ def change(value: float, reference: float) -> str:
 def harm(slowdown: float | None, gpus_cut_off: int) -> str:
     """What a failure does. With both, the slowdown is of the worst that cuts no GPU off."""
     harms = [f"{count(gpus_cut_off, 'GPU')} cut off"] if gpus_cut_off else []
-    return ", or ".join(harms if slowdown is None else [*harms, f"{percent(slowdown - 1)} slower"])
+    if slowdown is not None:
+        harms.append(f"{percent(abs(slowdown - 1))} {'faster' if slowdown < 1 else 'slower'}")
+    return ", or ".join(harms) or MISSING
 
 
 def count(number: int, noun: str, plural: str = "") -> str:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fabricsearch.fabric.compact import compact_of
-from fabricsearch.fabric.graph import Graph, gpu_rows
+from fabricsearch.fabric.graph import Graph, Integers, gpu_rows
 from fabricsearch.fabric.reach import Reach
 
 
@@ -14,15 +14,35 @@ def with_links_down(
 
     With `spare_last`, a GPU whose links are all drawn keeps one of them.
     """
-    row_of_link = np.repeat(np.arange(len(graph.links)), graph.links)
-    down = random.choice(row_of_link, max(1, round(share * len(row_of_link))), replace=False)
-    links = graph.links - np.bincount(down, minlength=len(graph.links)).astype(np.int32)
+    links = _left(graph.links, share, random)
     if spare_last:
         gpu = graph.a[: gpu_rows(graph)]
         links[np.searchsorted(gpu, np.setdiff1d(gpu, gpu[links[: len(gpu)] > 0]))] = 1
+    return _with_links(graph, links)
+
+
+def with_trunks_down(graph: Graph, share: float, random: np.random.Generator) -> Graph:
+    """The same for a share of the links between its switches. It must have some."""
+    to_gpus, trunks = np.split(graph.links, [gpu_rows(graph)])
+    return _with_links(graph, np.concatenate([to_gpus, _left(trunks, share, random)]))
+
+
+def ports_of_gpus(graph: Graph) -> Integers:
+    """How many links each GPU has."""
+    rows = slice(gpu_rows(graph))
+    return np.bincount(np.repeat(graph.a[rows], graph.links[rows]), minlength=graph.gpus)
+
+
+def _left(links: Integers, share: float, random: np.random.Generator) -> Integers:
+    row_of_link = np.repeat(np.arange(len(links)), links)
+    down = random.choice(row_of_link, max(1, round(share * len(row_of_link))), replace=False)
+    return links - np.bincount(down, minlength=len(links))
+
+
+def _with_links(graph: Graph, links: Integers) -> Graph:
     live = links > 0
     return graph._replace(
-        a=graph.a[live], b=graph.b[live], gbps=graph.gbps[live], links=links[live]
+        a=graph.a[live], b=graph.b[live], gbps=graph.gbps[live], links=links[live].astype(np.int32)
     )
 
 

@@ -85,14 +85,11 @@ class Explanation(Struct, frozen=True):
 
 
 class LinksDown(Struct, frozen=True):
-    """A share of all links down at random, on packed servers.
-
-    Under `nic_failover: port` each GPU keeps a link, or nearly every draw would lose a server.
-    """
+    """A share of some links down at random, on packed servers."""
 
     share: float
     step_times_s: list[float | None]
-    """For each draw; None if some GPUs could no longer reach each other."""
+    """For each draw; None if the job would stop."""
 
 
 class Stress(Struct, frozen=True):
@@ -107,3 +104,5 @@ class Stress(Struct, frozen=True):
     other_routing_step_time_s: float
     other_routing_resilience: float
     links_down: list[LinksDown]
+    trunks_down: list[LinksDown]
+    """Of the links between switches alone, if there are any."""

@@ -1,14 +1,20 @@
 """Screen a wiring under conditions that the search did not see."""
 
+from collections.abc import Callable
 from functools import cached_property
 
 import numpy as np
 
 from fabricsearch.campaign.model import Routing
 from fabricsearch.fabric.canonical import Wiring
-from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.graph import Graph, gpu_rows
 from fabricsearch.fabric.reach import connectivity
-from fabricsearch.simulate.damage import is_routable, with_links_down
+from fabricsearch.simulate.damage import (
+    is_routable,
+    ports_of_gpus,
+    with_links_down,
+    with_trunks_down,
+)
 from fabricsearch.simulate.explanation import LinksDown, Stress
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.routing.fabric import fabric_of
@@ -17,7 +23,9 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
+from fabricsearch.simulate.survival import survives_dead_port
 from fabricsearch.simulate.workload.job import SCATTERED
+from fabricsearch.simulate.workload.traffic import placement
 
 _SHARES_DOWN = 0.01, 0.05
 _DRAWS = 3
@@ -39,8 +47,17 @@ class StressTest:
             self.screen(wiring.graph, forwarding),
         )
 
-        def damaged_s(share: float) -> float | None:
-            damaged = with_links_down(wiring.graph, share, random, cluster.nic_failover == "port")
+        has_trunks = gpu_rows(wiring.graph) < len(wiring.graph.links)
+
+        def draws(damage: Callable[[Graph, float, np.random.Generator], Graph]) -> list[LinksDown]:
+            return [
+                LinksDown(s, [damaged_s(damage(wiring.graph, s, random)) for _ in range(_DRAWS)])
+                for s in _SHARES_DOWN
+            ]
+
+        def damaged_s(damaged: Graph) -> float | None:
+            if not self._outlives_dead_ports(wiring.graph, damaged):
+                return None
             routable = is_routable(damaged, cluster.gpus_per_server, forwarding)
             if not routable or stranded(damaged, cluster, forwarding, packed):
                 return None
@@ -58,10 +75,8 @@ class StressTest:
             other_routing=other,
             other_routing_step_time_s=theirs.step_time_s,
             other_routing_resilience=theirs.resilience,
-            links_down=[
-                LinksDown(share, [damaged_s(share) for _ in range(_DRAWS)])
-                for share in _SHARES_DOWN
-            ],
+            links_down=draws(with_links_down),
+            trunks_down=draws(with_trunks_down) if has_trunks else [],
         )
 
     def screen(self, graph: Graph, forwarding: bool) -> Screen:
@@ -73,6 +88,16 @@ class StressTest:
         """The step time over the workloads, in one placement."""
         steps_s = (job.on(screen.pace).step_s(screen.pace) for job in jobs)
         return over_workloads(self._campaign, steps_s)
+
+    def _outlives_dead_ports(self, whole: Graph, damaged: Graph) -> bool:
+        """A spare GPU's ports matter to no job."""
+        campaign = self._campaign
+        used = np.concatenate(
+            [placement(w, campaign.cluster)[: w.gpus] for w in campaign.workloads]
+        )
+        before, after = ports_of_gpus(whole)[used], ports_of_gpus(damaged)[used]
+        left = after[after < before]
+        return not len(left) or survives_dead_port(int(left.min()), campaign)
 
     @cached_property
     def _placements(self) -> list[list[ScreenedJob]]:

@@ -60,5 +60,5 @@ def test_the_pick_and_its_firmness_arrive_across_a_failover(command, folder):
         path = f"{second}/ui/campaigns/{page.url.rsplit('/')[-1]}/firmness"
     token = {"Authorization": f"Bearer {cluster['token']}"}
     with httpx.Client(headers=token, trust_env=False, timeout=300) as http:
-        assert http.get(path, params={"max_cost": "cheap"}).status_code == 422
-        assert "no recommendation" in http.get(path, params={"max_cost": 1}).text
+        assert http.get(path, params={"cost": "cheap"}).status_code == 422
+        assert "no recommendation" in http.get(path, params={"cost": 1}).text

@@ -91,7 +91,7 @@ def propose_what_the_search_found(page):
 def extend_and_take_a_new_quote(page):
     earlier = page.url.rsplit("/")[-1]
     for budget, place, words in [
-        ("10", "#extend .notice", "already has a budget of 30"),
+        ("10", "#extend .notice", "It has a total of 30"),
         ("40", "#progress-line", "done: 40 of 40"),
     ]:
         page.get_by_label("New total").fill(budget)

@@ -18,7 +18,7 @@ async def test_a_poll_waits_only_for_a_page_that_is_old_or_behind_the_callers(mo
     monkeypatch.setattr(front_pages._Page, "_remake", remake)
     monkeypatch.setattr(front_pages, "_LAG_S", 10**6)
     monkeypatch.setattr(front_pages, "_REMAKE_S", math.inf)
-    page = front_pages._Page(None, "c", None)
+    page = front_pages._Page(None, None, "c", None)
     for have, count in [("", 1), ("", 1), ("v0", 1), ("another server's", 2)]:
         await page.refresh_for_a_poll(have)
         assert len(made) == count

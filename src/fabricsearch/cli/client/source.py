@@ -3,7 +3,8 @@
 import dataclasses
 import string
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import chain
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -12,13 +13,16 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Front, Proposal, Status
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import STAGES, Result, Stage
 
 if TYPE_CHECKING:
     from pandas import DataFrame
 
     from fabricsearch.campaign.model import Campaign
+    from fabricsearch.report.filters import Filters
     from fabricsearch.report.overview import Overview
+
+_WHOLE_KEY, _KEYS_LISTED = 32, 5
 
 
 class Source(ABC):
@@ -58,18 +62,20 @@ class Source(ABC):
 
     def overview(self, stage: Stage = "fine") -> "Overview":
         """What it takes to show and judge one of this campaign's fronts."""
-        from fabricsearch.report.overview import Overview
-        from fabricsearch.report.progress import awaits_rechecks
+        from fabricsearch.report.overview import Overview, needs_screen_front, weighs_all
 
         status = self.status()  # First, so that `done` vouches for the front.
+        proposals = self.proposals()
+        needs_screen = needs_screen_front(status, stage, proposals)
         return Overview(
             self.input(),
             status,
             front=self.front(stage),
             marked=self.marked(stage),
             other_marked=self.marked("screen" if stage == "fine" else "fine"),
-            screen_front=self.front("screen").members if awaits_rechecks(status, stage) else [],
-            proposals=self.proposals(),
+            screen_front=self.front("screen").members if needs_screen else [],
+            proposals=proposals,
+            rechecked=list(self.results(stage)) if weighs_all(status, stage) else [],
         )
 
     def whole_overview(self, stage: Stage = "fine") -> "Overview":
@@ -85,9 +91,23 @@ class Source(ABC):
         """The whole design whose key begins with these digits, or of a role on the shortlist."""
         from fabricsearch.report.as_saved import design_as_saved
 
-        is_key = set(key) <= set(string.hexdigits)
-        result = (self._find if is_key else self._finalist)(key.lower())
-        return design_as_saved(self.input(), replace(result, design=self.complete(result.design)))
+        return design_as_saved(self.input(), self.named(key))
+
+    def named(
+        self,
+        name: str,
+        filters: "Filters | None" = None,
+        gpu_price: float | None = None,
+        stage: Stage = "fine",
+    ) -> Result:
+        """The result with that key or role, and its whole design. The options are a shortlist's."""
+        if set(name) <= set(string.hexdigits):
+            result = self._find(name.lower())
+        else:
+            overview = self.overview(stage)
+            overview = overview if gpu_price is None else overview.at_gpu_price(gpu_price)
+            result = _finalist(overview, name.lower(), filters)
+        return replace(result, design=self.complete(result.design))
 
     def complete(self, design: Design) -> Design:
         """The design with its text filled in, if it is a cable list that is named by its hash."""
@@ -95,27 +115,32 @@ class Source(ABC):
             return CableList(csv=self.cable_list(design.sha256))
         return design
 
-    def _finalist(self, role: str) -> Result:
-        from fabricsearch.report.point import points
-        from fabricsearch.report.ranking import Ranking
-        from fabricsearch.report.shortlist import shortlist
-
-        for finalist in shortlist(Ranking(self.input(), points(self.front().members))):
-            if role.replace("-", " ") in finalist.roles:
-                return finalist.result
-        raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")
-
     def _find(self, start: str) -> Result:
-        """Keys that people type come from a front, so the long search comes last."""
+        """Only a whole key spares the reading of every result, in which another may begin alike."""
+        found: dict[str, Result] = {}
         for results in self._likeliest_first():
-            found = {result.key: result for result in results if result.key.startswith(start)}
-            if len(found) > 1:
-                raise InputError(f"{len(found):,} keys begin with {start}. Give more digits.")
-            if found:
-                return found.popitem()[1]
-        raise InputError(f"No result has a key that begins with {start}.")
+            found = {r.key: r for r in results if r.key.startswith(start)} | found
+            if found and len(start) == _WHOLE_KEY:
+                break
+        if len(found) > 1:
+            some = ", ".join(list(found)[-_KEYS_LISTED:])
+            raise InputError(f"{len(found):,} keys begin with {start}. Give more digits: {some}.")
+        if not found:
+            raise InputError(f"No result has a key that begins with {start}.")
+        return found.popitem()[1]
 
-    def _likeliest_first(self) -> Iterator[Iterator[Result] | list[Result]]:
-        yield self.front("fine").members + self.front("screen").members
-        yield self.marked("screen")
-        yield self.results()
+    def _likeliest_first(self) -> Iterator[Iterable[Result]]:
+        yield chain.from_iterable(self.front(stage).members for stage in STAGES)
+        yield chain.from_iterable(map(self.marked, STAGES))
+        if not self.status().archived:
+            yield self.results()
+
+
+def _finalist(overview: "Overview", role: str, filters: "Filters | None") -> Result:
+    from fabricsearch.report.filters import UNFILTERED
+    from fabricsearch.report.shortlist import shortlist
+
+    for finalist in shortlist(overview.ranking, filters or UNFILTERED):
+        if role.replace("-", " ") in finalist.roles:
+            return finalist.result
+    raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")

@@ -6,13 +6,17 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import (
     CampaignArgument,
     DesignArgument,
     StageOption,
+    names_a_role,
     open_campaign,
     open_design,
+    open_saved,
 )
+from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
 from fabricsearch.cli.output import JsonOption, note, print_json, show
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 
@@ -103,29 +107,54 @@ def export(
     site: Annotated[str, typer.Option(help="For netbox.")] = _USUAL.site,
     manufacturer: Annotated[str, typer.Option(help="For netbox.")] = _USUAL.manufacturer,
     gpu_type: Annotated[GpuType, typer.Option(help="For simai.")] = _USUAL.gpu_type,
+    stage: StageOption = "fine",
+    max_cost: MaxCost = None,
+    max_step_time: MaxStepTime = None,
+    min_resilience: MinResilience = None,
+    max_watts: MaxWatts = None,
+    gpu_price: GpuPrice = None,
     json: JsonOption = False,
 ) -> None:
-    """Write a wiring's bill of materials, cable list or graph."""
-    from fabricsearch.cli.destination import check_destination, output_path
-    from fabricsearch.fabric.baselines import family_named, named_baseline
-    from fabricsearch.report.exports import formats
+    """Write a wiring's bill of materials, cable list or graph.
 
+    With a role such as recommended, give the options that you gave to `shortlist`.
+    """
+    from fabricsearch.cli.destination import check_destination, output_path
+    from fabricsearch.fabric.assemble import assemble
+    from fabricsearch.report import text
+    from fabricsearch.report.as_saved import design_as_saved, saved_notes
+    from fabricsearch.report.exports import formats
+    from fabricsearch.report.filters import UNFILTERED, Filters
+    from fabricsearch.report.point import KEY_DIGITS
+    from fabricsearch.simulate.routable import check_routes
+
+    filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
+    if (filters, gpu_price, stage) != (UNFILTERED, None, "fine") and not names_a_role(design):
+        raise InputError("Filters, --gpu-price and --stage need a role, such as recommended.")
     question, source = open_campaign(campaign)
     ports = tuple(nics.replace(",", " ").split())
     options = ExportOptions(server_name, server_port, site, manufacturer, gpu_type, ports)
-    wanted = (
-        named_baseline(design, question).candidate
-        if family_named(design)
-        else open_design(design, question, source)
-    )
-    exported = formats.export(question, wanted, export_format, options)
+    notes, has_run = [], False
+    if saved := open_saved(design, source, filters, gpu_price, stage):
+        holder, result = saved
+        wanted = design_as_saved(holder.input(), result)
+        notes = saved_notes(result, holder.proposals())
+        has_run = holder is source and result.outcome == "scored"
+    else:
+        wanted = open_design(design, question, source)
+    candidate = assemble(wanted, question)
+    if not has_run:
+        check_routes(candidate, question)
+    exported = formats.export(question, candidate, export_format, options)
+    key, cost = candidate.wiring.key, candidate.bill.cost
+    notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(cost)}.")
     files = exported.at(out)
     for path in files:
         check_destination(path, [campaign, design])
     for path, data in files.items():
         with output_path(path) as unfinished:
             unfinished.write_bytes(data)
-    for line in exported.notes:
+    for line in (*exported.notes, *notes):
         note(line)
     if json:
         print_json({"files": [str(path) for path in files]})

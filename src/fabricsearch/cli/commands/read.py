@@ -1,16 +1,16 @@
 """Commands that read a campaign, from the service, a run's folder or an archive."""
 
-import contextlib
-import re
 import sys
-from decimal import Decimal
+from contextlib import suppress
+from itertools import chain, islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import SourceArgument, StageName, StageOption, open_source
+from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
@@ -21,42 +21,15 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_AMOUNT = re.compile(r"\$?(-?(?:\d{1,3}(?:,\d{3})+|\d*)(?:\.\d+)?(?:e[+-]?\d+)?) ?([kmb]?)", re.I)
-_MULTIPLES = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
-_MOST_GPU_PRICE = 10**9
-
-
-def _amount(text: str) -> float:
-    with contextlib.suppress(ArithmeticError):
-        if match := _AMOUNT.fullmatch(text.strip()):
-            return float(Decimal(match[1].replace(",", "")) * _MULTIPLES[match[2].lower()])
-    raise typer.BadParameter(f"{text!r} is not a number such as 0.9, 60M or 60,000,000.")
-
-
-def _price(text: str) -> float:
-    if not 0 <= (price := _amount(text)) <= _MOST_GPU_PRICE:
-        raise typer.BadParameter(f"{text!r} is not from 0 to {_MOST_GPU_PRICE:,}.")
-    return price
-
-
-def _bound(meaning: str) -> Any:
-    return typer.Option(help=f"Leave out wirings that {meaning}.", parser=_amount, metavar="N")
-
-
-MaxCost = Annotated[float | None, _bound("cost more")]
-MaxStepTime = Annotated[float | None, _bound("take more seconds a step")]
-MinResilience = Annotated[float | None, _bound("are less resilient")]
-MaxWatts = Annotated[float | None, _bound("draw more")]
-GpuPrice = Annotated[
-    float | None,
-    typer.Option(help="In place of the campaign's cluster.gpu_price.", parser=_price, metavar="N"),
-]
-
 
 @app.command()
 def status(source: SourceArgument, json: JsonOption = False) -> None:
     """Show progress, and whether to search longer."""
-    current = open_source(source).status()
+    campaign = open_source(source)
+    current = campaign.status()
+    if not current.active:
+        with suppress(InputError, Failure):  # A status is wanted most when the front is damaged.
+            _note_if_outdated(campaign.front().simulator)
     if json:
         print_json(current)
     else:
@@ -86,6 +59,7 @@ def front(
     campaign = open_source(source)
     warnings = [] if json or csv else unfinished_notes(campaign.status(), stage)
     whole = campaign.front(stage, upto)
+    _note_if_outdated(whole.simulator)
     kept = Filters(max_cost, max_step_time, min_resilience, max_watts).apply(whole)
     if json:
         print_json(kept)
@@ -126,11 +100,19 @@ def shortlist(
     if gpu_price is not None:
         overview = overview.at_gpu_price(gpu_price)
     if json:
+        _note_if_outdated(overview.front.simulator)
         print_json(finalists(overview.ranking, filters))
         return
     show(shortlist_view(overview, filters, _firmness(overview, filters) if firmness else None))
     if (filters, gpu_price, stage) != (UNFILTERED, None, "fine"):
-        note("Other commands know nothing of these options, so name these wirings by their keys.")
+        note("To order one of these, give `export` its key, or its role and these same options.")
+
+
+def _note_if_outdated(simulator: str) -> None:
+    from fabricsearch.report.outdated import outdated_notes
+
+    for warning in outdated_notes(simulator):
+        note(warning)
 
 
 def _firmness(overview: "Overview", filters: "Filters") -> "Section":
@@ -152,7 +134,11 @@ def results(
     """Print every saved result, as JSON lines or one --json array."""
     from msgspec.json import encode
 
-    lines, out = map(encode, open_source(source).results(stage, after)), sys.stdout.buffer
+    saved = open_source(source).results(stage, after)
+    first = list(islice(saved, 1))
+    for result in first:
+        _note_if_outdated(result.simulator)
+    lines, out = map(encode, chain(first, saved)), sys.stdout.buffer
     if json:
         out.write(b"[" + next(lines, b""))
         out.writelines(b",\n" + line for line in lines)

@@ -28,4 +28,4 @@ def write_report_file(
 def try_firmness(overview: Overview, filters: Filters, cores: int) -> Section:
     """How firm the pick within the filters is."""
     tried = trials(overview, filters)
-    return firmness_section(overview, tried, map_in_parallel(cores, screen, tried))
+    return firmness_section(overview, filters, tried, map_in_parallel(cores, screen, tried))

@@ -21,8 +21,8 @@ class DesignPanel {
   }
 
   /** Say which of the open designs have lost their place since, so that none is ordered for it. */
-  warnOfSuccessors(opened, marks) {
-    const warnings = opened.flatMap((mark) => successor(mark, marks) ?? []);
+  warnOfSuccessors(opened, marks, pick) {
+    const warnings = opened.flatMap((mark) => successor(mark, marks, pick) ?? []);
     const place = byId("overtaken");
     place.hidden = !warnings.length;
     if (place.shown === JSON.stringify(warnings)) return;
@@ -43,24 +43,21 @@ class DesignPanel {
   }
 }
 
-const isPick = (mark) => mark.roles.includes("recommended");
-
-/** The wiring among `marks` that has taken an earlier mark's place, as the pick or on the front. */
-function successor(old, marks) {
+/** The wiring that has taken an earlier mark's place on the front, or as the pick within filters. */
+function successor(old, marks, pick) {
   const front = marks.filter((mark) => mark.on_front);
   const asGood = (mark) =>
     mark.cost <= old.cost &&
     mark.step_time_s <= old.step_time_s &&
     mark.resilience >= old.resilience;
-  const about = (mark, news) => ({
-    key: mark.key,
-    news: `The front has changed since you opened ${old.cells[0]}: ${mark.cells[0]} ${news}.`,
-  });
-  const [better, pick] = [front.find(asGood), front.find(isPick)];
+  const better = front.find(asGood);
   const dropped = old.on_front && !front.some((mark) => mark.key === old.key);
-  if (dropped && better) return about(better, "now beats it");
-  if (isPick(old) && pick && pick.key !== old.key) return about(pick, "is now recommended");
-  return null;
+  const replaced = old.was_pick && pick && pick.key !== old.key;
+  const news = [
+    dropped && better && `${old.cells[0]} has left the front: ${better.cells[0]} now beats it.`,
+    replaced && `${old.cells[0]} is no longer recommended: ${pick.cells[0]} is now recommended.`,
+  ].filter(Boolean);
+  return news.length ? { key: (replaced ? pick : better).key, news: news.join(" ") } : null;
 }
 
 function scoreTable(marks, { columns, resolution }) {
@@ -81,12 +78,12 @@ function scoreTable(marks, { columns, resolution }) {
 const signed = (value, options) =>
   value.toLocaleString("en", { signDisplay: "exceptZero", ...options });
 const signedShare = (first, second) =>
-  first ? signed(second / first - 1, { style: "percent", minimumFractionDigits: 2 }) : "";
+  first && second !== null ? signed(second / first - 1, { style: "percent", minimumFractionDigits: 2 }) : "";
 
 function differences(first, second, resolution) {
   const share = (field) => signedShare(first[field], second[field]);
-  const noise = Math.max(2 * Math.hypot(first.error, second.error), resolution);
-  const tie = Math.abs(second.step_time_s / first.step_time_s - 1) <= noise;
+  const steps = [first.step_time_s, second.step_time_s];
+  const tie = 1 - Math.min(...steps) / Math.max(...steps) <= noise(first, second, resolution);
   return [
     "Difference",
     "",

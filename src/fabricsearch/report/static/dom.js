@@ -40,9 +40,12 @@ addEventListener("pointerdown", () => {
   }).then(() => (clickUnderWay = null));
 });
 
-/** What a reload keeps. It belongs to this entry of the tab's history. */
-const remembered = () => history.state ?? {};
-const remember = (values) => history.replaceState({ ...remembered(), ...values }, "");
+/** Each sign-in is a sitting of its own. report.html has none, and may be denied the storage. */
+let sitting = null;
+
+/** What a reload keeps. It belongs to this entry of the tab's history, and to this sitting. */
+const remembered = () => (history.state?.sitting === sitting ? history.state : {});
+const remember = (values) => history.replaceState({ ...remembered(), ...values, sitting }, "");
 
 /** Call `action(value, target)` on each click within an element that has `data-NAME`. */
 function onClick(root, name, action) {

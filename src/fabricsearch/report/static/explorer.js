@@ -2,7 +2,7 @@
 
 /** A campaign's page: the filters, the plot, the table and the chosen designs, kept in step. */
 class Explorer {
-  /** `showFirmness(place, bounds)` is told whenever the page or the filters may have changed. */
+  /** `showFirmness(place, typed, pick)` is told whenever the page or the filters may have changed. */
   constructor(root, loadDesign, showFirmness) {
     this.showFirmness = showFirmness;
     /** The marks of the open designs, as they were when they were opened. */
@@ -23,8 +23,9 @@ class Explorer {
   }
 
   /** Show a `FrontPage` of pages.py. Filters, sorting, zoom and a chosen design stay. */
-  async update(page) {
+  async update(page, signal) {
     if (clickUnderWay) await clickUnderWay; // Or the button would move from under the pointer.
+    if (signal?.aborted) return;
     const restaged = this.page?.stage !== page.stage;
     this.page = page;
     for (const [id, html] of Object.entries(page.parts)) fill(byId(id), html);
@@ -53,7 +54,8 @@ class Explorer {
 
   /** A chosen design stays open, and can be compared, even after a better one has replaced it. */
   open(keys) {
-    this.opened = keys.flatMap((key) => this.earlier.get(key) ?? this.seen.get(key) ?? []);
+    const now = (key) => this.seen.has(key) && { ...this.seen.get(key), was_pick: key === this.best };
+    this.opened = keys.flatMap((key) => this.earlier.get(key) || now(key) || []);
     byId("designs").hidden = !this.opened.length;
     if (this.opened.length) this.designs.show(this.opened, this.page);
   }
@@ -61,9 +63,16 @@ class Explorer {
   draw(restaged = false) {
     const { marks, columns, done } = this.page;
     const admitted = marks.filter(this.filters.admission());
-    const pick = this.recommend(admitted).filter(() => done);
+    this.best = admitted[0]?.key;
+    this.recommend(admitted);
+    const pick = done && this.best ? [this.best] : [];
     const wanted = this.chosen.length ? this.chosen.filter((key) => this.seen.has(key)) : pick;
     if (restaged || String(wanted) !== String(this.picked)) this.open(wanted);
+    const absent = this.chosen.filter((key) => !this.seen.has(key)).map((key) => key.slice(0, 8));
+    byId("absent").hidden = !absent.length;
+    byId("absent").textContent =
+      `${absent.join(" and ")} cannot stay open: it is not among the wirings shown with ` +
+      `${this.page.stage} scores. Switch the scores back to see it.`;
     const keys = new Set(admitted.map((mark) => mark.key));
     const cards = [...byId("shortlist").querySelectorAll(".finalist")];
     for (const card of cards) {
@@ -72,23 +81,23 @@ class Explorer {
     }
     const members = (list) => list.filter((mark) => mark.on_front).length.toLocaleString("en");
     byId("shown").value = `${members(admitted)} of ${members(marks)} on the front pass the filters`;
-    this.designs.warnOfSuccessors(this.opened, marks);
+    this.designs.warnOfSuccessors(this.opened, marks, admitted[0]);
     admitted.sort((a, b) => b.on_front - a.on_front || a.cost - b.cost);
     this.table.show(columns, admitted, this.picked);
     const finalists = cards.map((card) => card.dataset.key);
     this.plot.show(admitted, finalists, this.picked);
   }
 
-  /** Pick again among the admitted marks. Returns the pick's key in a list, which may be empty. */
+  /** Pick again among the admitted marks. */
   recommend(admitted) {
     const filtered = admitted.length < this.page.marks.length;
     const rows = pickRows(admitted, this.page);
     const place = byId("repick");
     byId("pick").hidden = filtered;
     place.hidden = !filtered;
-    keepingFocus(place, () => place.replaceChildren(...(filtered ? repicked(rows, this.page) : [])));
+    const parts = filtered ? repicked(rows, admitted, this.page, this.filters.problem) : [];
+    keepingFocus(place, () => place.replaceChildren(...parts));
     byId("firmness").hidden = !rows.length;
-    if (rows.length) this.showFirmness(byId("firmness"), boundsOf(admitted, this.page.marks));
-    return rows.slice(0, 1).map(([, mark]) => mark.key);
+    if (rows.length) this.showFirmness(byId("firmness"), this.filters.typed, this.best);
   }
 }

@@ -14,13 +14,28 @@ class Filters {
     });
   }
 
-  /** A test of marks. A figure typed as the page shows it admits its wiring, however it rounded. */
+  /** The filters that are set, as they were typed, by their fields' names. */
+  get typed() {
+    const set = this.inputs.filter((input) => input.value.trim());
+    return Object.fromEntries(set.map((input) => [input.name, input.value.trim()]));
+  }
+
+  /** What keeps a filter from being read, if anything does. */
+  get problem() {
+    return this.inputs.map((input) => input.validationMessage).find(Boolean);
+  }
+
+  /**
+   * A test of marks. A figure typed as the page shows it admits its wiring, however it rounded.
+   * One that cannot be read admits nothing.
+   */
   admission() {
     const tests = this.inputs.map((input) => {
       const [field, bound] = [input.name, typedFigure(input)];
-      if (!bound) return () => true;
+      if (!bound) return () => !input.value.trim();
       const sign = field === "resilience" ? -1 : 1;
       return (mark) => {
+        if (mark[field] === null) return false;
         if (sign * mark[field] <= sign * bound.value) return true;
         const shown = figure(mark.cells[SORT_FIELDS.indexOf(field)]);
         return shown?.value === bound.value && shown.digits === bound.digits;
@@ -30,17 +45,21 @@ class Filters {
   }
 }
 
-/** A number as people type it, such as `60M`, `$60,000,000`, `6e7` or `900 kW`, or else null. */
+const FIGURE =
+  /^[$€£¥]?(-?(?:[1-9]\d{0,2}(?:,\d{3})+|\d*)(?:\.\d*)?(?:e[+-]?\d+)?) ?(ms|[kmb]?)[ws]?$/;
+
+/** A number such as `60M`, `$60,000,000`, `6e7` or `900 kW`, or else null: see filters.py. */
 function figure(text) {
-  const plain = text.toLowerCase().replace(/[\s$€£¥_]|(?<!^0),(?=\d{3})/g, "");
-  const [, digits, multiple] = plain.match(/^(-?[\d.]+(?:e\d+)?)(ms|[kmb]?)[ws]?$/) ?? [];
-  const value = Number((Number(digits) * MULTIPLES[multiple]).toPrecision(15));
+  const [, number, multiple] = text.trim().toLowerCase().match(FIGURE) ?? [];
+  const digits = number?.replaceAll(",", "");
+  const value = Number((Number(digits || NaN) * MULTIPLES[multiple]).toPrecision(15));
   return Number.isNaN(value) ? null : { value, digits };
 }
 
 function typedFigure(input) {
-  const typed = figure(input.value);
-  input.setCustomValidity(input.value.trim() && !typed ? "Type a number, such as 1.5 or 60M" : "");
+  const [text, typed] = [input.value.trim(), figure(input.value)];
+  const problem = `The filter "${text}" cannot be read. Type a number, such as 0.9 or 60M.`;
+  input.setCustomValidity(text && !typed ? problem : "");
   input.title = input.validationMessage;
   return typed;
 }

@@ -1,14 +1,23 @@
 "use strict";
 
+const COUNTS = ["cost", "useful_step_s", "fragility"];
+
+/** The share by which two step times can differ through the simulator's error alone. */
+const noise = (a, b, resolution) => Math.max(2 * Math.hypot(a.error, b.error), resolution);
+
 /** The pick among some marks, which come best first, and those to hold it against: see pick.py. */
-function pickRows(marks, { alike_cost }) {
-  const front = marks.filter((mark) => mark.on_front);
-  const [pick] = front;
+function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
+  const [pick] = marks;
   if (!pick) return [];
+  const beats = (a, b) => COUNTS.every((c) => a[c] <= b[c]) && COUNTS.some((c) => a[c] < b[c]);
+  const offer = (test) => marks.find((m) => test(m) && !marks.some((other) => beats(other, m)));
+  const buysMore = (mark) =>
+    mark.useful_step_s < pick.useful_step_s * (1 - noise(mark, pick, resolution)) ||
+    mark.fragility < pick.fragility - alike_resilience;
   return Object.entries({
     Recommended: pick,
-    "To spend less": front.find((mark) => mark.cost < pick.cost * (1 - alike_cost)),
-    "To spend more": front.find((mark) => mark.cost > pick.cost * (1 + alike_cost)),
+    "To spend less": offer((mark) => mark.cost < pick.cost * (1 - alike_cost)),
+    "To spend more": offer((mark) => mark.cost > pick.cost * (1 + alike_cost) && buysMore(mark)),
     [`Best ${pick.known_as ? "other " : ""}textbook design`]: marks.find(
       (mark) => mark.known_as && mark.known_as !== pick.known_as,
     ),
@@ -16,12 +25,15 @@ function pickRows(marks, { alike_cost }) {
 }
 
 /** What stands in for the campaign's recommendation while the filters leave wirings out. */
-function repicked(rows, page) {
+function repicked(rows, admitted, page, problem) {
   if (!rows.length) {
-    return [element("h2", {}, "No recommendation"), element("p", {}, "Nothing passes the filters.")];
+    const why = problem || "Nothing passes the filters.";
+    return [element("h2", {}, "No recommendation"), element("p", { role: "alert" }, why)];
   }
   const [[, pick]] = rows;
-  const best = page.marks.find((mark) => mark.on_front);
+  const [best] = page.marks;
+  const fastest = admitted.reduce((a, b) => (b.step_time_s < a.step_time_s ? b : a));
+  const slower = signedShare(fastest.step_time_s, pick.step_time_s).slice(1);
   const training = (mark, base) => signedShare(base.training_cost, mark.training_cost);
   const priced = pick.training_cost !== null;
   const line = (tag, cells, last) =>
@@ -44,9 +56,11 @@ function repicked(rows, page) {
       ? "The filters do not change the pick."
       : `Against ${best.cells[0]}, the pick without filters: ${changes}` +
         (priced ? `, training cost ${training(pick, best)}.` : "."),
-    ...(pick.resilience < 0 ? [`Worst switch down: ${pick.cells[5]}.`] : []),
-    page.trust,
-  ];
+    pick.step_time_s > fastest.step_time_s * page.usable_slowdown &&
+      `Its step is ${slower} longer than that of ${fastest.cells[0]}.`,
+    pick.risk,
+    ...page.cautions,
+  ].filter(Boolean);
   const table = element(
     "table",
     {},
@@ -58,18 +72,4 @@ function repicked(rows, page) {
     ...notes.map((note) => element("p", {}, note)),
     element("div", { className: "scroll" }, table),
   ];
-}
-
-/** Bounds that admit only these of all the marks, by their names in filters.py. */
-function boundsOf(admitted, all) {
-  const bounds = [
-    ["max_cost", "cost", Math.max],
-    ["max_step_time_s", "step_time_s", Math.max],
-    ["min_resilience", "resilience", Math.min],
-    ["max_watts", "watts", Math.max],
-  ].flatMap(([name, field, choose]) => {
-    const extreme = (marks) => marks.map((mark) => mark[field]).reduce((a, b) => choose(a, b));
-    return extreme(admitted) === extreme(all) ? [] : [[name, extreme(admitted)]];
-  });
-  return Object.fromEntries(bounds);
 }

@@ -13,15 +13,16 @@ from msgspec.structs import astuple, replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report import pages
-from fabricsearch.report.as_saved import design_as_saved
-from fabricsearch.report.exports.options import ExportFormat
-from fabricsearch.report.filters import Filters
+from fabricsearch.report.as_saved import design_as_saved, saved_notes
+from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
+from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.firmness import Screens, Trial, firmness_section, screen, trials
 from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.api.proposals import proposals_of
 from fabricsearch.service.api.shapes import StageQuery
-from fabricsearch.service.web.sources import Sources, read_sources
+from fabricsearch.service.web.sources import Rechecks, Sources, read_sources
 from fabricsearch.simulate.result import Result, Stage
 
 T = TypeVar("T")
@@ -29,14 +30,26 @@ T = TypeVar("T")
 _STUDY_PROCESSES = 3
 _STUDIES_KEPT = 256
 _LONGEST_NOTE = 600
+_USUAL = ExportOptions()
 
 
 class _ExportQuery(StageQuery, frozen=True):
     format: ExportFormat = "bom"
+    server_name: str | None = None
+    server_port: str | None = None
+    nics: str = ""
+    site: str = _USUAL.site
+    manufacturer: str = _USUAL.manufacturer
+    gpu_type: GpuType = _USUAL.gpu_type
 
 
-class _FirmnessQuery(Filters, frozen=True):
-    stage: Stage = "fine"
+class _FirmnessQuery(StageQuery, frozen=True):
+    """The filters as they were typed."""
+
+    cost: str = ""
+    step_time_s: str = ""
+    resilience: str = ""
+    watts: str = ""
 
 
 class Designs:
@@ -46,7 +59,8 @@ class Designs:
     One team's always leave a process to the others.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, rechecks: Rechecks) -> None:
+        self._rechecks = rechecks
         self._offload = Offload(_STUDY_PROCESSES)
         self._kept: OrderedDict[Hashable, Any] = OrderedDict()
 
@@ -65,24 +79,27 @@ class Designs:
         """Each case waits for its own turn, and is kept if the caller hangs up after it."""
         call = Call(request)
         await call.campaigns.header(call.team, call.id)
-        *bounds, stage = astuple(call.query(_FirmnessQuery))
-        sources, team = await read_sources(call.backend, call.id, stage), call.grant.team
-        tried = await self._offload.run_for(team, _trials, sources, Filters(*bounds))
+        stage, *typed = astuple(call.query(_FirmnessQuery))
+        filters = Filters(*(figure(each) if each else None for each in typed))
+        team = call.grant.team
+        sources = await read_sources(call.backend, self._rechecks, call.id, stage)
+        tried = await self._offload.run_for(team, _trials, sources, filters)
         results = [await _whole(call, result) for result in tried[0].results] if tried else []
         screens = []
         for trial in tried:
             name = call.id, trial.case, *(result.key for result in results)
             work = partial(_screen, trial._replace(results=results))
             screens.append(await self._once(call, name, work))
-        html = await self._offload.run_for(team, _firmness, sources, tried, screens)
+        html = await self._offload.run_for(team, _firmness, sources, filters, tried, screens)
         return web.Response(text=html, content_type="text/html")
 
     async def export(self, request: web.Request) -> web.Response:
         call = Call(request)
         query = call.query(_ExportQuery)
         result = await _result(call, query.stage)
-        work = partial(_export, await call.campaign(), result, query.format)
+        work = partial(_export, await call.campaign(), result, query)
         name, data, notes = await self._offload.run_for(call.grant.team, work)
+        notes += saved_notes(result, await proposals_of(call.backend, call.team, call.id))
         answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data)
         answer.headers["Export-Notes"] = json.dumps([note[:_LONGEST_NOTE] for note in notes])
         return answer
@@ -129,17 +146,23 @@ def _screen(trial: Trial) -> Screens:
     return with_kernels(partial(screen, trial), "screen")
 
 
-def _firmness(sources: Sources, tried: list[Trial], screens: list[Screens]) -> str:
-    section = firmness_section(sources.overview(), tried, screens)
+def _firmness(
+    sources: Sources, filters: Filters, tried: list[Trial], screens: list[Screens]
+) -> str:
+    section = firmness_section(sources.overview(), filters, tried, screens)
     return pages.render("section.html", section=section)
 
 
 def _export(
-    campaign: Campaign, result: Result, format: ExportFormat
+    campaign: Campaign, result: Result, query: _ExportQuery
 ) -> tuple[str, bytes, list[str]]:
     from fabricsearch.report.exports.formats import export
 
-    exported = export(campaign, design_as_saved(campaign, result), format)
+    nics = tuple(query.nics.replace(",", " ").split())
+    options = ExportOptions(
+        query.server_name, query.server_port, query.site, query.manufacturer, query.gpu_type, nics
+    )
+    exported = export(campaign, design_as_saved(campaign, result), query.format, options)
     return *exported.packed(), exported.notes
 
 

@@ -1,16 +1,18 @@
 """What a campaign's overview is made from, in a form that is cheap to hand to a child."""
 
+from collections import OrderedDict
 from typing import NamedTuple
 
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.report.overview import Overview
-from fabricsearch.report.progress import awaits_rechecks
+from fabricsearch.report.overview import Overview, needs_screen_front, weighs_all
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Backend
 from fabricsearch.service.api.proposals import marked_results, proposals_of
 from fabricsearch.simulate.result import Result, Stage
+
+_CAMPAIGNS_KEPT = 16
 
 
 class Sources(NamedTuple):
@@ -23,6 +25,7 @@ class Sources(NamedTuple):
     marked: bytes
     other_marked: bytes
     screen_front: bytes
+    rechecked: bytes
 
     def overview(self) -> Overview:
         screen = self.screen_front
@@ -34,10 +37,33 @@ class Sources(NamedTuple):
             other_marked=msgspec.json.decode(self.other_marked, type=list[Result]),
             screen_front=msgspec.json.decode(screen, type=Front).members if screen else [],
             proposals=self.proposals,
+            rechecked=msgspec.json.Decoder(Result).decode_lines(self.rechecked),
         )
 
 
-async def read_sources(backend: Backend, campaign: str, stage: Stage | None) -> Sources:
+class Rechecks:
+    """Ended campaigns' fine results, which take a whole log's reading to find."""
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._kept: OrderedDict[str, tuple[object, bytes]] = OrderedDict()
+
+    async def of(self, status: Status) -> bytes:
+        """As JSON lines."""
+        state = status.finished_at, status.saved["fine"]
+        kept_for, lines = self._kept.get(status.id, (None, b""))
+        if kept_for != state:
+            pages = self._backend.campaigns.results(None, status.id, "fine")
+            lines = b"".join([page async for page in pages])
+            self._kept[status.id] = state, lines
+            if len(self._kept) > _CAMPAIGNS_KEPT:
+                self._kept.popitem(last=False)
+        return lines
+
+
+async def read_sources(
+    backend: Backend, rechecks: Rechecks, campaign: str, stage: Stage | None
+) -> Sources:
     """Unless a stage is asked for, the fine one as soon as it has a result. It checks no team."""
     campaigns = backend.campaigns
     status = await campaigns.status(None, campaign)
@@ -46,9 +72,10 @@ async def read_sources(backend: Backend, campaign: str, stage: Stage | None) -> 
     marked = await marked_results(backend, None, campaign, stage)
     other: Stage = "screen" if stage == "fine" else "fine"
     other_marked = await marked_results(backend, None, campaign, other)
-    screen = b""
-    if awaits_rechecks(status, stage):
+    proposals, screen, rechecked = await proposals_of(backend, None, campaign), b"", b""
+    if needs_screen_front(status, stage, proposals):
         screen = await campaigns.front(None, campaign, "screen")
-    proposals = await proposals_of(backend, None, campaign)
+    if weighs_all(status, stage):
+        rechecked = await rechecks.of(status)
     question = await campaigns.campaign(None, campaign)
-    return Sources(question, status, proposals, front, marked, other_marked, screen)
+    return Sources(question, status, proposals, front, marked, other_marked, screen, rechecked)

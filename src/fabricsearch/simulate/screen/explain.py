@@ -60,7 +60,9 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
         rows = [row for row, one in enumerate(job.collectives) if one.name in names]
         times_s[-1][rows] = whole_s[rows, Moment.USUAL, None]
     steps_s = program.path.steps_s(np.array([*times_s, whole_s])).tolist()
-    compute_s = max(program.step.passes_s())
+    costs, stages = program.kinds[0].costs, program.step.stages
+    by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
+    compute_s = program.micro_batches * float(by_stage_s.max())
     bubble_s, context_s, *others_s = (max(0.0, b - a) for a, b in pairwise([compute_s, *steps_s]))
     expert_s, pipeline_s, data_s = others_s
     return StepParts(compute_s, bubble_s, expert_s, pipeline_s, data_s, context_s)

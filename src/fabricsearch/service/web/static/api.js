@@ -1,6 +1,8 @@
 "use strict";
 
 const POLL_MS = 2000;
+/** How long a read that should be quick may take, before it counts as unanswered. */
+const ANSWER_MS = 10_000;
 
 /** The token lives in this tab's storage, and travels only in a header: there is no cookie. */
 const session = {
@@ -20,23 +22,51 @@ async function call(path, { json, headers, token = session.token, ...options } =
     ...options,
     headers: { Authorization: `Bearer ${token}`, ...headers },
   });
-  const response = await fetch(request).catch((error) => {
-    throw error instanceof TypeError ? new TypeError(`${location.host} does not answer.`) : error;
-  });
+  const response = await fetch(request).catch(unanswered);
   if (response.ok) return response;
   if (response.status === 401 && token === session.token) dispatchEvent(new Event("signout"));
   const passing = response.status >= 502 && response.status <= 504;
   const { error } = await response.json().catch(() => ({ error: `HTTP ${response.status}` }));
-  throw Object.assign(new Error(error), { passing });
+  throw Object.assign(new Error(error), { passing, status: response.status });
 }
+
+function unanswered(error) {
+  if (!(error instanceof TypeError || error.name === "TimeoutError")) throw error;
+  throw Object.assign(new Error(`${location.host} does not answer.`), { passing: true });
+}
+
+/** The text of a quick read. It is given up once nothing has arrived for a while. */
+async function read(path, signal, { token = session.token, patienceMs = ANSWER_MS } = {}) {
+  const silence = new AbortController();
+  let timer;
+  const wait = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(new DOMException("", "TimeoutError")), patienceMs);
+  };
+  wait();
+  try {
+    const { body } = await call(path, { token, signal: AbortSignal.any([signal, silence.signal]) });
+    const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let text = ""; ; ) {
+      wait();
+      const { done, value } = await reader.read().catch(unanswered);
+      if (done) return text;
+      text += value;
+    }
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+const readJson = async (...request) => JSON.parse(await read(...request));
 
 /** A part of a page that is slow to make. It outlasts a node's outage, unless it is `unwanted`. */
 async function patiently(path, signal, unwanted) {
   for (;;) {
     try {
-      return await (await call(path, { signal })).text();
+      return await (await call(path, { signal })).text().catch(unanswered);
     } catch (error) {
-      if (!(error.passing || error instanceof TypeError)) throw error;
+      if (!error.passing) throw error;
       await pause();
       if (unwanted()) throw error;
     }
@@ -93,12 +123,13 @@ function showProblem(place, error) {
 
 /** Run what a button does, and keep it from being pressed twice. A failure shows in `place`. */
 async function attempt(button, action, place = byId("problem")) {
+  const view = button.closest("main");
   button.disabled = true;
   showProblem(place, null);
   try {
     await action();
   } catch (error) {
-    showProblem(place, error);
+    if (view.isConnected) showProblem(place, error); // Or it would show on another page.
   } finally {
     button.disabled = false;
   }
@@ -120,7 +151,7 @@ async function keepFresh(signal, refresh) {
   for (let failed = false; !signal.aborted;) {
     try {
       await refresh();
-      if (failed) showProblem(byId("problem"), null);
+      if (failed && !signal.aborted) showProblem(byId("problem"), null);
       failed = false;
     } catch (error) {
       failed = true;

@@ -9,6 +9,8 @@ const VIEWS = [
 /** Aborting it stops whatever the current view keeps asking for. */
 let leaving = new AbortController();
 
+sitting = sessionStorage.getItem("sitting");
+
 function enter(name) {
   const root = element("main", {}, byId(`${name}-view`).content.cloneNode(true));
   byId("view").replaceChildren(root);
@@ -16,12 +18,18 @@ function enter(name) {
   return root;
 }
 
-function signInView() {
+function signInView(signal) {
   enter("sign-in");
   onSubmit(byId("sign-in"), async (fields) => {
     const token = fields.token.value.trim();
-    await call("v1/whoami", { token });
+    const refusal = new Error("That token is wrong or revoked. Copy it again, or ask your admin.");
+    if (!/^[\x20-\x7e]+$/.test(token)) throw refusal;
+    await read("v1/whoami", signal, { token, patienceMs: 6 * ANSWER_MS }).catch((error) => {
+      throw [400, 401].includes(error.status) ? refusal : error;
+    });
     session.token = token;
+    sitting = crypto.getRandomValues(new Uint32Array(2)).join("-");
+    sessionStorage.setItem("sitting", sitting);
     await route();
   });
 }
@@ -30,20 +38,28 @@ async function route() {
   leaving.abort();
   const { signal } = (leaving = new AbortController());
   showProblem(byId("problem"), null);
-  if (!session.token) return signInView();
-  try {
-    const identity = await callJson("v1/whoami", { signal });
-    const [pattern, name, view] = VIEWS.find(([pattern]) => pattern.test(location.hash));
-    byId("who").textContent = `${identity.team} (${identity.role})`;
-    byId("tokens-link").hidden = identity.role !== "admin";
-    view(enter(name), signal, location.hash.match(pattern)[1]);
-  } catch (error) {
-    if (!signal.aborted) showProblem(byId("problem"), error);
+  if (!session.token) return signInView(signal);
+  byId("view").replaceChildren(); // The last page's buttons must not act under this address.
+  while (!signal.aborted) {
+    try {
+      const identity = await readJson("v1/whoami", signal);
+      signal.throwIfAborted();
+      const [pattern, name, view] = VIEWS.find(([pattern]) => pattern.test(location.hash));
+      byId("who").textContent = `${identity.team} (${identity.role})`;
+      byId("tokens-link").hidden = identity.role !== "admin";
+      showProblem(byId("problem"), null);
+      return view(enter(name), signal, location.hash.match(pattern)[1]);
+    } catch (error) {
+      if (!signal.aborted) showProblem(byId("problem"), { message: `Trying again: ${error.message}` });
+      await pause();
+    }
   }
 }
 
 function signOut() {
   session.token = null;
+  history.replaceState(null, "");
+  byId("who").textContent = "";
   route();
 }
 

@@ -9,10 +9,10 @@ function withChanges(page, changes) {
 /** Screening takes a server's time, so it is unasked only for a finished search's own pick. */
 function firmnessPanel(ui, signal, currentPage) {
   let shown, asking;
-  return (place, bounds) => {
+  return (place, typed, pick) => {
     const { stage, done, marks } = currentPage();
-    const path = `${ui}/firmness?${new URLSearchParams({ stage, ...bounds })}`;
-    const subject = [path, done, marks.find(isPick).key, done && marks.length].join();
+    const path = `${ui}/firmness?${new URLSearchParams({ stage, ...typed })}`;
+    const subject = [path, done, pick, done && marks.length].join();
     if (subject === shown) return;
     shown = subject;
     asking?.abort();
@@ -27,7 +27,7 @@ function firmnessPanel(ui, signal, currentPage) {
         if (!ours.aborted) say(element("p", { className: "notice" }, error.message), offer);
       }
     }
-    if (done && !Object.keys(bounds).length) ask();
+    if (done && !Object.keys(typed).length) ask();
     else say(offer);
   };
 }
@@ -44,41 +44,49 @@ function campaignView(root, signal, id) {
   const query = new URLSearchParams(remembered().query);
   let shown = { version: "", marks: [], parts: {} };
   let [lastAsked, lastAnswered, awaited] = [0, 0, 0];
-  async function show(poll) {
+  async function show(poll, patienceMs) {
     const [turn, had] = [++lastAsked, shown];
-    const changes = await callJson(`${ui}?${query}&poll=${poll}&have=${had.version}`, { signal });
+    const path = `${ui}?${query}&poll=${poll}&have=${had.version}`;
+    const changes = await readJson(path, signal, { patienceMs });
+    signal.throwIfAborted();
     if (turn < lastAnswered) return; // A slow answer must not undo a later one.
     lastAnswered = turn;
     if (changes.version === shown.version) return;
     const page = (shown = withChanges(had, changes));
     stage.value = page.stage;
     byId("cancel").hidden = !page.running;
-    byId("extend").hidden = page.running;
-    await explorer.update(page);
+    byId("extend").hidden = page.running || page.archived;
+    byId("score").hidden = page.archived;
+    byId("archived").hidden = !page.archived;
+    await explorer.update(page, signal);
   }
   // A poll's answer may lag, so it must not overtake one that shows what the user has just done.
-  keepFresh(signal, () => awaited || show(true));
+  keepFresh(signal, () => show(!awaited));
   function refresh() {
     awaited++;
-    return show(false).finally(() => awaited--);
+    return show(false, 6 * ANSWER_MS).finally(() => awaited--);
   }
 
   function showStage(name) {
+    signal.throwIfAborted(); // What is remembered would be another page's.
     query.set("stage", name);
     remember({ query: String(query) });
     return refresh();
   }
 
   stage.addEventListener("change", () => {
-    attempt(stage, () => showStage(stage.value));
+    attempt(stage, () => showStage(stage.value).finally(() => (stage.value = shown.stage)));
   });
   byId("front-csv").addEventListener("click", ({ target }) =>
     attempt(target, () => download(`${ui}/front.csv?stage=${stage.value}`)),
   );
   onClick(root, "export", (format, button) => {
-    const key = button.closest(".design").dataset.key;
+    const place = button.closest(".design");
+    const given = [...new FormData(place.querySelector(".export-options"))].filter(([, v]) => v);
+    const options = new URLSearchParams([["format", format], ...given]);
+    const path = `${design(place.dataset.key, "/export")}&${options}`;
     attempt(button, async () => {
-      showNotes(button.parentElement, await download(`${design(key, "/export")}&format=${format}`));
+      showNotes(button.parentElement, await download(path).catch((error) => [error.message]));
     });
   });
   byId("cancel").addEventListener("click", ({ target }) => {
@@ -86,6 +94,9 @@ function campaignView(root, signal, id) {
     attempt(target, () => call(`${api}/cancel`, { method: "POST" }).then(refresh));
   });
   onSubmit(byId("extend"), async ({ budget }) => {
+    if (shown.done && budget.valueAsNumber <= shown.budget) {
+      throw new Error(`It has a total of ${shown.budget.toLocaleString("en")}. Type a larger one.`);
+    }
     await call(`${api}/extend`, { json: { budget: budget.valueAsNumber } });
     await refresh();
   });
@@ -97,6 +108,7 @@ function campaignView(root, signal, id) {
     const result = await callJson(`${api}/evaluations`, { json });
     if (result.outcome === "failed") throw new Error(`It could not be scored: ${result.reason}`);
     await showStage(result.stage);
+    signal.throwIfAborted();
     explorer.pick([result.key]);
     // A running search redraws the verdict, so the form keeps what was inferred too.
     showNotes(byId(`about-${result.key}`).querySelector("h2"), result.inferred ?? []);

@@ -5,7 +5,8 @@ function campaignsView(root, signal) {
   const form = byId("submit");
   let shown;
   keepFresh(signal, async () => {
-    const listing = await (await call("ui/campaigns", { signal })).text();
+    const listing = await read("ui/campaigns", signal);
+    signal.throwIfAborted();
     if (listing !== shown) listCampaigns(JSON.parse((shown = listing)), form.elements.from);
   });
 
@@ -25,7 +26,7 @@ function campaignsView(root, signal) {
       body: chosen ? await readChosen(file) : text.value,
       headers: idempotencyKey && { "Idempotency-Key": idempotencyKey },
     });
-    location.hash = `#/campaigns/${status.id}`;
+    if (!signal.aborted) location.hash = `#/campaigns/${status.id}`;
   });
 }
 

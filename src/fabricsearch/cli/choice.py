@@ -1,0 +1,38 @@
+"""The options that decide which wiring is recommended."""
+
+from typing import Annotated, Any
+
+import typer
+
+from fabricsearch.campaign.errors import InputError
+
+_MOST_GPU_PRICE = 10**9
+
+
+def _amount(text: str) -> float:
+    from fabricsearch.report.filters import figure
+
+    try:
+        return figure(text)
+    except InputError as error:
+        raise typer.BadParameter(str(error)) from None
+
+
+def _price(text: str) -> float:
+    if not 0 <= (price := float(_amount(text))) <= _MOST_GPU_PRICE:
+        raise typer.BadParameter(f"{text!r} is not from 0 to {_MOST_GPU_PRICE:,}.")
+    return price
+
+
+def _bound(meaning: str) -> Any:
+    return typer.Option(help=f"Leave out wirings that {meaning}.", parser=_amount, metavar="N")
+
+
+MaxCost = Annotated[float | None, _bound("cost more")]
+MaxStepTime = Annotated[float | None, _bound("take more seconds a step")]
+MinResilience = Annotated[float | None, _bound("are less resilient")]
+MaxWatts = Annotated[float | None, _bound("draw more")]
+GpuPrice = Annotated[
+    float | None,
+    typer.Option(help="In place of the campaign's cluster.gpu_price.", parser=_price, metavar="N"),
+]

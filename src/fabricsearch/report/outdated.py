@@ -1,0 +1,29 @@
+"""What is known to be wrong with the scores of earlier simulators."""
+
+from fabricsearch.simulate.result import SIMULATOR
+
+_FAULTS = {
+    2: "Some of its step times are far off, such as an all-reduce on racks that is 25 times too "
+    "slow, its bills ignore a cable list's quantities, and it called searches settled too soon.",
+    3: "Some of its step times are off by several percent, its errors are too small, and it "
+    "miscounts the GPUs that a failure cuts off.",
+}
+"""By the last version that had them."""
+
+
+def version_of(simulator: str) -> int | None:
+    """The number in a name such as `fine-3`."""
+    number = simulator.rpartition("-")[2]
+    return int(number) if number.isdecimal() else None
+
+
+def outdated_notes(simulator: str) -> list[str]:
+    """A warning to go with that simulator's scores, if a later one has replaced it."""
+    version, ours = version_of(simulator), version_of(SIMULATOR["fine"])
+    if version is None or ours is None or version >= ours:
+        return []
+    faults = next((f" {words}" for last, words in _FAULTS.items() if version <= last), "")
+    return [
+        f"These scores are by {simulator}, an old simulator with known mistakes.{faults}"
+        " Before you order, start a new campaign --from this one."
+    ]
