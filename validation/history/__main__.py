@@ -34,6 +34,7 @@ def parse():
     add("--servers", type=int, default=2)
     add("--partitions", type=int, default=3)
     add("--quota-mib", type=int, help="8 makes a store that fills up again and again")
+    add("--upgrade-from", metavar="COMMAND", help="begin with this earlier `fabricsearch`")
     add("--port", type=int, default=15000, help="the first port; each node ever made takes 20")
     add("--lies", action="store_true", help="then plant lies in the record, to test the checks")
     options = parser.parse_args()

@@ -21,6 +21,8 @@ SCORES = (
 def quotes(history, c):
     if not (earlier := history.campaigns.get(c.submit["earlier"])):
         return
+    if not {r["simulator"] for r in earlier.log} & {r["simulator"] for r in c.log}:
+        return
     most = max(sum(status["saved"].values()) for _, status in earlier.statuses)
     is_all_seen = len(earlier.log) >= most and not earlier.sent("delete", math.inf)
     for r in c.log:
@@ -96,7 +98,7 @@ def scores(history):
     for c in history.campaigns.values():
         for r in c.log:
             for fields, scope in ((SCORES, ()), (("cost",), (c.submit["prices"],))):
-                other = first.setdefault((c.submit["scores"], r["stage"], r["key"], *scope), r)
+                other = first.setdefault((c.submit["scores"], r["simulator"], r["key"], *scope), r)
                 if other is not r:
                     differing = {k: (other[k], r[k]) for k in fields if other[k] != r[k]}
                     history.expect(

@@ -148,6 +148,7 @@ def answers(history):
             404: op in ("lookup", "outsider", "token_revoke", "token_use", "submit")
             or (c and c.sent("delete", line["t1"])),
             409: op in ("submit", "archive")
+            or "is scored by" in line.get("error", "")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),
             422: future,
             507: bool(history.ops["small_quota"]) and op in WRITES,

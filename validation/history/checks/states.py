@@ -78,7 +78,7 @@ def states(history, c):
         )
         history.expect(
             "resumes",
-            now["state"] != "failed",
+            now["state"] != "failed" or now["stopped_because"] == "upgrade",
             "a campaign failed",
             line,
             id=c.id,

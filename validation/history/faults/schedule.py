@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from validation.history.faults import disks, links, members, nodes, processes
+from validation.history.faults import disks, links, members, nodes, processes, upgrades
 
 GROUPS = {
     "workers": processes.OF_WORKERS,
@@ -26,6 +26,8 @@ class Schedule:
         self.faults = [fault for name in names for fault in BY_NAME[name]]
         if not self.cluster.network:
             self.faults = [fault for fault in self.faults if fault.__module__ != links.__name__]
+        if upgrades.outdated(self.cluster):
+            self.faults += [upgrades.upgrade] * (1 + len(self.faults) // 8)
         self.stalled = False
 
     async def run(self, seconds):
@@ -38,6 +40,8 @@ class Schedule:
         if not self.stalled:
             await asyncio.sleep(end - time.monotonic())
             await self._recover()
+        while upgrades.outdated(self.cluster) and not self.stalled:
+            await self._lane([upgrades.upgrade], time.monotonic() + 1, waits=True)
 
     async def _lane(self, faults, end, waits):
         deck, dice = [], self.striker.dice

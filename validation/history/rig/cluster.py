@@ -8,7 +8,7 @@ import subprocess
 from urllib.parse import urlsplit
 
 from validation.history.rig.network import Network
-from validation.history.rig.programs import Node, Program, until
+from validation.history.rig.programs import Node, Program, command_of, until
 
 PORTS_A_NODE = 20
 EVALUATORS = (2, 1)
@@ -31,21 +31,19 @@ class Cluster:
             words = ["init", *addresses, *([] if private else ["--no-tls"])]
             words += [f"--servers={options.servers}", f"--partitions={options.partitions}"]
             words += [f"--quota-mib={options.quota_mib}"] if options.quota_mib else []
-        self.operate(*words).check_returncode()
+        release = None if backup else options.upgrade_from
+        self.operate(*words, release=release).check_returncode()
         self.admin = self.client_environment()["FABRICSEARCH_TOKEN"]
         self.tls = ssl.create_default_context(cafile=self.home / "ca.pem") if private else None
         for number, address in enumerate(addresses, 1):
             self.adopt(f"n{number}", address)
         for number, evaluators in enumerate(() if backup else EVALUATORS, 1):
             host = self._machine()
-            command = [
-                "fabricsearch",
-                "worker",
-                str(self.home / "worker"),
-                f"--workers={evaluators}",
-            ]
+            words = ["worker", str(self.home / "worker"), f"--workers={evaluators}"]
             log = folder / f"w{number}.log"
-            self.workers.append(Program(f"w{number}", host, self._prefix(host) + command, log, {}))
+            self.workers.append(Program(f"w{number}", host, self._prefix(host), words, log, {}))
+        for program in self.nodes + self.workers:
+            program.release = release
 
     def __enter__(self):
         try:
@@ -89,8 +87,8 @@ class Cluster:
         lines = (self.home / "client.env").read_text().splitlines()
         return dict(shlex.split(line)[1].split("=", 1) for line in lines)
 
-    def operate(self, *words):
-        command = ["fabricsearch", "cluster", *words, "--data", str(self.home)]
+    def operate(self, *words, release=None):
+        command = [*command_of(release), "cluster", *words, "--data", str(self.home)]
         try:
             return subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired:

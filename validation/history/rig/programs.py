@@ -24,12 +24,19 @@ def until(what, test, seconds=60, pause=0.2):
     return value
 
 
+def command_of(release):
+    """An earlier release must not import this one."""
+    return ["env", "-u", "PYTHONPATH", release] if release else ["fabricsearch"]
+
+
 class Program:
     """A node or a worker: one process group."""
 
-    def __init__(self, name, host, command, log, environment):
-        self.name, self.host, self.log = name, host, log
-        self.command, self.environment, self.process = command, environment, None
+    def __init__(self, name, host, prefix, words, log, environment):
+        self.name, self.host, self.log, self.prefix = name, host, log, prefix
+        self.words, self.environment, self.process = words, environment, None
+        self.release = None
+        """The command of an earlier release, until it is upgraded."""
 
     @property
     def running(self):
@@ -40,7 +47,7 @@ class Program:
             self.kill()
             with self.log.open("ab") as log:
                 self.process = subprocess.Popen(
-                    self.command,
+                    [*self.prefix, *command_of(self.release), *self.words],
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
@@ -95,10 +102,8 @@ class Node(Program):
         self.data, self.marks = self.home / "data", folder / "hosts" / f"{name}-marks"
         self.store_file = self.data / "etcd/member/snap/db"
         shutil.copytree(folder / "cluster" / name, self.home)
-        command = [*prefix, "fabricsearch", "node", str(self.home)]
-        super().__init__(
-            name, host, command, folder / f"{name}.log", {"FABRICSEARCH_MARKS": str(self.marks)}
-        )
+        words, marks = ["node", str(self.home)], {"FABRICSEARCH_MARKS": str(self.marks)}
+        super().__init__(name, host, prefix, words, folder / f"{name}.log", marks)
 
     def power_off(self):
         """The next start is as after a reboot (operations.md, Old and empty disks)."""
