@@ -9,7 +9,10 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.report.progress import progress_line
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.log.records import encode
+from fabricsearch.service.reader.tally import Tally
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, StoreFull, Transaction, Usage, prefix
 from tests.service.core.test_campaigns import (
@@ -149,6 +152,15 @@ async def test_a_campaign_that_an_older_release_put_away_is_prepared_for_a_full_
     world.store.is_full = True
     assert (await api.archive(None, campaign, world.store.revision)).archived
     await check_archived(world, api, campaign)
+
+
+@pytest.mark.xfail(strict=True, reason="a summary that no record names stays until the deletion")
+@simulated()
+async def test_archiving_frees_a_summary_that_an_older_release_leaked(world):
+    campaign, leaked = await put_away(world), await Blob.of(encode(Tally.empty(1)))
+    world.store.apply(Transaction(puts=leaked.puts(campaign)))
+    await api_of(world).archive(None, campaign, world.store.revision)
+    assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 
 
 @simulated()

@@ -5,11 +5,13 @@ import contextlib
 import operator
 import os
 import re
+import shutil
 
 import aiohttp
 import pytest
 
 from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node import etcd_command
 from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.upkeep import is_wasteful
@@ -102,6 +104,25 @@ async def test_a_full_store_is_freed_without_compacting_at_a_deletion_or_defragm
     async with aiohttp.ClientSession() as session, session.get(url) as reply:
         [live] = re.findall(r"backend_defrag_duration_seconds_count (\d+)", await reply.text())
     assert live == "0"
+
+
+@pytest.mark.xfail(strict=True, reason="with no spare key left, a deletion frees no space")
+async def test_a_deletion_frees_a_full_store_that_has_used_up_its_spare_keys(cluster):
+    nodes, warning = await cluster(1, quota_mib=8), "freed only by a further one"
+    async with nodes.store() as store:
+        await fill(nodes, store)
+        await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"~spare/")])))
+        await eventually(lambda: tries_at_rest(nodes))
+        before = nodes.log("n1").count(warning)
+        deleted = await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"big/")])))
+        await eventually(lambda: is_compacted(nodes, deleted - 2))
+    assert nodes.log("n1").count(warning) == before
+
+
+def test_a_tool_that_makes_no_progress_is_ended(monkeypatch):
+    monkeypatch.setattr(etcd_command, "STALL_S", 0.05)
+    with pytest.raises(OSError, match="no progress"):
+        etcd_command.run_tool([shutil.which("sleep"), "600"])
 
 
 async def has_spares(store):

@@ -16,8 +16,8 @@ from fabricsearch.service.node.fetch import PATIENCE_S, PIECE_BYTES, PIECE_KEYS
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Unavailable
 
-_TRIES = 3
-_PAUSE_S = 0.5
+_TRIES = 4
+_PAUSE_S = 1.0
 _FRUITLESS_ROUNDS = 10
 
 
@@ -27,12 +27,15 @@ class _Source:
     def __init__(self, remote: Remote, name: str, address: Address, spool: Spool) -> None:
         self.name = name
         self.failures = 0
+        """Since it last gave anything."""
+        self.misfits = 0
+        """Rounds in which it, or the link to it, was too slow."""
         self._remote, self._address, self._spool = remote, address, spool
         self._given: dict[bytes, Change] = {}
         self._withheld: set[bytes] = set()
         self._least_lacking, self._fruitless = math.inf, 0
 
-    async def go_round(self, since: int) -> Copy | None:
+    async def go_round(self) -> Copy | None:
         """None if the node compacted something that it had listed before it could be fetched."""
         listed = await self._remote.fetch(self._address, "contents", None, Contents, PATIENCE_S)
         for name in self._withheld & listed.sizes.keys():  # So it was not compacted.
@@ -43,19 +46,18 @@ class _Source:
             names = [name for _, name in piece]
             pairs = await self._remote.fetch(self._address, "values", names, list[Pair], PATIENCE_S)
             self._given |= {name: self._spool.add(name, data) for name, data in pairs}
+            self.failures *= not pairs
         self._withheld = {*lacking} - self._given.keys()
         if self._withheld:
             self._check_progress(sum(map(listed.sizes.__getitem__, lacking)))
             return None
-        copy = Copy(self.name, [self._given[name] for name in listed.sizes], listed.tables)
-        if copy.revision < since:
-            raise Unavailable(f"the node at {self._address} is behind the others")
-        return copy
+        return Copy(self.name, [self._given[name] for name in listed.sizes], listed.tables)
 
     def _check_progress(self, lacking_bytes: int) -> None:
         self._fruitless += lacking_bytes >= self._least_lacking
         self._least_lacking = min(self._least_lacking, lacking_bytes)
         if self._fruitless >= _FRUITLESS_ROUNDS:
+            self.misfits = _TRIES
             raise Unavailable(f"the node at {self._address} saves faster than this link can copy")
 
 
@@ -66,11 +68,16 @@ async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Ag
         sources = [_Source(remote, name, address, spool) for name, address in plan.nodes.items()]
         problems: dict[str, str] = {}
         wanted = 2
-        while sources := [each for each in sources if each.failures < _TRIES]:
-            sources.sort(key=lambda each: each.failures)
-            rounds = (_attempt(each, since, problems) for each in sources[:wanted])
+        while sources := [each for each in sources if each.failures + each.misfits < _TRIES]:
+            sources.sort(key=lambda each: each.failures + each.misfits)
+            rounds = (_attempt(each, problems) for each in sources[:wanted])
             copies = [copy for copy in await asyncio.gather(*rounds) if copy]
-            if len(copies) < len(sources[:wanted]) or not _overlap(copies):
+            if len(copies) < len(sources[:wanted]):
+                continue
+            if misfit := _misfit(copies, since):
+                next(each for each in sources if each.name == misfit).misfits += 1
+                problems[misfit] = f"{misfit}: it is behind the others"
+                await asyncio.sleep(_PAUSE_S)
                 continue
             agreed = agree(copies)
             if (agreed.outvoted or agreed.doubts) and wanted < len(sources):
@@ -82,9 +89,9 @@ async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Ag
     raise Unavailable("\n".join(["no node gave a copy of the store", *problems.values()]))
 
 
-async def _attempt(source: _Source, since: int, problems: dict[str, str]) -> Copy | None:
+async def _attempt(source: _Source, problems: dict[str, str]) -> Copy | None:
     try:
-        return await source.go_round(since)
+        return await source.go_round()
     except Unavailable as error:
         source.failures += 1
         problems[source.name] = f"{source.name}: {error}"
@@ -92,6 +99,11 @@ async def _attempt(source: _Source, since: int, problems: dict[str, str]) -> Cop
         return None
 
 
-def _overlap(copies: Sequence[Copy]) -> bool:
-    """Whether each still has the history that leads to the revision which all have reached."""
-    return max(copy.compacted for copy in copies) < min(copy.revision for copy in copies)
+def _misfit(copies: Sequence[Copy], since: int) -> str | None:
+    """Each must have reached `since`, and a revision that no other has compacted."""
+    for copy in copies:
+        if copy.revision <= copy.compacted:
+            return copy.node
+    last = min(copies, key=lambda copy: copy.revision)
+    is_behind = last.revision < since or last.revision <= max(copy.compacted for copy in copies)
+    return last.node if is_behind else None

@@ -1,11 +1,16 @@
 """The command lines of etcd and its tools."""
 
+import contextlib
+import errno
 import math
 import re
 import shutil
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from subprocess import PIPE
+
+import psutil
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.address import ETCD, PEER, Address, Member
@@ -19,6 +24,7 @@ OLDEST_PATCHES = {(3, 4): 23, (3, 5): 7, (3, 6): 0}
 A node reads etcd's log to decide when it may vote, so a later series has to be checked first.
 """
 _USABLE = "etcd 3.4 (from 3.4.23), 3.5 (from 3.5.7) or 3.6"
+STALL_S = 60.0
 TUNING = {
     "heartbeat-interval": 100,
     "election-timeout": 800,
@@ -130,11 +136,28 @@ def save_snapshot(via: Address, tls: Tls | None, path: Path) -> None:
 
 def run_tool(command: Sequence[str]) -> str:
     """Run one of etcd's tools to its end, and return what it printed."""
-    done = subprocess.run(command, env={}, capture_output=True, text=True, check=False)
-    if done.returncode:
-        last_words = done.stderr.strip().rpartition("\n")[2]
+    with subprocess.Popen(command, env={}, stdout=PIPE, stderr=PIPE, text=True) as tool:
+        try:
+            printed, complaints = _while_it_works(tool, command[0])
+        finally:
+            tool.kill()
+    if tool.returncode:
+        last_words = complaints.strip().rpartition("\n")[2]
         raise InputError(f"{command[0]} failed: {last_words}")
-    return done.stdout
+    return printed
+
+
+def _while_it_works(tool: subprocess.Popen[str], name: str) -> tuple[str, str]:
+    """Work is whatever reads, writes or maps in a file."""
+    done = None
+    while True:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return tool.communicate(timeout=STALL_S)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(tool.pid)
+            before, done = done, (process.io_counters(), process.memory_info().rss)
+            if done == before:
+                raise OSError(errno.ETIMEDOUT, f"{name} made no progress for {STALL_S:.0f} s")
 
 
 def _flags(options: Mapping[str, object]) -> list[str]:

@@ -1,6 +1,7 @@
 """Keep room in the store: compact, defragment in turn, and raise and clear the no-space alarm."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 import time
@@ -26,6 +27,8 @@ ROOMY_SHARE = 0.9
 WASTE_BYTES = 256 * 2**20
 TIGHT_BYTES = 2 * 2**30
 """A disk is tight if a copy of the store would leave less than this free."""
+SLOWEST_BYTES_PER_S = 2 * 2**20
+"""Defragmenting that is slower than this is given up."""
 log = logging.getLogger(__name__)
 
 
@@ -98,7 +101,7 @@ class Upkeep:
         await self._mind_alarms(status, must_stop_writes(me, peers), unready)
         whole = sum(peer.serving for peer in peers) + 1 >= len(me.roster.voters)
         if self._wants and has_turn(me, peers) and (whole or status.out_of_space):
-            await self._defragment()
+            await self._defragment(status.db_size)
 
     async def _mind_alarms(self, status: Status, disk_full: bool, unready: bool) -> None:
         """etcd refuses writes while any member's alarm stands, even one that has since left."""
@@ -120,12 +123,17 @@ class Upkeep:
         reports = await self._remote.reports(m.address for m in members if m.id == member_id)
         return not any(report.serving for report in reports.values())
 
-    async def _defragment(self) -> None:
+    async def _defragment(self, size_bytes: int) -> None:
         """The turn lasts until the member votes again, so that no two are stopped at once."""
         log.info("defragmenting this node's member")
         self._defragmenting, drained = True, self._compactor.drained
         try:
-            if await self._keeper.while_stopped(etcd_command.defragment(self._keeper.disk.etcd)):
+            status = None
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(etcd_command.STALL_S + size_bytes / SLOWEST_BYTES_PER_S):
+                    command = etcd_command.defragment(self._keeper.disk.etcd)
+                    status = await self._keeper.while_stopped(command)
+            if status != 0:
                 log.error("defragmenting failed, and is put off for %.0f s", RETRY_S)
                 self._retry_at = time.monotonic() + RETRY_S
             else:
