@@ -6,10 +6,6 @@ import pytest
 
 from tests.cli.support import small, spawn, write_campaign
 
-THOUSANDS = pytest.mark.xfail(
-    strict=True, reason="`0,025` is read as 25, so the filter admits every wiring"
-)
-
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
@@ -21,7 +17,7 @@ def folder(tmp_path_factory):
     return place / "out"
 
 
-@pytest.mark.parametrize("point", [".", pytest.param(",", marks=THOUSANDS)])
+@pytest.mark.parametrize("point", [".", ","])
 def test_a_bound_on_the_step_is_kept_or_refused(command, folder, point):
     members = json.loads((folder / "front.json").read_text())["members"]
     bound_s = round(max(member["step_time_s"] for member in members) - 0.002, 3)
