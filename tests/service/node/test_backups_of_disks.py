@@ -1,0 +1,55 @@
+"""What a disk's log holds besides committed writes must not spoil its backup."""
+
+import contextlib
+
+import pytest
+
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.log.records import encode
+from fabricsearch.service.node.etcd_log import segments
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.store.base import Unavailable
+from fabricsearch.store.etcd_gateway import Reply
+from tests.service.node.test_backups import back_up as back_up
+from tests.service.node.test_backups import commit, everything_in, held_by
+from tests.service.node.test_backups import priced as priced
+
+_DROPPED = b"d/quote/dropped"
+
+
+@pytest.mark.xfail(strict=True, reason="a member's announcement of itself is taken for damage")
+async def test_a_member_that_started_after_the_last_write_is_backed_up(priced, back_up, tmp_path):
+    nodes = await priced(1)
+    saved = await everything_in(nodes)
+    nodes.kill()
+    nodes.start()
+    await nodes.serving()
+    nodes.kill()
+    status, err = await back_up(nodes, "--from-disk", nodes.data("n1"))
+    assert status == 0, err
+    assert await held_by(tmp_path / "latest.zip") == saved
+
+
+@pytest.mark.xfail(strict=True, reason="uncommitted writes get positions that others were given")
+async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp_path):
+    nodes = await priced(3)
+    [leader] = [node.name for node in (await nodes.admin(Admin.status)).nodes if node.leader]
+    others = [name for name in nodes.plan.nodes if name != leader]
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        nodes.kill(*others)
+        with contextlib.suppress(Unavailable):
+            write = {"key": _DROPPED, "value": encode(0)}
+            await remote.etcd(nodes.plan.nodes[leader], "kv/put", write, Reply, 3)
+    nodes.kill(leader)
+    if not any(_DROPPED in path.read_bytes() for path in segments(nodes.data(leader) / "etcd")):
+        pytest.skip("the leader had stepped down before the write reached it")
+    nodes.start(*others)
+    await nodes.serving(*others)
+    given = await commit(nodes, puts=[(b"d/quote/acknowledged", encode(1))])
+    shown = await everything_in(nodes)
+    nodes.kill()
+
+    status, err = await back_up(nodes, "--from-disk", nodes.data(leader))
+    assert status == 0, err
+    restored = await held_by(tmp_path / "latest.zip")
+    assert [entry for entry in restored if entry.revision <= given and entry not in shown] == []
