@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import urllib.request
 
 from validation.history.rig.cluster import Cluster
 
@@ -30,21 +29,11 @@ def restore_some(clients, options):
                 status["id"]: None
                 if status["archived"]
                 else _log(restored, clients.record, status["id"])
-                for status in json.loads(_get(restored, "/v1/campaigns"))
+                for status in json.loads(restored.call("/v1/campaigns"))
             }
         clients.record.add(line | {"op": "restored", "logs": logs})
 
 
 def _log(cluster, record, campaign):
-    rows = _get(cluster, f"/v1/campaigns/{campaign}/results").splitlines()
+    rows = cluster.call(f"/v1/campaigns/{campaign}/results").splitlines()
     return [record.number(json.loads(row)) for row in rows]
-
-
-def _get(cluster, path):
-    request = urllib.request.Request(
-        cluster.urls[0] + path, headers={"Authorization": f"Bearer {cluster.admin}"}
-    )
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-        request, timeout=30
-    ) as answer:
-        return answer.read()

@@ -6,6 +6,7 @@ import shlex
 import ssl
 import subprocess
 from urllib.parse import urlsplit
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from validation.history.rig.network import Network
 from validation.history.rig.programs import Node, Program, command_of, until
@@ -93,6 +94,15 @@ class Cluster:
             return subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(command, HUNG, "", "it did not end")
+
+    def call(self, path, body=None, server=0):
+        """The body of the answer to an admin's GET, or to a POST of `body`."""
+        data = None if body is None else json.dumps(body).encode()
+        request = Request(self.urls[server] + path, data, {"Authorization": f"Bearer {self.admin}"})
+        with build_opener(ProxyHandler({}), HTTPSHandler(context=self.tls)).open(
+            request, timeout=60
+        ) as answer:
+            return answer.read()
 
     def status(self):
         with contextlib.suppress(ValueError, KeyError):

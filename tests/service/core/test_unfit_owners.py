@@ -1,0 +1,42 @@
+"""A server can be alive, and yet unfit to own a campaign. Another must then take it."""
+
+import errno
+
+import pytest
+
+from tests.service.core.worlds import simulated
+from tests.service.simulation.world import campaign_named
+
+
+async def _all_finish(world):
+    """One campaign for each server, so that every server is given one."""
+    campaigns = [await world.submit(campaign_named(name, 60)) for name in world.servers]
+    for campaign in campaigns:
+        assert (await world.finished(campaign, within_s=90)).state == "done"
+
+
+@pytest.mark.xfail(strict=True, reason="a server that cannot start a breeder keeps its campaign")
+@simulated(servers=3, partitions=3)
+async def test_a_campaign_leaves_a_server_that_cannot_start_a_breeder(world):
+    sound = world._breeder
+
+    def breeder(process, start):
+        if process is world.servers["server-0"]:
+            raise OSError(errno.EMFILE, "Too many open files")
+        return sound(process, start)
+
+    for name in list(world.servers):
+        world.servers[name].kill()
+    world._breeder = breeder
+    for name in list(world.servers):
+        world.start_server(name)
+    await _all_finish(world)
+
+
+@pytest.mark.xfail(strict=True, reason="no worker reaches both the breeder and every partition")
+@simulated(servers=3, partitions=3)
+async def test_campaigns_finish_while_each_worker_lacks_one_server(world):
+    for worker, server in zip(world.workers, world.servers, strict=False):
+        worker.cannot_reach.add(server)
+        worker.hang_up()
+    await _all_finish(world)

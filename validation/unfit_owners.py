@@ -1,0 +1,79 @@
+"""Whether campaigns finish on three real nodes while a server is alive but unfit to own one.
+
+    python -m validation.unfit_owners descriptors|kills|links|none [PORT]
+
+It exits with 1 if a campaign is still unfinished after a minute.
+"""
+
+import contextlib
+import json
+import sys
+import tempfile
+import time
+from argparse import Namespace
+from pathlib import Path
+
+import psutil
+
+from validation.history.load.inputs import make_spec
+from validation.history.rig.cluster import Cluster
+from validation.history.rig.network import enter_private_network
+
+PATIENCE_S = 60
+
+
+def use_up_descriptors(cluster):
+    """The first node's server can open no socket for a breeder."""
+    for server in cluster.nodes[0].servers():
+        most = server.num_fds() + 2
+        server.rlimit(psutil.RLIMIT_NOFILE, (most, most))
+
+
+def cut_two_links(cluster):
+    """Each of the two workers loses one node, and still reaches a majority."""
+    for worker, node in zip(cluster.workers, cluster.nodes, strict=False):
+        cluster.network.cut([worker.host], [node.host])
+
+
+def kill_breeders(cluster):
+    """For a second, as the kernel does on a node that is out of memory."""
+    for _ in range(50):
+        for breeder in cluster.nodes[0].breeders():
+            with contextlib.suppress(psutil.Error):
+                breeder.kill()
+        time.sleep(0.02)
+
+
+def all_finish(cluster, fault):
+    time.sleep(5)
+    if fault == "descriptors":
+        use_up_descriptors(cluster)
+    elif fault == "links":
+        cut_two_links(cluster)
+    for seed in range(3):
+        cluster.call("/v1/campaigns", make_spec(f"team {seed}", 1500, seed=seed), server=2)
+    give_up_at = time.monotonic() + PATIENCE_S
+    while True:
+        kill_breeders(cluster) if fault == "kills" else time.sleep(1)
+        statuses = json.loads(cluster.call("/v1/campaigns", server=2))
+        finished = all(status["state"] == "done" for status in statuses)
+        if finished or time.monotonic() > give_up_at:
+            for status in statuses:
+                print(status["state"], status["spent"], "of", status["budget"], status["message"])
+            return finished
+
+
+def main(fault, port="15000"):
+    private = enter_private_network()
+    options = Namespace(
+        port=int(port), nodes=3, servers=1, partitions=3, quota_mib=None, upgrade_from=None
+    )
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        Cluster(Path(folder), options, private) as cluster,
+    ):
+        return 0 if all_finish(cluster, fault) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
