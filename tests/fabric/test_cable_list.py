@@ -74,9 +74,9 @@ def test_a_list_as_people_save_it_gives_the_clean_files_result(read, text):
         (CLEAN + "left,8,right,8,100", "no cable in hardware.cables runs at 100G"),
         (CLEAN + "left,3,right,3,200", "line 8: port '3' of 'left' is used twice, .* line 6"),
         (
-            CLEAN
-            + "right,,0,,200\n99,,left,,200\n"
-            + "".join(f"{n},,{n + 1},,200\n" for n in range(99)),
+            CLEAN.replace("left", "leaf1").replace("right", "leaf2")
+            + "leaf2,,core0,,200\ncore99,,leaf1,,200\n"
+            + "".join(f"core{n},,core{n + 1},,200\n" for n in range(99)),
             "32 tiers",
         ),
         (CLEAN + "x,1,y,1,400", "2 switches have no path to any GPU"),

@@ -263,7 +263,11 @@ MISTAKES = [
     (sheet([row[::2] for row in ROWS], HEADER[::2]), "", "no port, so their GPU is not known"),
     (sheet(ROWS).replace(b"lf1,swp2", b"lfl,swp2"), "", r"'lfl' \(line 7\) is joined to only one"),
     (sheet([*ROWS, ["gpu7", "ib0", "lf0", "swp30"]]), "hosts: n*", "'gpu7' is named like a GPU"),
-    (sheet([*ROWS, *(["lf0", f"q{n}", "sp0", f"q{n}"] for n in range(40))]), "", "at none do"),
+    (
+        sheet([*ROWS, *(["lf0", f"swp{n}", "sp0", f"swp{n}"] for n in range(40, 80))]),
+        "switches: lf0",
+        "at none do",
+    ),
     (dot()[:-1], "", "not valid DOT: syntax error in line 98"),
     (dot() + b"\n" + dot(), "", "does not end where its graph does"),
     (dot().replace(b'\n"lf7"', b'}\n"lf7"', 1), "", "does not end where its graph does"),

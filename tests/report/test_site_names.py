@@ -40,7 +40,7 @@ def shuffled(data, format, rng):
                 archive.writestr(name, shuffled(files.read(name), "cables", rng))
         return again.getvalue()
     lines = data.splitlines(keepends=True)
-    start, end = {"cables": (1, None), "dot": (1, -1), "graphml": (16, -2)}[format]
+    start, end = {"cables": (1, None), "dot": (1, -1), "graphml": (19, -2)}[format]
     lines[start:end] = [lines[start:end][at] for at in rng.permutation(len(lines[start:end]))]
     return b"".join(lines)
 
@@ -57,7 +57,8 @@ def test_any_wiring_reads_back_from_every_format_with_shuffled_rows_and_other_na
         count += 1
         graph = candidate.wiring.graph
         name = rng.choice(["dgx-{number:03}", "gpu{number}", "hall2-n{server}.example"])
-        mapping = "uncabled_gpus: true" * (len(set(graph.a[graph.a < 48])) < 48)
+        links = np.bincount(graph.a, graph.links)[:48]
+        mapping = "uncabled_gpus: true" * (len(links) < 48 or len(set(links)) > 1)
         files = {
             format: shuffled(exported(candidate, format, question, server_name=name), format, rng)
             for format in READABLE
@@ -70,7 +71,7 @@ def test_any_wiring_reads_back_from_every_format_with_shuffled_rows_and_other_na
         header = ["Host", "Port", "Switch", "Port", "Speed", *header[11:]]
         files["sheet"] = as_csv([header, *ends])
         for format, data in files.items():
-            design = design_of(data, mapping * (format in ("dot", "netbox", "sheet")), question)
+            design = design_of(data, mapping * (format == "sheet"), question)
             assert built(design, question) == (candidate.wiring.key, candidate.bill), format
 
 
@@ -104,14 +105,13 @@ def test_a_list_of_nics_names_the_ports_of_a_server_or_of_a_tray():
 def test_users_names_stay_text():
     odd = {"n1": "=n1", "lf0": '=1+1"<b>&', "lf1": "@x\\", "sp0": 'a" -- "b', "swp1": "+1"}
     rows = [[odd.get(cell, cell) for cell in row] for row in ROWS]
-    design = design_of(sheet(rows), "hosts: ['=n1', n*]")
+    design = design_of(sheet(rows), "hosts: ['=n1', n*]\nswitches: ['=1*', '@*', a*]")
     texts = [design.csv.encode(), exported(design, "cables")]
     texts += export(QUESTION, design, "netbox").files.values()
     cells = {cell for text in texts for row in table(text) for cell in row}
     assert "'=1+1\"<b>&" in cells and not [c for c in cells if c.startswith(tuple("=+-@"))]
     for format in READABLE:
-        mapping = "hosts: ['*=n1', n*]" * (format in ("dot", "netbox"))
-        assert built(design_of(exported(design, format), mapping)) == built(CableList(plain()))
+        assert built(design_of(exported(design, format))) == built(CableList(plain()))
 
 
 @pytest.mark.parametrize(

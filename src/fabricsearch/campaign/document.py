@@ -3,6 +3,7 @@
 Scalars stay text, so a switch called `12.80` keeps its name and each field parses its own kind.
 """
 
+import re
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -13,12 +14,13 @@ from ruamel.yaml.nodes import MappingNode, Node, ScalarNode, SequenceNode
 from ruamel.yaml.reader import ReaderError
 
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
-from fabricsearch.campaign.fields import speed_in_gbps
+from fabricsearch.campaign.fields import THOUSANDS, bits_of_bytes, speed_in_gbps
 
 MAX_BYTES = 256 * 1024
 MAX_DEPTH = 16
 MAX_VALUES = 10_000
 
+_NUMBER = re.compile(r"\+?[0-9](_?[0-9]){0,20}(\.[0-9]{0,20})?(e[-+]?[0-9]{1,2})?")
 _NULL = "tag:yaml.org,2002:null"
 _MERGE = "tag:yaml.org,2002:merge"
 
@@ -90,7 +92,8 @@ class Document:
                 self.repeated.append(self.message(Problem((*path, name), text), line))
                 continue
             own_lines[name] = self._lines[*path, name] = line
-            values[name] = self._value(value, (*path, name), depth + 1)
+            own = self._value(value, (*path, name), depth + 1)
+            values[name] = values.get(name) if own is None else own  # Blank is as if left out.
         return values
 
 
@@ -103,7 +106,12 @@ def _key_name(key: Node) -> str:
     """One spelling for each key, so that `400` beside `400G` counts as a repeat."""
     if not isinstance(key, ScalarNode):
         return "(a list or section used as a key)"
-    name = speed_in_gbps(key.value.strip(" ").lower())
+    text = key.value.strip(" ")
+    if bits_of_bytes(text):
+        return str(text)
+    name = speed_in_gbps(text.lower())
+    if isinstance(name, str) and _NUMBER.fullmatch(name) and not THOUSANDS.fullmatch(name):
+        name = float(name) or name
     return str(name).removesuffix(".0")
 
 

@@ -7,8 +7,12 @@ from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, model_valida
 
 from fabricsearch.campaign.presets import Presets
 
-_EXPONENT = re.compile(r"[-+]?[0-9]+\.?[0-9]*[eE][-+]?[0-9]+")
+THOUSANDS = re.compile(r"\+?[1-9][0-9]{0,2}\.[0-9]{3}")
+"""A number whose point may part thousands."""
+
+_EXPONENT = re.compile(r"[-+]?[0-9]++\.?[0-9]*+[eE][-+]?[0-9]+")
 _SPEED = re.compile(r"([0-9]+(?:\.[0-9]+)?)\s*([GT])(?:bps|b/s|bit/s|bE|E|b)?", re.IGNORECASE)
+_BYTES = re.compile(r"([0-9]+(?:\.[0-9]+)?)\s*([GTgt])i?(?:B(?:ps|/[sS]|/sec)?|[Bb]ytes?/s)")
 
 
 class Section(BaseModel):
@@ -51,9 +55,19 @@ def derived() -> Any:
 
 def speed_in_gbps(value: object) -> object:
     """Turn `400G`, `400 Gbps` or `1.6T` into a number of Gbps. Other values pass unchanged."""
-    if isinstance(value, str) and (match := _SPEED.fullmatch(value.strip())):
-        return float(match[1] + ("e3" if match[2] in "Tt" else ""))
-    return value
+    if not isinstance(value, str) or _BYTES.fullmatch(value.strip()):
+        return value
+    return _gigas(match) if (match := _SPEED.fullmatch(value.strip())) else value
+
+
+def bits_of_bytes(value: object) -> float | None:
+    """The Gbps of a speed that is written in bytes, such as `450 GB/s`."""
+    match = _BYTES.fullmatch(value.strip()) if isinstance(value, str) else None
+    return 8 * _gigas(match) if match else None
+
+
+def _gigas(match: re.Match[str]) -> float:
+    return float(match[1] + ("e3" if match[2] in "Tt" else ""))
 
 
 def _lower_case(value: object) -> object:

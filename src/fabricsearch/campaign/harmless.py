@@ -16,3 +16,8 @@ def inert(text: str) -> str:
     """The text as a CSV cell that a spreadsheet shows, and does not run as a formula."""
     text = printable(text)
     return f"'{text}" if _FORMULA.match(text) else text
+
+
+def unguarded(cell: str) -> str:
+    """The text that `inert` made this cell of."""
+    return cell[1:] if cell.startswith("'") and _FORMULA.match(cell, 1) else cell

@@ -22,6 +22,7 @@ from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.workload import Workload
 
 MAX_MESSAGES = 50
@@ -52,6 +53,7 @@ def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = 
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error) + problems) from None
+    problems += doubtful_points(campaign, document.values, data)
     if check and not problems:
         problems += check(campaign)
     if problems or document.repeated:

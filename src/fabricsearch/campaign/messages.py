@@ -8,6 +8,7 @@ from pydantic import ValidationError
 from pydantic_core import ErrorDetails
 
 from fabricsearch.campaign.errors import FieldPath, Problem
+from fabricsearch.campaign.fields import bits_of_bytes
 from fabricsearch.campaign.model import Campaign
 
 _WANTED = {
@@ -56,6 +57,11 @@ def _explain(detail: ErrorDetails) -> str:
     if kind in ("too_long", "string_too_long"):
         unit = "entries" if kind == "too_long" else "characters"
         return f"has {len(given):,} {unit}, and the limit is {context['max_length']:,}"
+    if gbps := bits_of_bytes(given):
+        return (
+            f"{_shown(given)} is in bytes, and speeds are in bits, each direction; that is "
+            f"{gbps:g}G, or half of it if the figure counts both directions"
+        )
     advice = f"; {_COMMAS}" if isinstance(given, str) and re.search(r"\d,\d", given) else ""
     return f"must be {_wanted(detail)}, not {_shown(given)}{advice}"
 

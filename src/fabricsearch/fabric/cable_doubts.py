@@ -10,7 +10,7 @@ from fabricsearch.fabric.shape import MAX_GPU_PORTS
 
 _MOST_HOST_LINKS = MAX_GPU_PORTS
 _MUCH_SMALLER = 4
-_SWITCH_WORD = re.compile(r"spine|switch|leaf|core|(?<![a-z])(s|sw|sp|lf|agg|tor|top)(?![a-z])")
+SWITCH_WORD = re.compile(r"spine|switch|leaf|core|(?<![a-z])(s|sw|sp|lf|agg|tor|top)(?![a-z])")
 
 
 def doubtful_switches(graph: Graph, names: Sequence[str]) -> dict[int, str]:
@@ -66,7 +66,7 @@ class _Devices:
         if links > _MOST_HOST_LINKS or (tier == 1 and not is_end):
             return None
         usual = self._usual[tier]
-        if tier > 1 and not _SWITCH_WORD.search(name):
+        if tier > 1 and not SWITCH_WORD.search(name):
             usual = max(usual, *(self.links[peer] for peer in peers))
         if links * _MUCH_SMALLER <= usual:
             return f"has {links} links where switches have {usual}"

@@ -1,20 +1,24 @@
-"""Read a user's cable list: to the wiring that it means, or to a refusal that names the rows."""
+"""Read a plain cable list: to the wiring that it means, or to a refusal that names the rows.
+
+Stored lists are read here, so these rules must give each the wiring that it was scored with.
+What a new file must also show is asked in `sheets`.
+"""
 
 import re
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from fractions import Fraction
 from functools import cache
 from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
-from pydantic import TypeAdapter
 
-from fabricsearch.campaign.fields import Gbps, speed_in_gbps
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_doubts import doubtful_switches
-from fabricsearch.fabric.cable_rows import Row, cable_rows, refusal, shown
+from fabricsearch.fabric.cable_rows import Row, as_yaml, cable_rows, refusal, shown
+from fabricsearch.fabric.cable_speeds import gbps_of
 from fabricsearch.fabric.graph import Graph, graph_of_links
 from fabricsearch.fabric.shape import MAX_SWITCHES
 
@@ -30,12 +34,6 @@ _MOST_NAMED = 6
 _NEARLY_GPU = re.compile(r"gpu[\W_]+([0-9]{1,18})")
 _QUANTITY = re.compile(r"([0-9]{1,9})(\.0{1,2})?")
 _EXPORTED_NAME = re.compile(r"(leaf|spine|core|super)[0-9]{3,}")
-_SPEED = TypeAdapter[int](Gbps)
-_INFINIBAND = re.compile(
-    r"(?:ib[\s-]*)?(?:4\s*x[\s_-]*)?([a-z]dr)(?:[\s_-]*([0-9]{3}) ?g?)?(?: 4x)?"
-)
-_INFINIBAND_GBPS = {"edr": 100, "hdr": 200, "ndr": 400, "xdr": 800}
-"""Of a port of four lanes. One of two lanes is written as in NDR200."""
 
 
 def read_cable_list(text: str, gpus: int, literal: bool = False, spare_gpus: int = 0) -> Graph:
@@ -77,7 +75,7 @@ class Links:
         self._switches: dict[str, int] = {}
         self._links: list[Link] = []
         self._total = 0
-        self._name, self._speed = cache(plain_name), cache(gbps_of)
+        self._name, self._speed = cache(plain_name), cache(_stored_gbps)
         self._port, self._quantity = cache(plain_port), cache(quantity_of)
         self._node = cache(self._node_named)
 
@@ -139,12 +137,12 @@ class Links:
 class CheckedLinks(Links):
     """Also refuses a list that has a wiring, if that may not be the wiring that was meant."""
 
-    _IF_UNCABLED = (
+    _if_uncabled = (
         f"add a row that joins {{gpu}} to {NOTHING}, or {OTHER_GPUS} to {NOTHING} for all of them"
     )
-    _IF_DOUBTFUL = (
-        "remove the rows of hosts that have no GPU. If it is a switch, put its name in a column "
-        "known_switch, on any row"
+    _if_doubtful = (
+        "remove the rows of hosts that have no GPU. If it is a switch and its cables are meant, "
+        "put its name in a column known_switch, on any row"
     )
 
     def __init__(self, gpus: int, spare_gpus: int) -> None:
@@ -219,20 +217,26 @@ class CheckedLinks(Links):
         for gpu in sorted(cabled & self._without_cable.keys()):
             return [f"line {self._without_cable[gpu]} joins gpu{gpu} to none, but it has a cable"]
         missing = sorted(set(range(self._gpus)) - cabled - self._without_cable.keys())
-        if not missing or self._others_have_none or self._gpus - len(cabled) <= self._spare_gpus:
+        if not missing or self._others_have_none or self._are_spare(missing, cabled):
             return []
         runs = ([gpu for _, gpu in run] for _, run in groupby(enumerate(missing), _gap))
         names = some([" to ".join(map(self._shown, sorted({run[0], run[-1]}))) for run in runs])
         who = f"{names} has" if len(missing) == 1 else f"{len(missing):,} GPUs ({names}) have"
         return [
             f"{who} no cable. Add the rows, or mend the names. If that is meant, "
-            + self._IF_UNCABLED.format(gpu=f"gpu{missing[0]}")
+            + self._if_uncabled.format(gpu=f"gpu{missing[0]}")
         ]
+
+    def _are_spare(self, missing: list[int], cabled: set[int]) -> bool:
+        return self._gpus - len(cabled) <= self._spare_gpus
 
     def _switch_problems(self, graph: Graph) -> list[str]:
         if self._is_as_exported():
             return []
-        doubts = doubtful_switches(graph, names := list(self._switches))
+        return self._unless_known(doubtful_switches(graph, list(self._switches)))
+
+    def _unless_known(self, doubts: dict[int, str]) -> list[str]:
+        names = list(self._switches)
         lines: dict[int, list[str]] = defaultdict(list)
         for link in self._links:
             for node in link.a, link.b:
@@ -245,7 +249,9 @@ class CheckedLinks(Links):
             + doubts[node]
             for node, rows in lines.items()
         ]
-        return [f"{some(each, '; ')}. Mend a mistyped name, and {self._IF_DOUBTFUL}"]
+        doubted = as_yaml(names[node - self._gpus] for node in lines)
+        advice = self._if_doubtful.format(names=doubted)
+        return [f"{some(each, '; ')}. Mend a mistyped name, and {advice}"]
 
     def _is_as_exported(self) -> bool:
         """Whether switches are named, and each one's ports numbered from 1, as `export` does it.
@@ -283,15 +289,9 @@ def quantity_of(cell: str) -> int:
     return int(number[1])
 
 
-def gbps_of(cell: str) -> int:
-    """A link's speed. Raises ValueError."""
-    if (named := _INFINIBAND.fullmatch(plain_name(cell))) and named[1] in _INFINIBAND_GBPS:
-        return int(named[2] or _INFINIBAND_GBPS[named[1]])
-    try:
-        speed = speed_in_gbps(cell)
-        return _SPEED.validate_python(float(speed) if isinstance(speed, str) else speed)
-    except ValueError:
-        raise ValueError(f"gbps is {shown(cell)}; give a speed such as 400, 400G or NDR") from None
+def _stored_gbps(cell: str) -> int:
+    """A stored list keeps its wiring, in which a `B` is a bit. A new one in bytes is rewritten."""
+    return gbps_of(cell.lower(), Fraction(1))
 
 
 def _gap(numbered: tuple[int, int]) -> int:

@@ -3,18 +3,20 @@
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from fabricsearch.campaign.harmless import printable
 from fabricsearch.fabric.errors import Unbuildable
 
 _COLUMNS = ("a", "b", "gbps")
 DELIMITERS = ",;\t|"
 LINES_BEFORE_HEADER = 20
-_COUNT_WORDS = frozenset(
+COUNT_WORDS = frozenset(
     ("quantity", "quantities", "qty", "count", "cnt", "amount", "pcs", "pieces", "multiplicity")
 ) | {"links", "cables", "connections", "uplinks", "nlinks", "numlinks", "linkcount", "cablecount"}
-_FILLER_WORDS = frozenset(("of", "number", "num", "no", "n", "link", "cable", "parallel"))
+COUNT_FILLERS = frozenset(("of", "number", "num", "no", "n", "link", "cable", "parallel"))
+_PLAIN_WORD = re.compile(r"[A-Za-z0-9][\w./*-]*", re.ASCII)
 
 
 class Row(NamedTuple):
@@ -96,8 +98,8 @@ def _columns(header: list[str], line: int, literal: bool) -> list[int]:
 def column_name(cell: str, line: int | str) -> str:
     """The field of `Row` that a header's cell, in lower case, stands for; or else the cell."""
     words = set(re.findall(r"[a-z]+", cell))
-    if words & _COUNT_WORDS:
-        if words - _COUNT_WORDS - _FILLER_WORDS:
+    if words & COUNT_WORDS:
+        if words - COUNT_WORDS - COUNT_FILLERS:
             raise refusal(
                 f"line {line}: the column {shown(cell)} may be each row's number of links; "
                 "name it quantity if it is, and remove it if not"
@@ -119,6 +121,15 @@ def check_surplus(cells: list[str], line: int | str) -> None:
 def shown(cell: str) -> str:
     """A user's text, short and safe to print."""
     return repr(cell.strip()[:60])
+
+
+def as_yaml(value: object) -> str:
+    """Some of a user's names, or lists of them, as a mapping would have them."""
+    if isinstance(value, Iterable) and not isinstance(value, str):
+        return f"[{', '.join(map(as_yaml, value))}]"
+    text = printable(str(value)[:300])
+    is_plain = _PLAIN_WORD.fullmatch(text) and text.lower() != "null"
+    return text if is_plain else "'" + text.replace("'", "''") + "'"
 
 
 def refusal(problem: str) -> Unbuildable:

@@ -61,8 +61,11 @@ def design_from_json(value: object, campaign: Campaign) -> Design:
 
 
 def _mapping_beside(path: Path) -> str:
-    mapping = path.with_suffix(".mapping.yaml")
-    return text_of(_read(mapping), str(mapping)) if mapping.is_file() else ""
+    names = (f"{stem}.mapping.{end}" for stem in (path.stem, path.name) for end in ("yaml", "yml"))
+    found = [each for name in dict.fromkeys(names) if (each := path.with_name(name)).is_file()]
+    if found[1:]:
+        raise InputError(f"{found[0]} and {found[1]} are both mappings of {path}; keep one")
+    return text_of(_read(found[0]), str(found[0])) if found else ""
 
 
 def _read(path: Path) -> bytes:

@@ -1,137 +1,215 @@
-"""Find a point-to-point table's header, whatever it calls its columns, and read its rows."""
+"""Tell a table's header from its rows, and what each of its columns is for."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import groupby
+from typing import Literal, NamedTuple
 
 from fabricsearch.fabric.cable_list import plain_name
-from fabricsearch.fabric.cable_rows import (
-    LINES_BEFORE_HEADER,
-    check_surplus,
-    column_name,
-    refusal,
-    shown,
-)
+from fabricsearch.fabric.cable_rows import COUNT_FILLERS, COUNT_WORDS
+from fabricsearch.fabric.cable_speeds import unit_in
 from fabricsearch.fabric.sheets.mapping import Mapping
+
+Role = Literal[
+    "speed",
+    "odd speed",
+    "lanes",
+    "quantity",
+    "odd quantity",
+    "gpu",
+    "rank",
+    "status",
+    "network",
+    "part",
+    "of a port",
+    "device",
+    "a_label",
+    "b_label",
+    "known_switch",
+    "exported rank",
+    "harmless",
+    "unknown",
+    "skipped",
+]
+"""A column that is `harmless` or `unknown` is still judged by what it holds."""
+
+EXPORTED_RANK = "fabricsearch_gpu"
+"""The rank of the GPU at a cable's first end."""
 
 _ENDS = {"a", "b", "z", "from", "to", "src", "source", "dst", "dest", "destination", "target"}
 _ENDS |= {"local", "remote", "peer", "neighbor", "neighbour", "near", "far", "start"}
 _DEVICES = {"device", "node", "host", "hostname", "server", "system", "name", "nodename"}
-_DEVICES |= {"switch", "sw", "leaf", "spine", "core", "tor"}
-_PORTS = {"port", "interface", "intf", "nic", "hca"}
-_FILLERS = {"side", "end", "gpu", "compute", "ib"}
-_NUMBERS = {"number", "no", "num", "id"}
-_SPEEDS = {"speed", "gbps", "rate", "bandwidth"}
-_PARTS = ({"cable"}, {"cable", "type"}, {"description"})
-_NETWORKS = ({"protocol"}, {"network"}, {"fabric"})
+_DEVICES |= {"switch", "sw", "leaf", "spine", "core", "tor", "equipment"}
+_PORTS = {"port", "ports", "interface", "intf", "iface", "if", "ifname", "nic", "hca"}
+_PORTS |= {"termination", "cage", "adapter"}
+_WAYS = {"uplink", "downlink"}
+_FILLERS = {"side", "end", "gpu", "compute", "ib", "connected"} | _WAYS
+_NUMBERS = {"number", "no", "num", "id", "index", "idx"}
+_OF_DEVICE = _ENDS | _DEVICES | _FILLERS
+_OF_END = _OF_DEVICE | _PORTS
+_OF_PORT = {"slot", "module", "card", "lane", "sub", "subport", "breakout", "split", "leg"}
+_SPEEDS = {"speed", "rate", "bandwidth", "bw", "capacity"}
+_OF_SPEED = _SPEEDS | _OF_END | {"link", "cable", "line", "data", "per", "in", "each", "active"}
+_STATES = {"status", "state", "action", "change", "lifecycle", "installed", "enabled", "used"}
+_NETWORKS = {"protocol", "network", "fabric", "net", "purpose", "function", "usage", "traffic"}
+_PARTS = {"cable", "part", "description", "medium", "media", "link"}
+_HARMLESS = {"length", "len", "m", "ft", "metres", "meters", "distance", "unit", "u", "ru", "rack"}
+_HARMLESS |= {"row", "hall", "room", "site", "location", "position", "elevation", "cabinet", "pod"}
+_HARMLESS |= {"su", "plane", "tier", "label", "tag", "id", "serial", "sn", "asset", "price", "cost"}
+_HARMLESS |= {"vlan", "mtu", "ip", "address", "mac", "guid", "lid", "asn", "date", "colour"}
+_HARMLESS |= {"color", "model", "vendor", "manufacturer", "sku", "pn", "connector", "transceiver"}
+_HARMLESS |= {"optic", "optics", "note", "notes", "comment", "comments", "remark", "remarks"}
+_HARMLESS |= {"error", "errors", "ber", "power", "watts", "firmware", "revision", "rev", "fec"}
 _NETBOX = ("side_a_device", "side_a_name", "side_b_device", "side_b_name")
-_NO_VALUE = re.compile(r"#(N/A|[A-Z/0_]+[!?])")
-
-
-class Cable(NamedTuple):
-    """A row of any file, as written. `line` is as in `Row`."""
-
-    line: int | str
-    a: str
-    a_port: str
-    b: str
-    b_port: str
-    gbps: str = ""
-    quantity: str = ""
-    part: str = ""
-    network: str = ""
-    known_switch: str = ""
+_SHORT = 100
 
 
 class Header(NamedTuple):
-    """Where the header is, and the column of each of a `Cable`'s cells; -1 if it has none."""
+    """`ends` are the columns of a device, its port, the other and its port; -1 if it has none."""
 
-    row: int
     cells: Sequence[str]
-    columns: list[int]
-    other_speeds: list[int]
+    ends: Sequence[int]
+    roles: dict[int, Role]
+    """Of the table's other columns."""
+
+    def name(self, column: int) -> str:
+        """What a message and a mapping call a column."""
+        return column_title(self.cells, column)
+
+    def having(self, *roles: Role) -> list[int]:
+        return [column for column, role in self.roles.items() if role in roles]
+
+    @property
+    def has_ports(self) -> bool:
+        return max(self.ends[1], self.ends[3]) >= 0
 
 
-def find_header(rows: Sequence[Sequence[str]], mapping: Mapping, sheet: str = "") -> Header | None:
-    """The first row that names both ends and their ports, or failing that both ends."""
-    found = []
-    for number, cells in enumerate(rows[:LINES_BEFORE_HEADER]):
-        words = [_words(cell) for cell in cells]
-        ends = _named(cells, mapping.columns) or _named(cells, _NETBOX) or _ends(words)
-        if ends:
-            found.append((ends[1] < 0, number, ends, words))
-    if not found:
-        return None
-    _, number, ends, words = min(found, key=lambda each: each[:2])
-    names = [column_name(plain_name(cell), f"{number + 1}{sheet}") for cell in rows[number]]
-    if names.count("quantity") > 1:
-        raise refusal(f"line {number + 1}{sheet}: two columns may be the row's number of links")
-    speed, *others = ends[4:] or [at for at, each in enumerate(words) if each & _SPEEDS] or [-1]
-    rest = [
-        next((at for at, each in enumerate(among) if each in wanted), -1)
-        for among, wanted in (
-            (names, ("quantity",)),
-            (words, _PARTS),
-            (words, _NETWORKS),
-            (names, ("known_switch",)),
-        )
+def column_title(cells: Sequence[str], column: int) -> str:
+    title = cells[column].strip() if column < len(cells) else ""
+    return title or f"column {column + 1}"
+
+
+def headers_in(cells: Sequence[str], width: int, mapping: Mapping) -> list[Header]:
+    """The header that a row is, or one for each table if blank columns part several."""
+    runs = groupby(range(len(cells)), lambda column: bool(cells[column].strip()))
+    blocks = [[*run] for is_filled, run in runs if is_filled]
+    found = [(block[0], ends) for block in blocks if (ends := _ends(cells, block, mapping))]
+    if len(found) < 2:
+        ends = _ends(cells, [column for block in blocks for column in block], mapping)
+        found = [(0, ends)] if ends else []
+    bounds = [0, *(start for start, _ in found[1:]), width]
+    return [
+        header_of(cells, ends, range(bounds[at], bounds[at + 1]), mapping)
+        for at, (_, ends) in enumerate(found)
     ]
-    return Header(number, rows[number], [*ends[:4], speed, *rest], others)
 
 
-def cables_under(header: Header, rows: Iterable[list[str]], sheet: str = "") -> Iterator[Cable]:
-    """Of all a table's rows, those below the header. `sheet` follows each one's number."""
-    padding = [""] * (len(header.cells) + 1)
-    width = max(at + 1 for at, cell in enumerate(header.cells) if cell.strip())
-    for number, row in enumerate(rows, 1):
-        if number <= header.row + 1 or not any(row) or row == header.cells:
-            continue
-        if header.columns[1] < 0:  # Without ports, a row may stand for several links.
-            check_surplus(row[width:], f"{number}{sheet}")
-        is_short, row = len(row) <= max(header.columns[:4]), row + padding
-        cable = Cable(f"{number}{sheet}", *[row[column].strip() for column in header.columns])
-        if is_short and (cable.a_port or cable.b_port):
-            raise refusal(
-                f"line {cable.line} stops short of a cable's two ends; is the file whole?"
-            )
-        if header.other_speeds:
-            speeds = [cable.gbps, *(row[column].strip() for column in header.other_speeds)]
-            cable = cable._replace(gbps=" and ".join(dict.fromkeys(filter(None, speeds))))
-        if "#" in "".join(cable[1:7]) and (bad := next(filter(_NO_VALUE.match, cable[1:7]), "")):
-            cause = "the spreadsheet made it a date" if bad == "#DATE!" else "its formula fails"
-            raise refusal(
-                f"line {cable.line}: a cell is {shown(bad)}, since {cause}; type it as text"
-            )
-        yield cable
+def header_of(cells: Sequence[str], ends: list[int], columns: range, mapping: Mapping) -> Header:
+    """A fifth of `ends` is the column of speeds."""
+    said: dict[str, Role] = dict.fromkeys(map(plain_name, mapping.quantity), "quantity")
+    said |= dict.fromkeys(map(plain_name, mapping.skip_columns), "skipped")
+    roles: dict[int, Role] = {}
+    for column in (column for column in columns if column not in ends[:4]):
+        role = role_of(cells[column][:_SHORT]) if column < len(cells) else "unknown"
+        if ends[4:] and (role in ("speed", "odd speed") or column == ends[4]):
+            role = "speed" if column == ends[4] else "harmless"
+        roles[column] = said.get(plain_name(column_title(cells, column)), role)
+    return Header(cells, ends[:4], roles)
 
 
-def _words(cell: str) -> set[str]:
-    return set(re.findall(r"[^\W\d_]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", cell[:100]).lower()))
+@lru_cache(maxsize=2**12)
+def role_of(title: str) -> Role:
+    """What a column's name says that it holds."""
+    unit, rest = unit_in(title)
+    words = words_of(title)
+    of_speed = words_of(rest) if unit else words
+    rules: list[tuple[object, Role]] = [
+        (words == {"a", "label"}, "a_label"),
+        (words == {"b", "label"}, "b_label"),
+        (words == {"known", "switch"}, "known_switch"),
+        (title == EXPORTED_RANK, "exported rank"),
+        (words & {"error", "errors"}, "harmless"),
+        ((unit or words & _SPEEDS) and of_speed <= _OF_SPEED, "speed"),
+        (unit or words & _SPEEDS, "odd speed"),
+        (words & {"lanes", "width"} or words == {"lane", "count"}, "lanes"),
+        (words & COUNT_WORDS and words <= COUNT_WORDS | COUNT_FILLERS, "quantity"),
+        (words & COUNT_WORDS and words & {"fibre", "fiber", "strand"}, "unknown"),
+        (words & COUNT_WORDS, "odd quantity"),
+        ("gpu" in words and words <= {"gpu", "local", "host"} | _NUMBERS, "gpu"),
+        (words == {"local", "rank"}, "gpu"),
+        ("rank" in words, "rank"),
+        (words & _STATES, "status"),
+        (words & _NETWORKS and not words & _HARMLESS, "network"),
+        (words & _PARTS and words <= _PARTS | {"type", "name", "model"}, "part"),
+        (words & _HARMLESS, "harmless"),
+        (words & (_OF_PORT | _PORTS) and words <= _OF_END | _OF_PORT | _NUMBERS, "of a port"),
+        (words & (_DEVICES - {"name"}) and words <= _OF_DEVICE, "device"),
+    ]
+    return next((role for applies, role in rules if applies), "unknown")
 
 
-def _named(cells: Sequence[str], wanted: Sequence[str]) -> list[int]:
+def is_inventory(cells: Sequence[str]) -> bool:
+    """Whether a row heads a list of devices and their places or models, with no cables."""
+    titles = [cell[:_SHORT] for cell in cells if cell.strip()]
+    others = [title for title in titles if role_of(title) not in ("harmless", "part")]
+    kinds = [words_of(title) for title in others if words_of(title) - {"role", "type"}]
+    return len(titles) > 1 and len(kinds) == 1 and kinds[0] <= _OF_DEVICE
+
+
+@lru_cache(maxsize=2**12)
+def words_of(title: str) -> frozenset[str]:
+    spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title[:_SHORT]).lower()
+    return frozenset(re.findall(r"[^\W\d_]+", spaced.replace("band width", "bandwidth")))
+
+
+def _ends(cells: Sequence[str], columns: list[int], mapping: Mapping) -> list[int]:
+    named = _named(cells, columns, mapping.columns) or _named(cells, columns, _NETBOX)
+    skipped = set(map(plain_name, mapping.skip_columns))
+    # `Port 2` is a title, and `leaf07` is a device.
+    words = {
+        column: words_of(cells[column])
+        for column in columns
+        if not re.search(r"[03-9]|[12]{2}", cells[column][:_SHORT])
+        and plain_name(cells[column]) not in skipped
+    }
+    return named or _by_words(words)
+
+
+def _named(cells: Sequence[str], columns: list[int], wanted: Sequence[str]) -> list[int]:
     """A name that is wanted twice means two columns."""
-    names, found = [plain_name(cell) for cell in cells], []
+    names, found = {column: plain_name(cells[column]) for column in columns}, []
     for name in map(plain_name, wanted):
-        if name not in names:
+        if (column := next((at for at in names if names[at] == name), None)) is None:
             return []
-        found.append(names.index(name))
-        names[found[-1]] = "\n"
+        found.append(column)
+        del names[column]
     return found
 
 
-def _ends(words: list[set[str]]) -> list[int]:
+def _by_words(words: dict[int, frozenset[str]]) -> list[int]:
     """The columns of a device, its port, the other device and its port, if there is no doubt."""
-    known = _ENDS | _DEVICES | _FILLERS
-    devices = [at for at, each in enumerate(words) if each - _FILLERS and each <= known]
-    ports = [
-        at for at, each in enumerate(words) if each & _PORTS and each <= known | _PORTS | _NUMBERS
-    ]
-    if len(devices) != 2 or len(ports) not in (0, 2):
+    devices = [at for at, each in words.items() if each - _FILLERS and each <= _OF_DEVICE]
+    ports = [at for at, each in words.items() if each & _PORTS and each <= _OF_END | _NUMBERS]
+    if not ports and len(ways := [at for at, each in words.items() if each and each <= _WAYS]) == 2:
+        ports = ways
+    if len(devices) > 2:
+        plain = [at for at in devices if words[at] in ({"a"}, {"b"})]
+        devices = plain if len(plain) == 2 else [at for at in devices if at + 1 in ports]
+    if len(devices) != 2:
         return []
-    (a, b), (one, other) = devices, ports or (-1, -1)
-    if ports:
+    a, b = devices
+    if len(ports) == 2:
+        one, other = ports
         straight = len(words[a] & words[one]) + len(words[b] & words[other])
-        if len(words[a] & words[other]) + len(words[b] & words[one]) > straight:
-            one, other = other, one
-    return [a, one, b, other]
+        crossed = len(words[a] & words[other]) + len(words[b] & words[one])
+        if crossed > straight:
+            return [a, other, b, one]
+        if straight or not a < one < other < b:
+            return [a, one, b, other]
+    sides = [at for at in ports if at < b], [at for at in ports if at > b]
+    if any(len({words[at] for at in side}) < len(side) for side in sides):
+        return []
+    if not sides[0]:  # As in `Host, GPU, Switch, Port`.
+        sides[0].extend(at for at, each in words.items() if each == {"gpu"} and a < at < b)
+    return [a, next(iter(sides[0]), -1), b, next(iter(sides[1]), -1)]

@@ -1,13 +1,19 @@
-"""From any file of cables to the plain cable list that it means, or to a question."""
+"""From any file of cables to the plain cable list that it means, or to a question.
+
+A reading needs evidence. Each sheet, row and column is used, left out for a reason, or asked
+about, and the result is checked as a wiring.
+"""
 
 import csv
 import gc
 import io
 import re
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
 from functools import cache
-from itertools import islice, takewhile
+from itertools import takewhile
+
+import numpy as np
 
 from fabricsearch.campaign.harmless import inert, printable
 from fabricsearch.campaign.model import Campaign
@@ -16,9 +22,9 @@ from fabricsearch.fabric.cable_list import (
     GPU,
     NOTHING,
     OTHER_GPUS,
-    CheckedLinks,
     plain_name,
     plain_port,
+    read_cable_list,
     spare_gpus,
 )
 from fabricsearch.fabric.cable_rows import (
@@ -30,18 +36,28 @@ from fabricsearch.fabric.cable_rows import (
     shown,
 )
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.fabric.sheets.columns import Cable
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.sheets.accounting import Accounts
+from fabricsearch.fabric.sheets.cells import check_values, single_ports, with_one_spelling
+from fabricsearch.fabric.sheets.exported import with_gpus
 from fabricsearch.fabric.sheets.files import (
     ZIP_MARK,
     Upload,
-    cables_in_text,
-    cables_in_zip,
+    check_rows,
+    contents_of_text,
+    contents_of_zip,
     text_of,
 )
 from fabricsearch.fabric.sheets.hosts import Hosts, find_hosts
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
+from fabricsearch.fabric.sheets.links import NewLinks
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
+from fabricsearch.fabric.sheets.ports import odd_ports, physical_cables
 from fabricsearch.fabric.sheets.speeds import UNSTATED, speeds_of
+from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
+from fabricsearch.fabric.sheets.tables import Cable, Contents, cables_in
+from fabricsearch.fabric.textbook import host_sizes
 
 _NOTE = "# Inferred: "
 _LIKE_A_GPU = re.compile(r"gpu[\W_]*[0-9]+")
@@ -51,20 +67,19 @@ def as_cable_list(upload: Upload, campaign: Campaign) -> CableList:
     """A plain list stays as it is. Any other is rewritten, below lines on what was inferred."""
     if max(len(upload.csv), len(upload.file)) > (most := cable_list.MAX_CABLE_LIST_BYTES):
         raise refusal(f"it is larger than {most // 2**20} MiB")
-    mapping, notes = read_mapping(upload.mapping), list[str]()
-    if upload.file.startswith(ZIP_MARK):
-        cables = cables_in_zip(upload.file, mapping, notes)
-    else:
-        text = text_of(upload.file, "the file") if upload.file else upload.csv
-        if (upload.sha256 and not text) or (mapping == Mapping() and _is_plain(text)):
-            return CableList(text, upload.sha256)
-        _check_rows(max(text.count("\n"), text.count("\r")))
-        cables = cables_in_text(text, mapping)
+    mapping = read_mapping(upload.mapping)
     with ExitStack() as afterwards:
         if gc.isenabled():  # Rows form no cycles, and collections took a quarter of the time.
             afterwards.callback(gc.enable)
         gc.disable()
-        return CableList(_converted(cables, campaign, mapping, notes))
+        if upload.file.startswith(ZIP_MARK):
+            return CableList(_converted(contents_of_zip(upload.file, mapping), campaign, mapping))
+        text = text_of(upload.file, "the file") if upload.file else upload.csv
+        if upload.sha256 and not text:
+            return CableList(text, upload.sha256)
+        if mapping == Mapping() and _is_plain(text, campaign):
+            return _plain(CableList(text, upload.sha256), campaign)
+        return CableList(_converted(contents_of_text(text, mapping), campaign, mapping))
 
 
 def inferred(design: Design) -> list[str]:
@@ -76,62 +91,111 @@ def inferred(design: Design) -> list[str]:
     return [printable(row[0].removeprefix(_NOTE)) for row in notes]
 
 
-def _is_plain(text: str) -> bool:
-    names = (plain_name(end) for row in cable_rows(text, literal=True) for end in (row.a, row.b))
-    return has_header(text) and any(map(GPU.fullmatch, names))
+def _is_plain(text: str, campaign: Campaign) -> bool:
+    """Hosts may be called gpu01 too, but each then has several ports."""
+    if not has_header(text):
+        return False
+    rows = cable_rows(text, literal=True)
+    ends = [
+        name for row in rows for end in (row.a, row.b) if GPU.fullmatch(name := plain_name(end))
+    ]
+    size = host_sizes(campaign.cluster.gpus_per_server)[-1]
+    are_hosts = len(set(ends)) * size <= min(len(ends), campaign.cluster.gpus) and size > 1
+    return bool(ends) and not are_hosts
 
 
-def _check_rows(rows: int) -> None:
-    if rows > cable_list.MAX_CABLE_LIST_LINKS:
-        raise refusal(f"it has more than {cable_list.MAX_CABLE_LIST_LINKS:,} rows")
+def _plain(given: CableList, campaign: Campaign) -> CableList:
+    """It is rewritten only if, once stored, it would be read as another wiring than it means."""
+
+    def graph_of(text: str) -> Graph:
+        return read_cable_list(text, campaign.cluster.gpus, spare_gpus=spare_gpus(campaign))
+
+    as_stored = None
+    with suppress(Unbuildable):
+        as_stored = graph_of(given.csv)
+    try:
+        meant = _converted(contents_of_text(given.csv, Mapping()), campaign, Mapping(), True)
+    except Unbuildable:
+        if as_stored:
+            raise
+        return given  # It is refused when it is built, as a genome that cannot be built is.
+    is_same = as_stored and all(map(np.array_equal, as_stored[2:], graph_of(meant)[2:]))
+    return given if is_same else CableList(meant)
 
 
 def _converted(
-    found: Iterable[Cable], campaign: Campaign, mapping: Mapping, notes: list[str]
+    contents: Contents, campaign: Campaign, mapping: Mapping, is_plain: bool = False
 ) -> str:
-    cables = list(islice(found, cable_list.MAX_CABLE_LIST_LINKS + 1))
-    _check_rows(len(cables))
-    known = [cable.known_switch for cable in cables if cable.known_switch]
-    said_bare = [cable for cable in cables if NOTHING in (cable.a.lower(), cable.b.lower())]
-    left_out, offered = LeftOut(), {part.gbps for part in campaign.hardware.cables}
-    cables = left_out.only_fabric([each for each in cables if any(each[1:5])], mapping, offered)
+    found = [cable for table in contents.tables for cable in cables_in(table)]
+    check_rows(len(found))
+    speeds = StatedSpeeds(campaign, mapping)
+    left_out, notes = LeftOut(mapping, speeds), list[str]()
+    cables = left_out.not_ignored([cable for cable in found if any(cable[:4])])
+    cables = left_out.only_fabric(with_one_spelling(cables, notes))
+    check_values(cables)
+    cables = physical_cables(list(single_ports(cables)), left_out)
     if not cables:
         raise refusal("no row joins a GPU or a host to a switch")
-    hosts = find_hosts(cables, campaign.cluster, mapping, notes)
+    notes[:0] = Accounts(contents, cables, mapping).check()
+    for first, second in left_out.repeats:
+        if len({speeds.of(first), speeds.of(second)} - {None}) > 1:
+            raise refusal(f"lines {first.line} and {second.line} give one cable two speeds")
+
+    cables = cables if mapping.hosts or mapping.nics else with_gpus(cables)
+    hosts = None if is_plain else find_hosts(cables, campaign.cluster, mapping, speeds, notes)
     if hosts:
         cables = _only_to_gpus(cables, hosts, left_out)
-    devices = {device for cable in cables for device in (cable.a, cable.b)}
-    is_known = pattern_of(mapping.switches).match
-    known += sorted(device for device in devices if is_known(plain_name(device)))
-    bare = [] if hosts else [end for cable in said_bare for end in (cable.a, cable.b)]
-    stated = [Row(0, name, NOTHING, "") for name in _bare_gpus(hosts, bare, mapping)]
-    stated += [Row(0, "", NOTHING, "", known_switch=name) for name in dict.fromkeys(known)]
+    elif gpus := {
+        name for c in cables for end in (c.a, c.b) if GPU.fullmatch(name := plain_name(end))
+    }:
+        cables = left_out.only_joined(cables, gpus)
+    left_out.check_slow(cables)
+    stated = _stated_rows(contents, found, cables, hosts, mapping)
+    said = {first.line: speeds.of(second) for first, second in left_out.repeats}
+    given = [speeds.of(cable) or said.get(cable.line) for cable in cables]
+    rows = list(_rows(cables, given, hosts))
 
-    checked = _SheetLinks(campaign, hosts)
-    kept = list(checked.read([*_rows(cables, hosts, campaign), *stated]))
-    speeds = speeds_of([link for _, link in kept], checked.graph(), campaign, mapping, notes)
-    notes += left_out.notes()
-    if len(kept) < len(cables):
-        notes.append(f"{len(cables) - len(kept):,} rows repeat a cable from its other end.")
-    rows = (row._replace(gbps=str(gbps)) for (row, _), gbps in zip(kept, speeds, strict=True))
-    return _text(notes, [*rows, *stated])
+    links = NewLinks(
+        campaign, hosts, odd_ports(cables, set(hosts.names if hosts else ())), is_plain
+    )
+    kept = {id(row): link for row, link in links.read([*rows, *stated])}
+    chosen = iter(speeds_of(list(kept.values()), links.graph(), campaign, mapping, notes))
+    final = []
+    for cable, row, gbps in zip(cables, rows, given, strict=True):
+        if id(row) in kept:
+            speeds.check(cable, speed := next(chosen), is_inferred=not gbps and not mapping.gbps)
+            final.append(row._replace(gbps=str(speed)))
+    return _text(notes + left_out.notes(), [*final, *stated])
 
 
 def _only_to_gpus(cables: list[Cable], hosts: Hosts, left_out: LeftOut) -> list[Cable]:
     name, port, names = cache(plain_name), cache(plain_port), set(hosts.names)
 
     def why(cable: Cable) -> str:
-        for device, at in (cable.a, cable.a_port), (cable.b, cable.b_port):
-            if name(device) in names and port(at) not in hosts.gpu_of_port:
+        for device, at in cable.ends:
+            if name(device) in names and (name(device), port(at)) not in hosts.gpu_of_port:
                 return "their ports are not among the mapping's nics"
         return ""
 
     return left_out.only_joined(left_out.without(cables, why), names)
 
 
-def _bare_gpus(hosts: Hosts | None, named: list[str], mapping: Mapping) -> list[str]:
-    """The GPUs that are said to have no cable."""
-    bare = [name for name in map(plain_name, named) if name == OTHER_GPUS or GPU.fullmatch(name)]
+def _stated_rows(
+    contents: Contents,
+    found: list[Cable],
+    kept: list[Cable],
+    hosts: Hosts | None,
+    mapping: Mapping,
+) -> list[Row]:
+    """For the GPUs that are said to have no cable, and the devices said to be switches."""
+    columns = {table: table.header.having("known_switch") for table in contents.tables}
+    known = contents.switches + [c.row.cell(at) for c in found for at in columns[c.table]]
+    is_known, name = pattern_of(mapping.switches).match, cache(plain_name)
+    devices = {device for cable in kept for device in (cable.a, cable.b)}
+    known += sorted(device for device in devices if is_known(name(device)))
+    pairs = ((name(cable.a), name(cable.b)) for cable in found)
+    said = [end for pair in pairs if NOTHING in pair for end in pair] + contents.bare_gpus
+    bare = [end for end in said if end == OTHER_GPUS or (GPU.fullmatch(end) and not hosts)]
     if hosts:
         served = set(hosts.gpu_of_port.values())
         bare += [
@@ -140,54 +204,39 @@ def _bare_gpus(hosts: Hosts | None, named: list[str], mapping: Mapping) -> list[
             for gpu in range(hosts.gpus)
             if host == NOTHING or (mapping.nics and gpu not in served)
         ]
-    return bare + [OTHER_GPUS] * mapping.uncabled_gpus
+    bare += [OTHER_GPUS] * mapping.uncabled_gpus
+    return [
+        *(Row(0, gpu, NOTHING, "") for gpu in dict.fromkeys(bare)),
+        *(Row(0, "", NOTHING, "", known_switch=each) for each in dict.fromkeys(known) if each),
+    ]
 
 
-def _rows(cables: list[Cable], hosts: Hosts | None, campaign: Campaign) -> Iterator[Row]:
+def _rows(cables: list[Cable], speeds: list[int | None], hosts: Hosts | None) -> Iterator[Row]:
     """With GPUs in place of hosts, whose names become labels."""
-    parts = {inert(part.name): str(part.gbps) for part in campaign.hardware.cables}
     first_gpu = {host: at * hosts.gpus for at, host in enumerate(hosts.names)} if hosts else {}
-    port = cache(plain_port)
+    name, port = cache(plain_name), cache(plain_port)
+    labels = cache(lambda table: [table.header.having(f"{end}_label")[:1] for end in "ab"])
 
     @cache
     def rank_of(device: str) -> int | None:
-        if hosts and (name := plain_name(device)) not in first_gpu and _LIKE_A_GPU.fullmatch(name):
+        if hosts and name(device) not in first_gpu and _LIKE_A_GPU.fullmatch(name(device)):
             raise refusal(
                 f"{shown(device)} is named like a GPU, but is not among the hosts. Add it to a "
                 "mapping's `hosts` or `ignore`"
             )
-        return first_gpu.get(plain_name(device))
+        return first_gpu.get(name(device))
 
-    def end(device: str, at: str) -> tuple[str, str]:
+    def end(device: str, at: str, label: str) -> tuple[str, str]:
         if (first := rank_of(device)) is None or not hosts:
-            return device, ""
-        return f"gpu{first + hosts.gpu_of_port[port(at)]}", f"{device}:{at}"
+            return device, label
+        return f"gpu{first + hosts.gpu_of_port[name(device), port(at)]}", f"{device}:{at}"
 
-    for cable in cables:
-        (a, a_label), (b, b_label) = end(cable.a, cable.a_port), end(cable.b, cable.b_port)
-        gbps = cable.gbps or parts.get(cable.part) or str(UNSTATED)
-        ports = cable.a_port, cable.b_port
-        yield Row(cable.line, a, b, gbps, *ports, cable.quantity, "", a_label, b_label)
-
-
-class _SheetLinks(CheckedLinks):
-    """The checks of any cable list, in the terms of a file that has hosts and a mapping."""
-
-    _IF_UNCABLED = "put `uncabled_gpus: true` in a mapping, the file NAME.mapping.yaml"
-    _IF_DOUBTFUL = (
-        "leave out hosts that have no GPU with `ignore: [ufm-1, store-*]` in a mapping, the file "
-        "NAME.mapping.yaml. If it is a switch, name it there under `switches`"
-    )
-
-    def __init__(self, campaign: Campaign, hosts: Hosts | None) -> None:
-        super().__init__(campaign.cluster.gpus, spare_gpus(campaign))
-        self._hosts = hosts
-
-    def _shown(self, node: int) -> str:
-        if not self._hosts or node >= len(self._hosts.names) * self._hosts.gpus:
-            return super()._shown(node)
-        host, gpu = divmod(node, self._hosts.gpus)
-        return f"GPU {gpu} of {shown(self._hosts.names[host])}"
+    for cable, gbps in zip(cables, speeds, strict=True):
+        one, other = ("".join(map(cable.row.cell, each)) for each in labels(cable.table))
+        a, a_label = end(cable.a, cable.a_port, cable.a_label or one)
+        b, b_label = end(cable.b, cable.b_port, other)
+        rest = cable.a_port, cable.b_port, cable.quantity, "", a_label, b_label
+        yield Row(cable.line, a, b, str(gbps or UNSTATED), *rest)
 
 
 def _text(notes: list[str], rows: list[Row]) -> str:

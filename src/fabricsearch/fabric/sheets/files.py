@@ -2,35 +2,56 @@
 
 import csv
 import io
+import re
 import zipfile
 import zlib
-from collections.abc import Iterator
 from itertools import islice
 
 from msgspec import Struct
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.fabric.cable_list import plain_name, some
-from fabricsearch.fabric.cable_rows import DELIMITERS, LINES_BEFORE_HEADER, refusal, shown
+from fabricsearch.fabric import cable_list
+from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
+from fabricsearch.fabric.cable_rows import DELIMITERS, refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import Cable, cables_under, find_header
-from fabricsearch.fabric.sheets.graphs import DOT, GRAPHML, dot_cables, graphml_cables
+from fabricsearch.fabric.sheets.columns import EXPORTED_RANK, headers_in
+from fabricsearch.fabric.sheets.exported import facts_in
+from fabricsearch.fabric.sheets.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
 from fabricsearch.fabric.sheets.mapping import Mapping, question
+from fabricsearch.fabric.sheets.tables import (
+    ROWS_BEFORE_HEADER,
+    Contents,
+    Line,
+    cables_in,
+    likely_columns,
+    tables_in,
+)
 
 ZIP_MARK = b"PK\x03\x04"
 MAX_UNPACKED_BYTES = 512 * 2**20
 
 _OLD_OFFICE_MARK = b"\xd0\xcf\x11\xe0"
 _START = 2**16
+_MOST_CELLS = 2**25
+_NUMBERED = re.compile(r"[^\W\d_][-_]?[0-9]")
 
 
-class Upload(Struct, frozen=True, tag_field="kind", tag="cables", omit_defaults=True):
+class Upload(
+    Struct,
+    frozen=True,
+    tag_field="kind",
+    tag="cables",
+    omit_defaults=True,
+    forbid_unknown_fields=True,
+):
     """A cable list as a user sends it: any text as `csv`, or any file's bytes as `file`."""
 
     csv: str = ""
     sha256: str = ""
     file: bytes = b""
     mapping: str = ""
+    literal: bool = False
+    """A saved design may have this field. It has no effect on one that is sent."""
 
 
 def text_of(data: bytes, name: str) -> str:
@@ -43,94 +64,137 @@ def text_of(data: bytes, name: str) -> str:
         raise InputError(f"{name}: it is not UTF-8 text; save it as CSV UTF-8") from None
 
 
-def cables_in_text(text: str, mapping: Mapping) -> Iterator[Cable]:
+def contents_of_text(text: str, mapping: Mapping) -> Contents:
     """Those of a CSV, DOT or GraphML file."""
     text = text.removeprefix("\ufeff")
-    if DOT.search(text[:_START]):
-        return dot_cables(text)
+    if is_dot(text):
+        return dot_contents(text, mapping)
     if GRAPHML.search(text[:_START]):
-        return graphml_cables(text)
-    return _csv_cables(text, mapping)
+        return graphml_contents(text, mapping)
+    return _csv_contents(text, mapping)
 
 
-def cables_in_zip(data: bytes, mapping: Mapping, notes: list[str]) -> Iterator[Cable]:
+def contents_of_zip(data: bytes, mapping: Mapping) -> Contents:
     """Those of a workbook, or of the files that `export` writes for NetBox."""
     try:
         archive = zipfile.ZipFile(io.BytesIO(data))
         if sum(each.file_size for each in archive.infolist()) > MAX_UNPACKED_BYTES:
             raise refusal(f"unpacked, it is larger than {MAX_UNPACKED_BYTES // 2**20} MiB")
         if "xl/workbook.xml" in archive.namelist():
-            yield from _workbook_cables(data, archive, mapping, notes)
-        elif {"cables.csv", "devices.csv"} <= set(archive.namelist()):
-            yield from _csv_cables(text_of(archive.read("cables.csv"), "cables.csv"), mapping)
-            devices = io.StringIO(text_of(archive.read("devices.csv"), "devices.csv"), newline="")
-            for device in csv.DictReader(devices):
-                if device.get("role") in ("leaf", "spine", "core", "super"):
-                    yield Cable(0, "", "", "", "", known_switch=device.get("name") or "")
-        else:
+            return _workbook_contents(data, archive, mapping)
+        if not {"cables.csv", "devices.csv"} <= set(archive.namelist()):
             raise refusal("it is a zip, but neither a workbook nor for NetBox; save it as .xlsx")
+        contents = _csv_contents(text_of(archive.read("cables.csv"), "cables.csv"), mapping)
+        devices = io.StringIO(text_of(archive.read("devices.csv"), "devices.csv"), newline="")
+        for device in csv.DictReader(devices):
+            if device.get("role") in ("leaf", "spine", "core", "super"):
+                contents.switches.append(device.get("name") or "")
+        return contents
     except (zipfile.BadZipFile, zlib.error, csv.Error, EOFError, RuntimeError, ValueError) as error:
         raise refusal(f"the file is damaged ({error}); save or send it again") from None
 
 
-def _csv_cables(text: str, mapping: Mapping) -> Iterator[Cable]:
-    lines = list(islice(io.StringIO(text[:_START], newline=""), LINES_BEFORE_HEADER))
-    for delimiter in DELIMITERS:
-        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-        if header := find_header(list(reader), mapping):
+def check_rows(rows: int) -> None:
+    if rows > cable_list.MAX_CABLE_LIST_LINKS:
+        raise refusal(f"it has more than {cable_list.MAX_CABLE_LIST_LINKS:,} rows")
+
+
+def _csv_contents(text: str, mapping: Mapping) -> Contents:
+    check_rows(max(text.count("\n"), text.count("\r")))
+    if sum(map(text.count, DELIMITERS)) > _MOST_CELLS:
+        raise refusal(f"it has more than {_MOST_CELLS:,} cells")
+    start = list(islice(io.StringIO(text[:_START], newline=""), ROWS_BEFORE_HEADER))
+    splits = {
+        each: [next(csv.reader([line], delimiter=each, skipinitialspace=True)) for line in start]
+        for each in DELIMITERS
+    }
+    for delimiter, first_rows in splits.items():
+        if any(headers_in(row, len(row), mapping) for row in first_rows):
             whole = io.StringIO(text, newline="")
             reader = csv.reader(whole, delimiter=delimiter, skipinitialspace=True, strict=True)
             try:
-                yield from cables_under(header, reader)
+                rows = list(reader)
             except csv.Error as error:
                 raise refusal(
                     f"at line {reader.line_num} it is not valid CSV ({error}); check its quotation "
                     "marks"
                 ) from None
-            return
-    raise _no_header(next((line for line in lines if line.strip()), ""))
+            contents = Contents()
+            _spread_comments(rows, contents)
+            contents.tables, contents.loose[""] = tables_in(rows, "", mapping)
+            return contents
+    widest = max(splits.values(), key=lambda rows: sum(map(len, rows)))
+    raise _no_header([Line("", row) for row in widest])
 
 
-def _workbook_cables(
-    data: bytes, archive: zipfile.ZipFile, mapping: Mapping, notes: list[str]
-) -> Iterator[Cable]:
+def _spread_comments(rows: list[list[str]], contents: Contents) -> None:
+    """Give what the NetBox export says in its last column, `comments`, columns of its own."""
+    header = rows[0]
+    if header[-1:] != ["comments"] or not {"side_a_device", "side_b_device"} <= set(header):
+        return
+    ends = {side: header.index(f"side_{side}_device") for side in "ab"}
+    for row in rows[1:]:
+        if len(row) == len(header):
+            facts = facts_in(row[-1])
+            row[-1:] = ["" if any(facts) else row[-1], facts.gbps, facts.gpu]
+            contents.switches += [row[at] for end, at in ends.items() if end in facts.known_switch]
+            contents.bare_gpus += [OTHER_GPUS] * bool(facts.uncabled_gpus)
+    header += ["gbps", EXPORTED_RANK]
+
+
+def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) -> Contents:
     from fabricsearch.fabric.sheets.workbook import sheets_of
 
-    wanted, read, unread, others = set(map(plain_name, mapping.sheets)), [], [], []
-    earlier: set[tuple[str, ...]] = set()
+    wanted, contents = set(map(plain_name, mapping.sheets)), Contents()
+    missing, total = set(wanted), 0
     for sheet in sheets_of(data, archive):
-        place = f" of {shown(sheet.name)}"
-        if plain_name(sheet.name) not in wanted if wanted else sheet.hidden:
-            others.append(sheet.name)
-        elif header := find_header(sheet.rows, mapping, place):
-            read.append(sheet.name)
-            cables = list(cables_under(header, sheet.rows, place))
-            # A cable between two racks may be on both racks' sheets.
-            yield from (c for c in cables if not (c.a_port and c.b_port and c[1:6] in earlier))
-            earlier.update(cable[1:6] for cable in cables)
+        missing.discard(name := plain_name(sheet.name))
+        if wanted and name not in wanted:
+            contents.unread.append(sheet.name)
+            continue
+        check_rows(total := total + sum(map(any, sheet.rows)))
+        tables, loose = tables_in(sheet.rows, sheet.name, mapping)
+        if sheet.hidden and not wanted:
+            contents.unread.append(sheet.name)
+            contents.hidden += tables
+        elif wanted and not tables:
+            raise _no_header(loose, f"the sheet {shown(sheet.name)}")
         else:
-            unread.append(sheet)
-    if missing := wanted - set(map(plain_name, read + [sheet.name for sheet in unread])):
+            contents.tables += tables
+        if loose:
+            contents.loose[sheet.name] = loose
+    if missing:
         raise refusal(f"the workbook has no sheet {shown(min(missing))}, which the mapping names")
-    if not read or (wanted and unread):
-        rows = (row for sheet in unread for row in sheet.rows if any(row))
-        raise _no_header(",".join(next(rows, [])))
-    devices = {name for cable in earlier for name in (cable[0], cable[2]) if name}
-    for sheet in unread:
-        if sum(len(devices.intersection(row)) == 2 for row in sheet.rows) > 1:
-            problem = f"the sheet {shown(sheet.name)} seems to have cables, but no header that "
-            raise question(problem + "is known. Give it one, or leave it out", "sheets", read)
-    if left := others + [sheet.name for sheet in unread if sheet.rows]:
-        notes.append(f"Read: {some([*map(shown, read)])}. Not read: {some([*map(shown, left)])}.")
+    if not contents.tables:
+        raise _no_header(max(contents.loose.values(), key=len, default=[]))
+    if not wanted:
+        _drop_covers(contents)
+    return contents
 
 
-def _no_header(first: str) -> Unbuildable:
+def _drop_covers(contents: Contents) -> None:
+    """`From` and `To` also head a letter, whose rows have no numbered names."""
+    if not any(table.header.has_ports for table in contents.tables):
+        return
+    for table in [table for table in contents.tables if not table.header.has_ports]:
+        cables = list(cables_in(table))
+        if not any(cable.quantity or _NUMBERED.search(f"{cable.a} {cable.b}") for cable in cables):
+            contents.tables.remove(table)
+            contents.loose.setdefault(table.sheet, []).extend(table.lines)
+
+
+def _no_header(lines: list[Line], what: str = "it") -> Unbuildable:
+    first = next((",".join(line.cells) for line in lines if "".join(line.cells).strip()), "")
+    problem = f"{what} needs a header row with the columns a, b and gbps"
     if not first:
-        return refusal("it needs a header row with the columns a, b and gbps, but it is empty")
-    return question(
-        "it needs a header row with the columns a, b and gbps, or with two devices and their ports "
-        f"as in `Host, Port, Switch, Port`, but it begins {shown(first)}. Its columns may have "
-        "other names",
-        "columns",
-        ["Machine", "Adapter", "Goes to", "Cage"],
+        return refusal(f"{problem}, but it is empty")
+    problem += (
+        ", or with two devices and their ports as in `Host, Port, Switch, Port`, but it begins "
+        f"{shown(first)}. Its columns may have other names"
+    )
+    if columns := likely_columns(lines):
+        return question(problem, "columns", columns)
+    return refusal(
+        f"{problem}: list those of a device, its port, the other device and its port under "
+        "`columns` in a mapping, the file NAME.mapping.yaml"
     )

@@ -1,4 +1,4 @@
-"""The cables of a Graphviz `topology.dot`, and of the GraphML that `export` writes."""
+"""A Graphviz `topology.dot` or a GraphML file as a table, with a column for each attribute."""
 
 import io
 import os
@@ -8,29 +8,58 @@ from collections.abc import Iterator
 from typing import Any
 from xml.etree import ElementTree
 
-from fabricsearch.fabric.cable_rows import refusal
-from fabricsearch.fabric.sheets.columns import Cable
+from fabricsearch.fabric import cable_list
+from fabricsearch.fabric.cable_list import OTHER_GPUS
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.sheets.columns import header_of, role_of
+from fabricsearch.fabric.sheets.mapping import Mapping
+from fabricsearch.fabric.sheets.tables import Contents, Line, Table
 
-DOT = re.compile(r"^[ \t]*(strict\s+)?(?:di)?graph\b(?=[^\n,;]{0,200}\s{0,20}\{)", re.I | re.M)
 GRAPHML = re.compile(r"<graphml\b")
 
+_STRING = r'"(?:[^"\\]|\\.)*+"'
+_HTML = r"<(?:[^<>]|<[^<>]*+>)*+>"
+_COMMENT = r"/\*.*?(?:\*/|\Z)|(?://|\#)[^\n\r]*+"
+_LEXEME = re.compile(rf"({_STRING}|{_HTML})|{_COMMENT}", re.S)
+_SPACE = rf"(?:\s|(?>{_COMMENT}))*+"
+_OPENING = re.compile(
+    rf"{_SPACE}(?P<strict>strict\b)?{_SPACE}(?:di)?graph\b{_SPACE}(?:{_STRING}|[^\n,;{{/]{{0,200}}+)"
+    rf"{_SPACE}\{{",
+    re.I | re.S,
+)
+_TOKEN = re.compile(r"--|->|[{},;]|:?[^\s{},;:-]+")
+_LOOKS = {"arrowhead", "arrowtail", "arrowsize", "constraint", "dir", "fontcolor", "fontname"}
+_LOOKS |= {"fontsize", "len", "minlen", "pos", "lp", "labelangle", "labeldistance", "lldp", "bfd"}
+_MOST_CELLS = 2**25
 _LAST_NODE = "_end_of_the_file"
 _XML_NAMES = "{http://graphml.graphdrawing.org/xmlns}"
+_GRAPHML_LABELS = {"source_label": "a_label", "target_label": "b_label"}
+
+_Edge = tuple[str, str, str, str, dict[str, str]]
+"""Two devices, each with its port, and the other attributes."""
 
 
-def dot_cables(text: str) -> Iterator[Cable]:
-    """An edge is known by its ends, since Graphviz keeps no line numbers.
+def is_dot(text: str) -> bool:
+    return bool(_OPENING.match(text))
 
-    Its speed is its attribute `gbps` or `speed`, or else the graph's `gbps`. A node may have the
-    attribute `known_switch`.
-    """
+
+def dot_contents(text: str, mapping: Mapping) -> Contents:
+    """An edge is known by its ends, since Graphviz keeps no line numbers."""
     if "\0" in text:
         raise refusal("it is not valid DOT: it has a NUL character")
-    # A strict graph would keep only one of several cables between two devices.
-    text = DOT.sub(lambda found: found[0].removeprefix(found[1] or ""), text, 1)
+    if (opening := _OPENING.match(text)) and opening["strict"]:
+        # A strict graph would keep only one of several cables between two devices.
+        text = text[: opening.start("strict")] + text[opening.end("strict") :]
+    text = _LEXEME.sub(lambda found: found[1] or " " + "\n" * found[0].count("\n"), text)
+    if _most_edges(text) > cable_list.MAX_CABLE_LIST_LINKS:
+        raise refusal(f"it has more than {cable_list.MAX_CABLE_LIST_LINKS:,} links")
     # Graphviz stops at the brace that closes the first graph, and says nothing of the rest.
     graph = _parsed(f" {_LAST_NODE}}}".join(text.rsplit("}", 1)))
-    if _LAST_NODE not in graph or graph.degree(_LAST_NODE):
+    if (
+        _LAST_NODE not in graph
+        or graph.degree(_LAST_NODE)
+        or text.rpartition("}")[2].strip("; \n\r\t")
+    ):
         raise refusal("the DOT file does not end where its graph does; check its braces")
     try:
         nodes = list(graph.nodes_iter())
@@ -38,16 +67,72 @@ def dot_cables(text: str) -> Iterator[Cable]:
         raise refusal(
             "a device in the DOT file has an empty name, or one that begins with %"
         ) from None
-    speed = next((name for name in ("gbps", "speed") if name in graph.edge_attr), "")
-    usual = dict(graph.graph_attr).get("gbps") or ""
+    contents = _contents([*_dot_edges(graph)], mapping)
+    contents.switches += [str(node) for node in nodes if node.attr["known_switch"]]
+    contents.bare_gpus += [OTHER_GPUS] * bool(dict(graph.graph_attr).get("uncabled_gpus"))
+    return contents
+
+
+def _dot_edges(graph: Any) -> Iterator[_Edge]:
+    """One that states no speed has the graph's."""
+    usual = _speeds(graph)
+    _check_subgraphs(graph, usual)
+    names = [name for name in graph.edge_attr if name.lower() not in _LOOKS]
+    speeds = [name for name in names if role_of(name) in ("speed", "odd speed")]
+    if len(names) * graph.number_of_edges() > _MOST_CELLS:
+        raise refusal(f"its edges have more than {_MOST_CELLS:,} attributes")
     for edge in graph.edges_iter():
-        (a, b), said = map(str, edge), edge.attr
-        a_port, b_port = said["tailport"] or "", said["headport"] or ""
-        line = f"{a[:60]!r}:{a_port[:60]!r} -- {b[:60]!r}:{b_port[:60]!r}"
-        yield Cable(line, a, a_port, b, b_port, (speed and said[speed]) or usual)
-    for node in nodes:
-        if node.attr["known_switch"]:
-            yield Cable(0, "", "", "", "", known_switch=str(node))
+        (a, b), attributes = map(str, edge), edge.attr
+        said = {name: attributes[name] or "" for name in names}
+        ports = said.pop("tailport", ""), said.pop("headport", "")
+        yield a, ports[0], b, ports[1], said if any(map(said.get, speeds)) else said | usual
+
+
+def _speeds(graph: Any) -> dict[str, str]:
+    said = dict(graph.graph_attr).items()
+    return {name: value for name, value in said if value and role_of(name) == "speed"}
+
+
+def _check_subgraphs(graph: Any, usual: dict[str, str]) -> None:
+    for subgraph in graph.subgraphs_iter():
+        if _speeds(subgraph).items() - usual.items():
+            raise refusal(
+                f"the subgraph {shown(subgraph.name or '')} has a speed of its own, which may not "
+                "be that of its edges. Give it to them, as in `edge [gbps=200]`"
+            )
+        _check_subgraphs(subgraph, usual)
+
+
+def _most_edges(text: str) -> int:
+    """No fewer than Graphviz would make, for which `{a b} -- {c d}` is four."""
+    bare = re.sub(r"\[[^\]]*+\]?", " ", re.sub(f"{_STRING}|{_HTML}", "s", text, flags=re.S))
+    if not re.search(r",|\}\s*+-[->]|-[->]\s*+(\{|subgraph)", bare, re.I):
+        return bare.count("--") + bare.count("->")
+    edges = nodes = before = size = 0
+    outer: list[tuple[int, int, bool]] = []
+    last = ["", ""]
+    for token in (each[0] for each in _TOKEN.finditer(bare)):
+        if token in ("--", "->"):
+            before = size
+        elif token == "{":
+            is_named = last[0].lower() == "subgraph"
+            is_end = is_named or last[1].lower() in ("--", "->", "subgraph")
+            outer.append((nodes, before * is_end, is_named))
+            before = 0
+        elif token == "}" and outer:
+            start, before, is_named = outer.pop()
+            size = nodes if is_named else nodes - start  # A name may open an earlier one again.
+            edges += before * size
+        elif (
+            token not in ",;}"
+            and token[0] != ":"
+            and "subgraph" not in (token.lower(), last[1].lower())
+        ):
+            nodes, size = nodes + 1, size + 1 if last[1] == "," else 1
+            before = before if last[1] in ("--", "->", ",") else 0
+            edges += before
+        last = last if token[0] == ":" else [last[1], token]
+    return edges
 
 
 def _parsed(text: str) -> Any:
@@ -68,24 +153,48 @@ def _parsed(text: str) -> Any:
             os.close(usual)
 
 
-def graphml_cables(text: str) -> Iterator[Cable]:
-    """Each node is declared, so none is a slip."""
-    keys = {}
+def graphml_contents(text: str, mapping: Mapping) -> Contents:
+    """A node that is declared to be a switch is no slip."""
+    keys: dict[str | None, str] = {}
+    usual: dict[str, str] = {}
+    edges: list[_Edge] = []
+    switches, bare = [], []
     try:
         for _, element in ElementTree.iterparse(io.StringIO(text)):
             tag, get = element.tag.removeprefix(_XML_NAMES), element.attrib.get
             if tag == "key":
-                keys[get("id")] = get("attr.name")
+                name = get("attr.name", "")
+                keys[get("id")] = name = _GRAPHML_LABELS.get(name, name)
+                if get("for") in ("edge", "all"):
+                    usual[name] = element.findtext("{*}default", "").strip()
             elif tag in ("node", "edge"):
-                data = {keys.get(each.get("key")): each.text or "" for each in element}.get
-                a, b = get("source", ""), get("target", "")
+                data = {keys.get(each.get("key"), ""): each.text or "" for each in element}
                 if tag == "edge":
-                    ends = a, data("source_port", ""), b, data("target_port", "")
-                    yield Cable(f"{a[:60]!r} -- {b[:60]!r}", *ends, data("gbps", ""))
-                elif data("kind") == "switch":
-                    yield Cable(0, "", "", "", "", known_switch=get("id", ""))
-                elif data("kind") == "gpu" and not data("parts"):
-                    yield Cable(repr(get("id", "")[:60]), get("id", ""), "", "none", "")
+                    one = data.pop("source_port", get("sourceport", ""))
+                    other = data.pop("target_port", get("targetport", ""))
+                    edges.append((get("source", ""), one, get("target", ""), other, usual | data))
+                elif data.get("kind") == "switch":
+                    switches.append(get("id", ""))
+                elif data.get("kind") == "gpu":
+                    bare += [] if data.get("parts") else [get("id", "")]
                 element.clear()
+            elif tag == "data" and keys.get(get("key")) == "uncabled_gpus":
+                bare.append(OTHER_GPUS)
     except ElementTree.ParseError as error:
         raise refusal(f"it is not valid GraphML: {error}") from None
+    contents = _contents(edges, mapping)
+    contents.switches, contents.bare_gpus = switches, bare
+    return contents
+
+
+def _contents(edges: list[_Edge], mapping: Mapping) -> Contents:
+    names = list({name: None for *_, said in edges for name in said})
+    if len(names) * len(edges) > _MOST_CELLS:
+        raise refusal(f"its edges have more than {_MOST_CELLS:,} attributes")
+    titles = ["a", "a_port", "b", "b_port", *names]
+    table = Table("", "", header_of(titles, [0, 1, 2, 3], range(len(titles)), mapping))
+    for a, a_port, b, b_port, said in edges:
+        place = f"{a[:60]!r}:{a_port[:60]!r} -- {b[:60]!r}:{b_port[:60]!r}"
+        cells = [a, a_port, b, b_port, *(said.get(name, "") for name in names)]
+        table.lines.append(Line(place, cells))
+    return Contents([table])

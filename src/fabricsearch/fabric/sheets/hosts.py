@@ -2,24 +2,33 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterable
 from functools import cache
-from itertools import groupby
 from typing import NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import GPU, NOTHING, plain_name, plain_port, some
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.columns import Cable
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
+from fabricsearch.fabric.sheets.ranks import (
+    Plugs,
+    briefly,
+    groups,
+    in_order,
+    natural,
+    shape,
+    varying,
+    with_gaps,
+)
+from fabricsearch.fabric.sheets.stated_ranks import Column, Port, columns_of, unusable
+from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
+from fabricsearch.fabric.sheets.tables import Cable
 from fabricsearch.fabric.textbook import host_sizes
 
 _SWITCH_NAME = re.compile(r"(?<![a-z])(spine|leaf|switch)(?![a-z])")
 _SWITCH_PORT = re.compile(r"swp\d|sw\d+p\d|ethernet\d|et-\d")
-_NUMBER = re.compile(r"([0-9]{1,18})")
 
-Plugs = dict[str, dict[str, tuple[str, str]]]
-"""For each device in the file's order, and each of its ports, the peer and the speed."""
+_Host = dict[str, tuple[str, float]]
 
 
 class Hosts(NamedTuple):
@@ -27,46 +36,86 @@ class Hosts(NamedTuple):
 
     names: list[str]
     gpus: int
-    gpu_of_port: dict[str, int]
+    gpu_of_port: dict[Port, int]
 
 
 def find_hosts(
-    cables: list[Cable], cluster: Cluster, mapping: Mapping, notes: list[str]
+    cables: list[Cable], cluster: Cluster, mapping: Mapping, speeds: StatedSpeeds, notes: list[str]
 ) -> Hosts | None:
     """The one reading that fits the cluster, or None if the file names GPUs themselves."""
     name, port = cache(plain_name), cache(plain_port)
     plugs: Plugs = defaultdict(dict)
     for cable in cables:
-        plugs[name(cable.a)][port(cable.a_port)] = name(cable.b), cable.gbps
-        plugs[name(cable.b)][port(cable.b_port)] = name(cable.a), cable.gbps
+        gbps = float(speeds.roughly(cable) or 0)
+        plugs[name(cable.a)][port(cable.a_port)] = name(cable.b), gbps
+        plugs[name(cable.b)][port(cable.b_port)] = name(cable.a), gbps
     sizes = _host_sizes(cluster, mapping)
     if mapping.hosts:
-        names = _mapped_hosts(plugs, mapping)
-        ports = {port for host in names for port in plugs.get(host, ())}
-        is_whole = len(ports) >= sizes[0] and len(names) * sizes[0] <= cluster.gpus
-        size = sizes[0] if is_whole else sizes[-1]
-        if len(names) * size > cluster.gpus:
-            raise refusal(
-                f"the mapping's {len(names):,} hosts of {size} GPUs have more than the campaign's "
-                f"{cluster.gpus:,}"
-            )
-        how = "by the mapping"
+        names, how = _mapped_hosts(plugs, mapping), "by the mapping"
+        size = _mapped_size(names, plugs, cluster.gpus, sizes, mapping)
     elif _names_gpus(plugs, cluster.gpus // sizes[-1], sizes[-1]):
         return None
     else:
-        names = _in_order(_hosts_that_fit(plugs, cluster, sizes, mapping), plugs)
-        size, how = cluster.gpus // len(names), "in the order of their names"
+        names, how = _hosts_that_fit(plugs, cluster, sizes, mapping), ""
+        size = cluster.gpus // len(names)
+    real = [host for host in names if host != NOTHING]
+    if mapping.nics:
+        nics = _mapped_nics([plugs[host] for host in real], mapping)
+        kept = {at for ports in nics for at in ports}
+        cables = [each for each in cables if kept & {port(each.a_port), port(each.b_port)}]
+    is_settled = mapping.hosts and mapping.nics
+    columns = [] if is_settled else list(columns_of(cables, set(real)))
+    stated = [column for column in columns if column.is_stated]
+    if not how:
+        names, how = _ranked(names, plugs, stated, cluster.gpus_per_server // size)
     notes.append(
         f"{len(names):,} hosts of {size} GPUs, from {shown(names[0])} to {shown(names[-1])}, are "
         f"ranked {how}."
     )
-    of_hosts = [plugs[host] for host in names if host != NOTHING]
-    nics = _mapped_nics(of_hosts, mapping) or _nics_that_fit(of_hosts, size)
-    listed = [" + ".join(port[:60] for port in ports) or NOTHING for ports in nics]
-    notes.append(
-        f"Ports of a host's GPUs, in order: {', '.join(listed) if size <= 16 else some(listed)}."
-    )
-    return Hosts(names, size, {port: gpu for gpu, ports in enumerate(nics) for port in ports})
+    by_column = next((column for column in stated if column.gpus(size)), None)
+    if by_column and not mapping.nics:
+        notes.append(f"Each port's GPU is in the column {shown(by_column.title)}.")
+        hosts = Hosts(names, size, by_column.gpus(size) or {})
+    else:
+        nics = nics if mapping.nics else _nics_that_fit({host: plugs[host] for host in real}, size)
+        listed = [" + ".join(at[:60] for at in ports) or NOTHING for ports in nics]
+        notes.append(
+            "Ports of a host's GPUs, in order: "
+            f"{', '.join(listed) if size <= 16 else some(listed)}."
+        )
+        gpus = {at: gpu for gpu, ports in enumerate(nics) for at in ports}
+        hosts = Hosts(names, size, {(host, at): gpus[at] for host in real for at in gpus})
+    for column in columns:
+        _check_column(column, hosts, plugs, mapping)
+    return hosts
+
+
+def _ranked(
+    hosts: list[str], plugs: Plugs, stated: list[Column], in_server: int
+) -> tuple[list[str], str]:
+    for column in stated:
+        if order := column.host_order():
+            return order, f"by the column {shown(column.title)}"
+    return in_order(hosts, plugs, in_server), "in the order of their names"
+
+
+def _check_column(column: Column, hosts: Hosts, plugs: Plugs, mapping: Mapping) -> None:
+    """Numbers that may be ranks or GPUs must give the order that is scored, or an equal one."""
+    order, gpus = column.host_order(), column.gpus(hosts.gpus)
+    names = [host for host in hosts.names if host != NOTHING]
+    # Numbers that differ on every row are the rows' own, as in a sheet that is sorted by switch.
+    is_hosts = order and (column.is_stated or max(map(len, column.of_hosts().values())) == 1)
+    is_gpus = gpus and (column.is_stated or not order)
+    if column.is_stated and not (order or gpus):
+        raise unusable(column, mapping)
+    if (
+        is_hosts
+        and not mapping.hosts
+        and [plugs[h] for h in order or ()] != [plugs[h] for h in names]
+    ):
+        raise unusable(column, mapping)
+    if is_gpus and not mapping.nics and not (gpus or {}).items() <= hosts.gpu_of_port.items():
+        raise unusable(column, mapping)
 
 
 def _host_sizes(cluster: Cluster, mapping: Mapping) -> list[int]:
@@ -87,8 +136,29 @@ def _names_gpus(plugs: Plugs, most_hosts: int, least_size: int) -> bool:
     return len(ports) > most_hosts or 0 < max(ports, default=0) < min(least_size, 3)
 
 
+def _mapped_size(
+    names: list[str], plugs: Plugs, gpus: int, sizes: list[int], mapping: Mapping
+) -> int:
+    ports = {port for host in names for port in plugs.get(host, ())}
+    size = sizes[0] if len(ports) >= sizes[0] and len(names) * sizes[0] <= gpus else sizes[-1]
+    said = f"the mapping's {len(names):,} hosts of {size} GPUs have"
+    if len(names) * size > gpus:
+        raise refusal(f"{said} more than the campaign's {gpus:,}")
+    if len(names) * size < gpus and any("*" in entry for entry in mapping.hosts):
+        problem = f"{said} fewer than the campaign's {gpus:,}, so some are missing"
+        raise _ask_gaps(problem, [name for name in names if name != NOTHING], gpus // size)
+    return size
+
+
+def _ask_gaps(problem: str, names: list[str], count: int) -> Exception:
+    problem += ". List the hosts in rank order, with `none` in the place of each that is missing"
+    if whole := with_gaps(names, count):
+        return question(problem, "hosts", briefly(whole))
+    return refusal(f"{problem}, under `hosts` in a mapping, the file NAME.mapping.yaml")
+
+
 def _mapped_hosts(plugs: Plugs, mapping: Mapping) -> list[str]:
-    names, ordered = [], sorted(plugs, key=_natural)
+    names, ordered = [], sorted(plugs, key=natural)
     for entry in map(plain_name, mapping.hosts):
         if entry == NOTHING or entry in plugs:
             names.append(entry)
@@ -114,46 +184,49 @@ def _hosts_that_fit(
         for device, ports in plugs.items()
         if not (is_switch(device) or _SWITCH_NAME.search(device) or any(map(switch_port, ports)))
     ]
-    by_name = _groups(possible, _shape)
-    groups = [possible, *by_name, *_groups(possible, lambda device: frozenset(plugs[device]))]
+    by_name = groups(possible, shape)
+    sets = [possible, *by_name, *groups(possible, lambda device: frozenset(plugs[device]))]
     counts = [cluster.gpus // size for size in sizes]
     fits = [
         group
-        for group in dict.fromkeys(frozenset(group) for group in groups if len(group) in counts)
+        for group in dict.fromkeys(frozenset(group) for group in sets if len(group) in counts)
         if not any(peer in group for host in group for peer, _ in plugs[host].values())
     ]
     if len(fits) == 1:
-        return [device for device in plugs if device in fits[0]]
-    kinds = sorted(by_name or _groups(plugs, _shape), key=len, reverse=True)
-    raise question(
+        hosts = [device for device in plugs if device in fits[0]]
+        _check_alike(hosts, plugs)
+        return hosts
+    kinds = sorted(by_name or groups(plugs, shape), key=len, reverse=True)
+    problem = (
         f"the campaign has {' or '.join(f'{count:,}' for count in counts)} hosts, and "
         f"{'more than one' if fits else 'no'} set of devices fits that. The file has "
         + some([f"{len(kind):,} such as {shown(kind[0])}" for kind in kinds])
-        + ". If it is for a cluster of this size, which are the hosts, in rank order"
-        + ", with `none` for a missing tray" * (sizes[-1] < cluster.gpus_per_server),
-        "hosts",
-        [_shape(kinds[0][0])],
     )
-
-
-def _in_order(hosts: list[str], plugs: Plugs) -> list[str]:
-    """Names that differ in one number give the order. Others need the cables or rows to agree."""
-    ordered = sorted(hosts, key=_natural)
-    if len(_varying(hosts) or ()) == 1:
-        return ordered
-    links = [frozenset(plugs[host].items()) for host in ordered]
-    kinds, runs = len(set(links)), sum(1 for _ in groupby(links))
-    if kinds == runs and (kinds < len(hosts) or ordered == hosts):
-        return ordered
+    if not fits:
+        raise _ask_gaps(f"{problem}, and may be for another cluster", kinds[0], counts[-1])
+    likely = min(fits, key=lambda fit: sum(len(plugs[host]) for host in fit))
     raise question(
-        "the hosts' names may not be in rank order, which decides the scores. List them in that "
-        "order; the names that one * matches keep their own",
+        f"{problem}. Which are the hosts, in rank order",
         "hosts",
-        list(dict.fromkeys(map(_shape, hosts)))[:4],
+        briefly(sorted(likely, key=natural)),
     )
 
 
-def _mapped_nics(hosts: list[dict[str, tuple[str, str]]], mapping: Mapping) -> list[list[str]]:
+def _check_alike(hosts: list[str], plugs: Plugs) -> None:
+    """A device that has neither the others' name nor their number of ports is not one of them."""
+    usual = max(groups(hosts, family), key=len)
+    ports = max(len(plugs[host]) for host in usual)
+    for host in hosts:
+        if family(host) != family(usual[0]) and len(plugs[host]) != ports:
+            raise refusal(
+                f"{shown(host)} has {len(plugs[host])} cables where hosts such as "
+                f"{shown(usual[0])} have {ports}, so it may have no GPUs. If so, the file has "
+                "fewer hosts than the campaign: mend `cluster.gpus`, and leave it out with a "
+                "mapping's `ignore`. If it has GPUs, list all hosts under `hosts`"
+            )
+
+
+def _mapped_nics(hosts: list[_Host], mapping: Mapping) -> list[list[str]]:
     nics = mapping.gpu_ports()
     for port, times in Counter(port for ports in nics for port in ports).items():
         if times > 1 or not any(port in host for host in hosts):
@@ -162,59 +235,66 @@ def _mapped_nics(hosts: list[dict[str, tuple[str, str]]], mapping: Mapping) -> l
     return nics
 
 
-def _nics_that_fit(hosts: list[dict[str, tuple[str, str]]], size: int) -> list[list[str]]:
-    ports = sorted({port for host in hosts for port in host}, key=_natural)
+def _nics_that_fit(named: dict[str, _Host], size: int) -> list[list[str]]:
+    hosts = list(named.values())
+    ports = sorted({port for host in hosts for port in host}, key=natural)
     if "" in ports:
         raise refusal(
             "some of the hosts' cables have no port, so their GPU is not known. Give every host's "
-            "port, or name the GPUs by rank: gpu0, gpu1 and so on"
+            "port, in a column that is called Port or is among a mapping's `columns`, or name "
+            "the GPUs by rank: gpu0, gpu1 and so on"
         )
     said = [int(gpu[1]) if (gpu := GPU.search(port)) else -1 for port in ports]
     first = int(size in said)
     if set(said) <= set(range(first, size + first)) and (first or 0 in said):
         pairs = list(zip(ports, said, strict=True))
         return [[port for port, gpu in pairs if gpu == first + at] for at in range(size)]
-    each, varying = max(len(ports) // size, 1), _varying(ports)
+    each, places = max(len(ports) // size, 1), varying(ports)
     in_turn = [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
-    if len(ports) == each * size and (varying is not None or size == 1):
+    if len(ports) == each * size and (places is not None or size == 1):
         # As in ens1f0 and ens1f1, if the first number can count nothing but the GPUs.
-        cards = Counter(_natural(port)[varying[0]] for port in ports) if varying else Counter()
+        cards = Counter(natural(port)[places[0]] for port in ports) if places else Counter()
         by_card = each != size and list(cards.values()) == [each] * size
         dealt = [ports[gpu::size] for gpu in range(size)]
         if by_card or all(_links(host, in_turn) == _links(host, dealt) for host in hosts):
+            _check_rails(named, in_turn)
             return in_turn
     raise question(
         f"hosts have {size} GPUs and {len(ports)} ports ({some([*map(shown, ports)])}), which can "
         "be paired in more than one way. Which port or ports does each GPU have? Write `none` for "
         "a GPU without. Ports that you leave out, such as those for storage, are not scored",
         "nics",
-        [own[0] if len(own) == 1 else own[:8] or NOTHING for own in in_turn],
+        [
+            own[0] if len(own) == 1 else own[:8] or NOTHING
+            for own in _likely_nics(hosts, ports, size)
+        ],
     )
 
 
-def _links(host: dict[str, tuple[str, str]], nics: list[list[str]]) -> list[list[tuple[str, str]]]:
+def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[str]]:
+    """The fabric's ports are the many that have one speed and go to one kind of switch."""
+    plugs = {port: plug for host in hosts for port, plug in host.items()}
+    usual = max(groups(ports, lambda port: (family(plugs[port][0]), plugs[port][1])), key=len)
+    ports = ports if len(usual) % size else usual
+    each = max(len(ports) // size, 1)
+    return [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
+
+
+def _check_rails(hosts: dict[str, _Host], nics: list[list[str]]) -> None:
+    """A host that reaches its neighbours' leaves in another order may number its ports so."""
+    first: dict[object, tuple[str, object]] = {}
+    for name, host in hosts.items():
+        links = _links(host, nics)
+        other, usual = first.setdefault(tuple(sorted(map(tuple, links))), (name, links))
+        if links != usual:
+            raise question(
+                f"{shown(name)} and {shown(other)} have the same leaves on different ports, so "
+                "they are either cabled differently or number their ports differently. If the "
+                "latter, add a column GPU. If a port has the same GPU on every host, list them",
+                "nics",
+                [own[0] if len(own) == 1 else own for own in nics],
+            )
+
+
+def _links(host: _Host, nics: list[list[str]]) -> list[list[tuple[str, float]]]:
     return [sorted(host[port] for port in ports if port in host) for ports in nics]
-
-
-def _groups(names: Iterable[str], key: Callable[[str], Hashable]) -> list[list[str]]:
-    groups = defaultdict(list)
-    for name in names:
-        groups[key(name)].append(name)
-    return list(groups.values())
-
-
-def _shape(name: str) -> str:
-    return _NUMBER.sub("*", name)
-
-
-def _natural(name: str) -> list[int | str]:
-    """The key by which `n2` comes before `n10`."""
-    return [int(part) if at % 2 else part for at, part in enumerate(_NUMBER.split(name))]
-
-
-def _varying(names: list[str]) -> list[int] | None:
-    """Where names differ that differ only in their numbers; None for any others."""
-    if len(set(map(_shape, names))) > 1:
-        return None
-    columns = zip(*map(_natural, names), strict=False)
-    return [at for at, column in enumerate(columns) if len(set(column)) > 1]

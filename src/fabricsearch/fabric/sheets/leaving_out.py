@@ -1,32 +1,45 @@
 """Leave out what is not the GPUs' fabric, and count it."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from functools import cache
 
 import numpy as np
 
-from fabricsearch.fabric.cable_list import NOTHING, gbps_of, plain_name, plain_port
+from fabricsearch.fabric.cable_evidence import without_domain
+from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.graph import components
-from fabricsearch.fabric.sheets.columns import Cable
-from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of
+from fabricsearch.fabric.sheets.cells import stem_of
+from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
+from fabricsearch.fabric.sheets.marks import MANAGEMENT, is_gone, is_other_network
+from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
+from fabricsearch.fabric.sheets.tables import Cable
 
-_NO_DEVICE = {"", NOTHING, "-", "n/a", "unused", "spare", "empty", "reserved"}
-_MANAGEMENT = r"(?<![a-z])(mgmt|mgt|management|oob|bmc|ipmi|ilo|idrac|console)(?![a-z])"
-_MANAGEMENT_NAME = re.compile(_MANAGEMENT)
-_OTHER_NETWORK = re.compile(rf"{_MANAGEMENT}|nvlink|storage")
-_LATER_ETH = re.compile(r"eth[1-9][0-9]*")
+_NO_DEVICE = re.compile(
+    r"[^\w#?]*(none|null|n/?[ac]|unused|spare|empty|reserved|free|open|not (used|connected|in use)|"
+    r"(un|dis)connected|(sub|grand )?total)?[^\w#?]*"
+)
+_OWN_PORTS = re.compile(r"eth0|em[01]|eno1|ma1(/1)?|me0|fxp0|vme")
+"""For management, on a device that has no other port of the kind."""
+_SLOW_PORT = re.compile(r"(gi|gigabitethernet|fa|fastethernet|ge-|psu|outlet) ?[0-9][0-9/]*")
+_NOT_DATA = re.compile(r"dcim\.(power|console)")
 _MANAGEMENT_GBPS = 10
+_DITTO = ("", '"', "''", "〃", "↑", "^")
+_DIGIT = re.compile(r"[0-9]")
+_ONE_END, _SLOW = "they have one end", "they are slower than the catalogue's cables"
 
 
 class LeftOut:
     """The cables that are left out so far, by reason."""
 
-    def __init__(self) -> None:
+    def __init__(self, mapping: Mapping, speeds: StatedSpeeds) -> None:
+        self._mapping, self._speeds = mapping, speeds
         self._cables: dict[str, list[Cable]] = defaultdict(list)
         self._name, self._port = cache(plain_name), cache(plain_port)
+        self.repeats: list[tuple[Cable, Cable]] = []
+        """Each cable that has a second row, and that row."""
 
     def notes(self) -> list[str]:
         return [
@@ -42,40 +55,126 @@ class LeftOut:
             (self._cables[reason] if (reason := why(cable)) else kept).append(cable)
         return kept
 
-    def only_fabric(self, cables: list[Cable], mapping: Mapping, speeds: set[int]) -> list[Cable]:
-        """Without headings, unused ports, management, and what the mapping ignores."""
-        name, port, ignored = self._name, self._port, pattern_of(mapping.ignore).match
-        ends = (end for cable in cables for end in (cable[1:3], cable[3:5]))
-        with_eth = {name(device) for device, at in ends if _LATER_ETH.fullmatch(port(at))}
-        eth0_is_nic = any("eth0" in ports for ports in mapping.gpu_ports())
-        managing = cache(lambda text: _MANAGEMENT_NAME.search(name(text)))
-
-        @cache
-        def is_other(network: str, gbps: str) -> bool:
-            try:
-                slow = gbps_of(gbps) <= _MANAGEMENT_GBPS and gbps_of(gbps) not in speeds
-            except ValueError:
-                slow = False
-            return slow or bool(_OTHER_NETWORK.search(name(network)))
+    def not_ignored(self, cables: list[Cable]) -> list[Cable]:
+        """Without those that the mapping leaves out."""
+        name, ignore = self._name, self._mapping.ignore
+        device_is = cache(pattern_of(ignore).match)
+        port_is = pattern_of(entry for entry in ignore if ":" in entry).match
+        rows = {tuple(map(name, each.split("=", 1))) for each in self._mapping.skip_rows}
 
         def why(cable: Cable) -> str:
-            both = (name(cable.a), cable.a_port), (name(cable.b), cable.b_port)
-            for device, at in both:
-                if mapping.ignore and (ignored(device) or ignored(f"{device}:{name(at)}")):
-                    return "the mapping ignores them"
-                # Switches keep eth0 for management, and so do hosts that have no eth1.
-                lone_eth0 = port(at) == "eth0" and device not in with_eth and not eth0_is_nic
-                if lone_eth0 or managing(device) or managing(at):
-                    return "management links"
-            if is_other(cable.network, cable.gbps):
+            is_ignored = any(
+                device_is(name(device)) or port_is(f"{name(device)}:{name(at)}")
+                for device, at in cable.ends
+            )
+            if rows and not is_ignored:
+                row, header = cable.row, cable.table.header
+                cells = [(header.name(at), row.cell(at)) for at in header.roles]
+                cells += [("line", row.place), ("heading", row.heading)]
+                is_ignored = any((name(title), name(cell)) in rows for title, cell in cells)
+            return "the mapping ignores them" * is_ignored
+
+        return self.without(cables, why) if ignore or rows else cables
+
+    def only_fabric(self, cables: list[Cable]) -> list[Cable]:
+        """Without headings, unused ports, management, and what the file says is something else."""
+        cables = self.without(cables, self._said_otherwise)
+        return self._two_ended(self._not_managing(self._without_own_ports(cables)))
+
+    def _said_otherwise(self, cable: Cable) -> str:
+        header, cell = cable.table.header, cable.row.cell
+        for column, role in header.roles.items():
+            if role == "skipped" or not (text := cell(column)):
+                continue
+            if role == "status" and is_gone(text, alone=True):
+                return "their status says that they are gone"
+            if (role == "network" and is_other_network(text)) or _NOT_DATA.match(text):
                 return "links of another network"
-            for device, at in both:
-                if not device and port(at):
-                    raise refusal(
-                        f"line {cable.line}: the port {shown(at)} has no device. Fill in the name "
-                        "on every row; a merged cell keeps it only in .xlsx"
-                    )
-            return "they have one end" if {both[0][0], both[1][0]} & _NO_DEVICE else ""
+            if text == "invis" and not (cable.a_port or cable.b_port):
+                return "they are invisible edges"
+        return "they have a quantity of 0" * (cable.quantity == "0")
+
+    def _without_own_ports(self, cables: list[Cable]) -> list[Cable]:
+        name, port, speeds = self._name, self._port, self._speeds
+        ends = {(name(device), port(at)) for cable in cables for device, at in cable.ends}
+        kinds = Counter((device, stem_of(at)) for device, at in ends)
+        nics = {at for ports in self._mapping.gpu_ports() for at in ports}
+        says_so, is_usual = cache(MANAGEMENT.search), cache(_OWN_PORTS.fullmatch)
+        is_slow = cache(_SLOW_PORT.fullmatch)
+
+        def why(cable: Cable) -> str:
+            for device, text in cable.ends:
+                if (at := port(text)) in nics:
+                    continue
+                is_own = is_usual(at) and kinds[name(device), stem_of(at)] == 1
+                if says_so(at) or ((is_own or is_slow(at)) and not speeds.is_offered(cable)):
+                    return "management links"
+            gbps = speeds.roughly(cable)
+            return _SLOW * bool(gbps and gbps <= _MANAGEMENT_GBPS and not speeds.is_offered(cable))
+
+        return self.without(cables, why)
+
+    def _not_managing(self, cables: list[Cable]) -> list[Cable]:
+        """A name alone is not enough to drop cables that look like the fabric's."""
+        name, mapping = self._name, self._mapping
+        is_meant = pattern_of((*mapping.switches, *mapping.hosts)).match
+        devices = {name(device) for cable in cables for device in (cable.a, cable.b)}
+        named = {d for d in devices if MANAGEMENT.search(without_domain(d)) and not is_meant(d)}
+        if not named:
+            return cables
+        pairs = ((name(cable.a), name(cable.b)) for cable in cables)
+        uses = Counter(b if a in named else a for a, b in pairs if (a in named) != (b in named))
+
+        def why(cable: Cable) -> str:
+            if not (device := next((d for d in map(name, (cable.a, cable.b)) if d in named), "")):
+                return ""
+            is_usual = max(uses[name(cable.a)], uses[name(cable.b)]) < 2
+            is_usual &= not re.search("spine|core", device) or not uses
+            if self._speeds.is_offered(cable) or not (is_usual or self._speeds.roughly(cable)):
+                raise question(
+                    f"line {cable.line}: {shown(device)} is named for management, but is cabled "
+                    "like a part of the fabric. If it is one, list it under `hosts`, or give "
+                    f"`{mapping_line('switches', [device])}`. If not, leave it out",
+                    "ignore",
+                    [*mapping.ignore, *sorted(named)[:100]],
+                )
+            return "management links"
+
+        return self.without(cables, why)
+
+    def _two_ended(self, cables: list[Cable]) -> list[Cable]:
+        """A row with one end must be a heading, a sum or a free port, and not half of a cable."""
+        name, port = self._name, self._port
+        is_meant = pattern_of(self._mapping.switches).match
+        is_none = cache(lambda cell: _NO_DEVICE.fullmatch(name(cell)) and not is_meant(name(cell)))
+        whole = [cable for cable in cables if not (is_none(cable.a) or is_none(cable.b))]
+        known = {name(device) for cable in whole for device in (cable.a, cable.b)}
+        with_ports = {cable.table for cable in whole if port(cable.a_port) and port(cable.b_port)}
+
+        def is_half(cable: Cable, blank: str, other: str) -> bool:
+            if blank not in _DITTO or not (name(other) in known or _DIGIT.search(other)):
+                return False
+            if cable.quantity or cable.table in with_ports:
+                return bool(cable.quantity)
+            is_title = name(other) not in known and " " in other
+            is_title |= other == cable.a and bool(cable.table.header.having("quantity"))
+            return not (is_title and cable.row.heading == other)
+
+        def why(cable: Cable) -> str:
+            if not (is_none(cable.a) or is_none(cable.b)):
+                return ""
+            for (device, at), (other, _) in cable.ends, cable.ends[::-1]:
+                if is_none(device) and name(device) != NOTHING:
+                    problem = f"the port {shown(at)} has no device" * bool(_DIGIT.search(at))
+                    if is_half(cable, device, other):
+                        problem = f"{shown(other)} has no device at its other end"
+                    if problem:
+                        raise refusal(
+                            f"line {cable.line}: {problem}. Fill in the name on every row, or "
+                            f"write {NOTHING} if there is no cable; a merged cell keeps it only "
+                            "in .xlsx"
+                        )
+            return _ONE_END
 
         return self.without(cables, why)
 
@@ -85,7 +184,7 @@ class LeftOut:
         touched = {
             name(end)
             for why, left in self._cables.items()
-            if why != "they have one end"
+            if why != _ONE_END
             for cable in left
             for end in (cable.a, cable.b)
         }
@@ -98,3 +197,17 @@ class LeftOut:
         return self.without(
             cables, lambda cable: "no GPU reaches them" * (root[numbers[name(cable.a)]] in apart)
         )
+
+    def check_slow(self, cables: list[Cable]) -> None:
+        """A slow link between two of the fabric's devices is more likely a slip than management."""
+        pairs = {frozenset(map(self._name, (cable.a, cable.b))) for cable in cables}
+        devices = {device for pair in pairs for device in pair}
+        for cable in self._cables.get(_SLOW, ()):
+            if {self._name(cable.a), self._name(cable.b)} <= devices:
+                raise question(
+                    f"line {cable.line} joins two devices of the fabric at "
+                    f"{float(self._speeds.roughly(cable) or 0):g}G, and no cable in the catalogue "
+                    "is so slow. Mend its speed, or leave it out",
+                    "ignore",
+                    [*self._mapping.ignore, f"{cable.a}:{cable.a_port}"],
+                )

@@ -9,12 +9,12 @@ from msgspec import Meta, Struct, ValidationError, convert
 
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.fabric.cable_list import NOTHING, gbps_of, plain_name, plain_port
-from fabricsearch.fabric.cable_rows import refusal
+from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
+from fabricsearch.fabric.cable_rows import as_yaml, refusal
+from fabricsearch.fabric.cable_speeds import gbps_of
 from fabricsearch.fabric.errors import Unbuildable
 
 _MOST_PATTERNS = 1000
-_PLAIN_WORD = re.compile(r"[A-Za-z0-9][\w./*-]*", re.ASCII)
 
 
 class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,6 +24,12 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
     """The workbook's sheets to read."""
     columns: Annotated[tuple[str, ...], Meta(max_length=5)] = ()
     """The headers of a device, its port, the other device, its port, and perhaps the speed."""
+    quantity: tuple[str, ...] = ()
+    """The headers under which a row has its number of links."""
+    skip_columns: tuple[str, ...] = ()
+    """Columns that say nothing about the wiring."""
+    skip_rows: tuple[str, ...] = ()
+    """Rows that are left out, as in `Status=Removed` or `line=7`."""
     ignore: tuple[str, ...] = ()
     """Devices, or `device:port`, whose cables are left out."""
     hosts: tuple[str, ...] = ()
@@ -33,9 +39,9 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
     gbps: tuple[str, ...] = ()
     """Where the file has no speed: that of GPUs' links, then of each tier's. The last repeats."""
     switches: tuple[str, ...] = ()
-    """Devices that are switches, however odd."""
+    """Devices that are switches, and whose cables are meant, however odd."""
     uncabled_gpus: bool = False
-    """GPUs with no cable are meant."""
+    """GPUs with no cable, or with fewer than the others, are meant."""
 
     def gpu_ports(self) -> list[list[str]]:
         """`nics` in their plain spelling, with a list for every GPU."""
@@ -65,6 +71,8 @@ def read_mapping(text: str) -> Mapping:
         raise InputError(f"mapping: {error}. Its keys are {keys}.") from None
     if 0 < len(mapping.columns) < 4 or not all(mapping.columns):
         raise InputError("mapping: columns must name a device, its port, the other and its port")
+    if not all("=" in entry for entry in mapping.skip_rows):
+        raise InputError("mapping: skip_rows takes a column and a value, as in Status=Removed")
     named = (*mapping.hosts, *mapping.ignore, *mapping.switches)
     if sum("*" in name for name in named) > _MOST_PATTERNS:
         raise InputError(f"mapping: it has more than {_MOST_PATTERNS:,} names with a *")
@@ -80,14 +88,11 @@ def pattern_of(names: Iterable[str]) -> re.Pattern[str]:
 def question(problem: str, key: str, example: Iterable[object]) -> Unbuildable:
     """A refusal that shows the line of a mapping that would settle it."""
     return refusal(
-        f"{problem}. Say so in a mapping, with a line such as\n  {key}: {_yaml(example)}\n"
+        f"{problem}. Say so in a mapping, with a line such as\n  {mapping_line(key, example)}\n"
         "The mapping of vendor.xlsx is the file vendor.mapping.yaml beside it, and so for any "
         "name. The pages and the API have a field for it."
     )
 
 
-def _yaml(value: object) -> str:
-    if isinstance(value, Iterable) and not isinstance(value, str):
-        return f"[{', '.join(map(_yaml, value))}]"
-    text = str(value)[:80]
-    return text if _PLAIN_WORD.fullmatch(text) else "'" + text.replace("'", "''") + "'"
+def mapping_line(key: str, values: Iterable[object]) -> str:
+    return f"{key}: {as_yaml(values)}"

@@ -6,8 +6,9 @@ from itertools import islice, product
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.cable_list import Link, gbps_of, some
+from fabricsearch.fabric.cable_list import Link, some
 from fabricsearch.fabric.cable_rows import refusal
+from fabricsearch.fabric.cable_speeds import gbps_of
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph, node_tiers

@@ -5,18 +5,19 @@ import re
 import zipfile
 from collections.abc import Iterator
 from datetime import date, time, timedelta
+from functools import cache
 from typing import NamedTuple
+from xml.parsers import expat
 
 from python_calamine import CalamineError, CalamineWorkbook, SheetTypeEnum, SheetVisibleEnum
 
 from fabricsearch.fabric.cable_rows import refusal
+from fabricsearch.fabric.sheets.cells import DATE_MARK, Merged
 
 MAX_CELLS = 2**24
 """In the rectangles from A1 that hold the sheets' values. The library keeps every one of them."""
 
-_FILLED_COLUMN = re.compile(rb'<c r="([A-Z]{1,3})[0-9]+"[^>]*(?<!/)>')
-_CELLS_ROW = re.compile(rb'<c r="[A-Z]+([0-9]{1,9})"')
-_FORMULA = rb'<c r="(\w+)"(?![^>]*t="str")[^>]*><f\b[^>]*(?:/>|>[^<]*</f>)(?:<v ?/>|<v>%s</v>)?</c>'
+_PLACE = re.compile(r"([A-Za-z]{1,7})([0-9]{1,10})")
 
 
 class Sheet(NamedTuple):
@@ -29,7 +30,7 @@ class Sheet(NamedTuple):
 
 def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
     """Formulas give their saved values, and a merged cell's value fills its first column."""
-    _check(archive)
+    _Scan().check(archive)
     try:
         with CalamineWorkbook.from_filelike(io.BytesIO(data)) as book:
             for each in book.sheets_metadata:
@@ -38,39 +39,103 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
                 sheet = book.get_sheet_by_name(each.name, load_merged_cells=True)
                 cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
                 rows = [[c if type(c) is str else _text(c) for c in row] for row in cells]
-                for (top, left), (bottom, _) in sheet.merged_cell_ranges:
-                    for row in rows[top + 1 : bottom + 1]:
-                        row[left : left + 1] = rows[top][left : left + 1]
+                _fill(rows, sheet.merged_cell_ranges or [])
                 yield Sheet(each.name, each.visible != SheetVisibleEnum.Visible, rows)
     except CalamineError as error:
         raise refusal(f"the workbook cannot be read ({error}); save it again as .xlsx") from None
 
 
-def _check(archive: zipfile.ZipFile) -> None:
-    """The library would read a formula that was never worked out as a blank, or as 0."""
-    stale = b'fullCalcOnLoad="1"' in archive.read("xl/workbook.xml")
-    cells = 0
-    for name in archive.namelist():
-        if not re.fullmatch(r"xl/worksheets/[^/]+\.xml", name):
-            continue
-        xml = archive.read(name)
-        if b"</f>" in xml and (cell := re.search(_FORMULA % (b"0?" if stale else b""), xml)):
-            raise refusal(
-                f"the formula in cell {cell[1].decode()} has no saved value; open the workbook in "
-                "a spreadsheet and save it"
-            )
-        end = max(xml.rfind(b"</c>"), 0)
-        last = _CELLS_ROW.match(xml, max(xml.rfind(b"<c ", 0, end), 0))
-        columns = max(map(_column_number, set(_FILLED_COLUMN.findall(xml))), default=0)
-        if last and (cells := cells + int(last[1]) * columns) > MAX_CELLS:
-            raise refusal(
-                f"a sheet has values as far as row {int(last[1]):,} and column {columns:,}, and "
-                f"the limit is {MAX_CELLS:,} cells in all; delete what is not the table"
-            )
+def _fill(rows: list[list[str]], ranges: list[tuple[tuple[int, int], tuple[int, int]]]) -> None:
+    if sum(max(min(bottom, len(rows)) - top, 0) for (top, _), (bottom, _) in ranges) > MAX_CELLS:
+        raise refusal(f"the workbook's merged cells span more than {MAX_CELLS:,} cells")
+    for (top, left), (bottom, _) in ranges:
+        for row in rows[top + 1 : bottom + 1]:
+            row[left : left + 1] = map(Merged, rows[top][left : left + 1])
 
 
-def _column_number(letters: bytes) -> int:
-    return sum((letter - ord("A") + 1) * 26**place for place, letter in enumerate(letters[::-1]))
+class _Scan:
+    """The library would read a formula that was never worked out as a blank, or as 0.
+
+    A sheet may be any part of the archive, so each that is XML is looked through.
+    """
+
+    def __init__(self) -> None:
+        self._is_stale, self._earlier_cells = False, 0
+        self._row = self._column = self._rows = self._columns = 0
+        self._place, self._is_text, self._is_formula = "", False, False
+        self._value: str | None = None
+
+    def check(self, archive: zipfile.ZipFile) -> None:
+        for part in sorted(archive.infolist(), key=lambda part: part.filename != "xl/workbook.xml"):
+            self._earlier_cells += self._rows * self._columns
+            self._row = self._column = self._rows = self._columns = 0
+            self._parser = expat.ParserCreate()
+            self._parser.StartElementHandler = self._start
+            try:
+                with archive.open(part) as file:
+                    self._parser.ParseFile(file)
+            except expat.ExpatError as error:
+                if _is_sheet(archive, part):
+                    raise refusal(
+                        f"the workbook is damaged ({error}); save it again as .xlsx"
+                    ) from None
+
+    def _start(self, tag: str, attributes: dict[str, str]) -> None:
+        match tag.rpartition(":")[2]:
+            case "c":
+                self._place, self._is_text = attributes.get("r", ""), attributes.get("t") == "str"
+                self._column += 1
+                if place := _PLACE.fullmatch(self._place):
+                    self._row, self._column = int(place[2]), _column_number(place[1])
+            case "v" | "is":
+                self._grow()
+                if self._is_formula:
+                    self._value = ""
+                    self._parser.CharacterDataHandler = self._add_text
+            case "f" if self._column:
+                self._is_formula, self._value = True, None
+                self._parser.EndElementHandler = self._end
+            case "row":
+                number = attributes.get("r", "")[:10]
+                self._row, self._column = int(number) if number.isdecimal() else self._row + 1, 0
+            case "calcPr":
+                self._is_stale = attributes.get("fullCalcOnLoad", "").strip() in ("1", "true")
+
+    def _add_text(self, text: str) -> None:
+        self._value = (f"{self._value}{text}").strip()[:20]
+
+    def _end(self, tag: str) -> None:
+        self._parser.CharacterDataHandler = None
+        if (name := tag.rpartition(":")[2]) not in ("f", "v", "is", "t"):
+            self._is_formula, self._parser.EndElementHandler = False, None
+            is_blank = self._value is None or not (self._value or self._is_text)
+            if name == "c" and (is_blank or (self._is_stale and self._value == "0")):
+                place = self._place[:20] or f"{self._column} of row {self._row}"
+                raise refusal(
+                    f"the formula in cell {place} has no saved value; open the workbook in a "
+                    "spreadsheet and save it"
+                )
+
+    def _grow(self) -> None:
+        if self._row > self._rows or self._column > self._columns:
+            self._rows, self._columns = max(self._row, self._rows), max(self._column, self._columns)
+            if self._earlier_cells + self._rows * self._columns > MAX_CELLS:
+                raise refusal(
+                    f"a sheet has values as far as row {self._rows:,} and column "
+                    f"{self._columns:,}, and the limit is {MAX_CELLS:,} cells in all; delete what "
+                    "is not the table"
+                )
+
+
+def _is_sheet(archive: zipfile.ZipFile, part: zipfile.ZipInfo) -> bool:
+    """Pictures and old drawings need not be XML."""
+    with archive.open(part) as file:
+        return any(b"sheetData" in block for block in iter(lambda: file.read(2**24), b""))
+
+
+@cache
+def _column_number(letters: str) -> int:
+    return sum((ord(each) - ord("A") + 1) * 26**at for at, each in enumerate(letters.upper()[::-1]))
 
 
 def _text(cell: object) -> str:
@@ -78,5 +143,5 @@ def _text(cell: object) -> str:
     if isinstance(cell, float):
         return str(cell).removesuffix(".0")
     if isinstance(cell, date | time | timedelta):
-        return "#DATE!"
+        return DATE_MARK
     return str(getattr(cell, "value", cell))

@@ -5,11 +5,13 @@ from collections import Counter
 from functools import cache
 from xml.sax.saxutils import escape, quoteattr
 
+from fabricsearch.fabric.installation import Link
+from fabricsearch.fabric.sheets.columns import EXPORTED_RANK
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import printable
 
 _GRAPHML_KEYS = {
-    "graph": {"campaign": "string", "wiring": "string"},
+    "graph": {"campaign": "string", "wiring": "string", "uncabled_gpus": "boolean"},
     "node": {
         "kind": "string",
         "tier": "int",
@@ -23,6 +25,8 @@ _GRAPHML_KEYS = {
         "gbps": "int",
         "cable": "string",
         "length_m": "double",
+        "source_label": "string",
+        "target_label": "string",
     },
 }
 
@@ -47,14 +51,15 @@ def graphml(plan: Plan) -> dict[str, str]:
             for name, kind in keys.items()
         ),
         '<graph edgedefault="undirected">',
-        data("graph", plan.campaign.name, plan.candidate.wiring.key),
+        data("graph", plan.campaign.name, plan.candidate.wiring.key, *["true"] * plan.has_odd_gpus),
     ]
     for device, host, node in zip(devices, plan.hosts, ids, strict=True):
         kind, parts = "switch" if device.tier else "gpu", " + ".join(device.parts)
         facts = data("node", kind, device.tier, host, device.rack, parts)
         lines.append(f"<node id={node}>{facts}</node>")
-    for link in plan.installation.cables:
-        facts = data("edge", link.a_port, link.b_port, link.gbps, link.cable, link.length_m)
+    for link, *both in plan.cables:
+        values = link.a_port, link.b_port, link.gbps, link.cable, link.length_m
+        facts = data("edge", *values, *(f"{end.host}:{end.port}" for end in both))
         ends = f"source={ids[link.a]} target={ids[link.b]}"
         lines.append(f"<edge {ends}>{facts}</edge>")
     return {"fabric.graphml": "\n".join([*lines, "</graph>", "</graphml>", ""])}
@@ -63,14 +68,21 @@ def graphml(plan: Plan) -> dict[str, str]:
 def dot(plan: Plan) -> dict[str, str]:
     """`topology.dot`, as cable validators read it. They ignore the attributes."""
     [(usual, _)] = Counter(link.gbps for link in plan.installation.cables).most_common(1)
-    quoted = cache(_quoted)
+    quoted, gpus = cache(_quoted), plan.campaign.cluster.gpus
+
+    def attributes(link: Link) -> str:
+        said = [f"gbps={link.gbps}"] * (link.gbps != usual)
+        said += [f"{EXPORTED_RANK}={link.a}"] * (link.a < gpus)
+        return f" [{', '.join(said)}];" if said else ";"
+
     edges = (
         f"  {quoted(a.host)}:{quoted(a.port)} -- {quoted(b.host)}:{quoted(b.port)}"
-        + (";" if link.gbps == usual else f" [gbps={link.gbps}];")
+        + attributes(link)
         for link, a, b in plan.cables
     )
     nodes = (f"  {quoted(name)} [known_switch=true];" for name in plan.odd_switches)
-    lines = ['graph "fabric" {', f"  graph [gbps={usual}];", *nodes, *edges, "}", ""]
+    facts = f"gbps={usual}" + ", uncabled_gpus=true" * plan.has_odd_gpus
+    lines = ['graph "fabric" {', f"  graph [{facts}];", *nodes, *edges, "}", ""]
     return {"topology.dot": "\n".join(lines)}
 
 

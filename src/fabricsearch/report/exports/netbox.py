@@ -1,8 +1,13 @@
 """Three CSV files for NetBox's bulk import."""
 
 from functools import cache
+from hashlib import sha256
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.hardware import Cable
+from fabricsearch.fabric.installation import Link
+from fabricsearch.fabric.sheets.exported import Facts
+from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import csv_text, inert, listed
 
@@ -17,56 +22,108 @@ _INTERFACE_TYPES = {
     800: "800gbase-x-osfp",
     1600: "1.6tbase-x-osfp1600",
 }
+_LONGEST_NAME, _LONGEST_TAG, _LONGEST_MODEL = 64, 50, 100
 _SERVER = "gpu-server"
 _DEVICE_COLUMNS = ("name", "role", "manufacturer", "device_type", "site", "status", "description")
 _CABLE_COLUMNS = (
     *(f"side_{side}_{what}" for side in "ab" for what in ("site", "device", "type", "name")),
-    *("type", "status", "length", "length_unit", "description"),
+    *("type", "status", "length", "length_unit", "description", "comments"),
 )
 
 
 def netbox(plan: Plan) -> dict[str, str]:
     """Devices, interfaces and cables, in the order in which to import them."""
+    _check_names(plan)
+    tags = _tags(plan)
     return {
-        "devices.csv": _devices(plan),
-        "interfaces.csv": _interfaces(plan),
+        "devices.csv": _devices(plan, tags),
+        "interfaces.csv": _interfaces(plan, tags),
         "cables.csv": _cables(plan),
     }
 
 
-def _devices(plan: Plan) -> str:
+def _check_names(plan: Plan) -> None:
+    names = {name for _, *ends in plan.cables for end in ends for name in end}
+    for name in sorted(names | set(plan.hosts)):
+        if "," in name or len(inert(name)) > _LONGEST_NAME:
+            raise InputError(
+                f"NetBox takes no device or port with a comma or over {_LONGEST_NAME} characters "
+                f"in its name, such as {name[:100]!r}. Rename it in the list, or name hosts and "
+                "their ports anew with --server-name and --nics."
+            )
+    switches = {device.parts[0] for device in plan.installation.devices if device.tier}
+    for name in sorted({plan.options.site, plan.options.manufacturer, *switches}):
+        if len(inert(name)) > _LONGEST_MODEL:
+            raise InputError(
+                f"NetBox takes no site, manufacturer or device type of over {_LONGEST_MODEL} "
+                f"characters, such as {name[:200]!r}. Shorten it."
+            )
+
+
+def _tags(plan: Plan) -> dict[str, str]:
+    """For a named site, each device's asset tag. Another site may have a device of its name."""
+    if (site := plan.options.site) == ExportOptions().site:
+        plan.notes.append(
+            "If any other site in NetBox has a device of one of these names, give --site, or "
+            "NetBox will refuse interfaces.csv."
+        )
+        return {}
+    tags = {host: inert(f"{site}/{host}") for host in plan.hosts}
+    return {
+        host: tag if len(tag) <= _LONGEST_TAG else sha256(tag.encode()).hexdigest()[:_LONGEST_TAG]
+        for host, tag in tags.items()
+    }
+
+
+def _devices(plan: Plan, tags: dict[str, str]) -> str:
     site, maker = inert(plan.options.site), inert(plan.options.manufacturer)
     rows = {}
     for host, device in zip(plan.hosts, plan.installation.devices, strict=True):
         role = device.name.rstrip("0123456789") if device.tier else _SERVER
         model = inert(device.parts[0]) if device.tier else _SERVER
-        rows[host] = (inert(host), role, maker, model, site, "planned", device.rack)
+        tag = [tags[host]] if tags else []
+        rows[host] = (inert(host), role, maker, model, site, "planned", device.rack, *tag)
     roles, models = (sorted({row[column] for row in rows.values()}) for column in (1, 3))
     plan.notes.append(
         f"NetBox must already have the site {site}, the device roles {listed(roles)}, and the "
         f"manufacturer {maker} with the device types {listed(models)}."
     )
-    return csv_text(_DEVICE_COLUMNS, rows.values())
+    return csv_text((*_DEVICE_COLUMNS, *["asset_tag"] * bool(tags)), rows.values())
 
 
-def _interfaces(plan: Plan) -> str:
+def _interfaces(plan: Plan, tags: dict[str, str]) -> str:
     safe = cache(inert)
     rows = (
-        (*map(safe, end), _INTERFACE_TYPES.get(link.gbps, "other"), f"{link.gbps} Gbps")
+        (
+            tags.get(end.host) or safe(end.host),
+            safe(end.port),
+            _INTERFACE_TYPES.get(link.gbps, "other"),
+            f"{link.gbps} Gbps",
+        )
         for link, *ends in plan.cables
         for end in ends
     )
-    return csv_text(("device", "name", "type", "description"), rows)
+    return csv_text(("device.asset_tag" if tags else "device", "name", "type", "description"), rows)
 
 
 def _cables(plan: Plan) -> str:
     site, safe = inert(plan.options.site), cache(inert)
     parts = {part.name: (_medium(part), inert(part.name)) for part in plan.campaign.hardware.cables}
+    gpus, odd = plan.campaign.cluster.gpus, set(plan.odd_switches)
+
+    def facts(link: Link) -> Facts:
+        ends = zip("ab", (link.a, link.b), strict=True)
+        known = "".join(side for side, node in ends if plan.names[node] in odd)
+        if link.a >= gpus:
+            return Facts(str(link.gbps), "", known)
+        return Facts(str(link.gbps), str(link.a), known, "true" * plan.has_odd_gpus)
+
     rows = (
         (
             *(site, safe(a.host), "dcim.interface", safe(a.port)),
             *(site, safe(b.host), "dcim.interface", safe(b.port)),
             *(parts[link.cable][0], "planned", link.length_m, "m", parts[link.cable][1]),
+            facts(link).comment(),
         )
         for link, a, b in plan.cables
     )

@@ -3,7 +3,7 @@
 from functools import cache
 from itertools import chain, zip_longest
 
-from fabricsearch.fabric.cable_list import NOTHING
+from fabricsearch.fabric.cable_list import NOTHING, OTHER_GPUS
 from fabricsearch.fabric.installation import Line
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import csv_text, inert
@@ -47,9 +47,12 @@ def cables(plan: Plan) -> dict[str, str]:
         for link, a, b in plan.cables
     )
     blanks = [""] * (len(CABLE_COLUMNS) - 3)
-    bare = ((device.name, "", NOTHING, *blanks) for device in devices if not device.ports)
+    gpus = [device.name for device in devices if not device.ports]
     # A list with this program's own names for switches is known by them, and none is doubted.
-    odd = plan.odd_switches if plan.names != [device.name for device in devices] else []
+    is_ours = plan.names == [device.name for device in devices]
+    odd = [] if is_ours else plan.odd_switches
+    gpus += [OTHER_GPUS] * (not is_ours and plan.has_odd_gpus)
+    bare = ((gpu, "", NOTHING, *blanks) for gpu in gpus)
     if not odd:
         return {"cables.csv": csv_text(CABLE_COLUMNS, chain(rows, bare))}
     marked = ((*row, safe(name)) for row, name in zip_longest(chain(rows, bare), odd, fillvalue=""))

@@ -4,7 +4,7 @@ import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import groupby
+from itertools import count, groupby
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -13,16 +13,19 @@ from fabricsearch.campaign.hardware import Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.cable_doubts import doubtful_switches
-from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.cable_evidence import uneven_gpus, unproven_switches
+from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.catalogue import cages_of
 from fabricsearch.fabric.installation import Installation, Link
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.report.exports.options import ExportOptions
+from fabricsearch.report.text import listed
 
 _SERVER_NAME, _SERVER_PORT = "server{server}", "gpu{gpu}p{port}"
 _PLACEHOLDER = re.compile(r"\{(\w*)(?::0(\d))?\}")
+_LANE = re.compile(r"(.*[0-9])(?:[s/:._-][0-9]+|[a-h])", re.I)
 _HOST_OR_PORT = re.compile(r"[A-Za-z0-9][\w./-]{0,63}", re.ASCII)
 
 
@@ -66,7 +69,7 @@ class Plan:
         hosts, ports = self.hosts, self._server_ports() + self._switch_ports()
         if self._site.ports:
             ports = self._with_own_ports(ports)
-        return [
+        cables = [
             (
                 link,
                 End(hosts[link.a], ports[link.a][link.a_port - 1]),
@@ -74,13 +77,30 @@ class Plan:
             )
             for link in self.installation.cables
         ]
+        ends = Counter(end for _, *both in cables for end in both)
+        if (end := max(ends, key=ends.__getitem__)) and ends[end] > 1:
+            raise InputError(
+                f"The port {end.port!r} of {end.host!r} would have {ends[end]} cables, since the "
+                "list's hosts are larger than those of these NICs. Name the hosts anew with "
+                "--server-name, or give a port for each of their GPUs."
+            )
+        return cables
 
     @cached_property
     def odd_switches(self) -> list[str]:
         """Those that a reader of the file would doubt, unless it says that they are switches."""
         graph = self.candidate.wiring.graph
-        doubts = doubtful_switches(graph, [*map(plain_name, self.names[graph.gpus :])])
+        names = [*map(plain_name, self.names[graph.gpus :])]
+        doubts = self._site.known.union(
+            doubtful_switches(graph, names), *unproven_switches(graph, names)
+        )
         return [self.names[node] for node in sorted(doubts)]
+
+    @cached_property
+    def has_odd_gpus(self) -> bool:
+        """Whether a reader would miss some GPUs' cables, unless told that this is meant."""
+        gpus = self.installation.devices[: self.campaign.cluster.gpus]
+        return not all(gpu.ports for gpu in gpus) or bool(uneven_gpus(self.candidate.wiring.graph))
 
     @cached_property
     def _site(self) -> SiteNames:
@@ -93,10 +113,11 @@ class Plan:
 
     @cached_property
     def _host_gpus(self) -> int:
-        """A list of NICs may be that of a rack's tray."""
+        """A list of NICs, or the list's own hosts, may be those of a rack's trays."""
         nics, sizes = self.options.nics, host_sizes(self.campaign.cluster.gpus_per_server)
         if not nics:
-            return sizes[0]
+            own = max(Counter(self._site.hosts.values()).values(), default=sizes[0])
+            return sizes[-1] if own <= sizes[-1] else sizes[0]
         if self.options.server_port:
             raise InputError("Give either a list of NICs or a template for ports.")
         if len(nics) not in (wanted := [size * self._gpu_ports for size in sizes]):
@@ -119,25 +140,61 @@ class Plan:
         return of_gpus * (self.campaign.cluster.gpus // size)
 
     def _with_own_ports(self, usual: list[list[str]]) -> list[list[str]]:
-        """A device keeps the list's names for its ports, if each port has a name of its own."""
+        """Each port keeps the list's name, unless its device's names cannot be installed."""
         own = {link: iter(ports) for link, ports in self._site.ports.items()}
-        found: list[dict[int, str]] = [{} for _ in usual]
-        for a, a_port, b, b_port, gbps, *_ in self.installation.cables:
-            found[a][a_port - 1] = next(own.get((a, b, gbps), iter(())), "")
-            found[b][b_port - 1] = next(own.get((b, a, gbps), iter(())), "")
-        of_host: dict[str, list[str]] = defaultdict(list)
-        for host, ports in zip(self.hosts, found, strict=True):
-            of_host[host] += ports.values()
-        kept = {host for host, ports in of_host.items() if len({"", *ports}) > len(ports)}
-        if self.options.nics or self.options.server_port:
-            kept -= set(self.hosts[: self.campaign.cluster.gpus])
-        return [
-            [ports[port] for port in range(len(ports))] if host in kept else others
-            for host, ports, others in zip(self.hosts, found, usual, strict=True)
-        ]
+        found = [[""] * len(ports) for ports in usual]
+        plugs: dict[str, list[tuple[int, int, Link]]] = defaultdict(list)
+        for link in self.installation.cables:
+            for node, port, peer in (link.a, link.a_port, link.b), (link.b, link.b_port, link.a):
+                found[node][port - 1] = next(own.get((node, peer, link.gbps), iter(())), "")
+                plugs[self.hosts[node]].append((node, port - 1, link))
+        named, lost = [list(ports) for ports in usual], defaultdict(list)
+        for host, ends in plugs.items():
+            cables = [(found[node][at], link) for node, at, link in ends if found[node][at]]
+            is_renamed = self.options.nics or self.options.server_port
+            if not cables or (is_renamed and ends[0][0] < self.campaign.cluster.gpus):
+                continue
+            if why := self._unfit(ends[0][0], cables):
+                lost[why].append(host)
+                continue
+            taken = {plain_port(name) for name, _ in cables}
+            spare = (name for n in count(1) if (name := f"unnamed{n}") not in taken)
+            for node, at, _ in ends:
+                named[node][at] = found[node][at] or next(spare)
+            if len(cables) < len(ends):
+                lost[
+                    "have ports with no name in the list, which are called unnamed1 and so on"
+                ].append(host)
+        for why, hosts in lost.items():
+            others = f" and {len(hosts) - 3:,} more" * (len(hosts) > 3)
+            self.notes.append(f"{listed([*map(repr, hosts[:3])])}{others} {why}.")
+        return named
+
+    def _unfit(self, node: int, cables: list[tuple[str, Link]]) -> str:
+        """Why a device cannot have these cables in the ports of these names."""
+        if len({plain_port(name) for name, _ in cables}) < len(cables):
+            return "get our names for their ports, since the list's are not distinct"
+        if node < self.campaign.cluster.gpus:
+            return ""
+        lanes = cages_of(self._models[self.installation.devices[node].parts[0]]).lanes
+        cages = defaultdict(list)
+        for name, link in cables:
+            if lane := _LANE.fullmatch(name):
+                cages[plain_port(lane[1])].append(link)
+        for links in cages.values():
+            is_cage = len(links) <= max(lanes[link.gbps] for link in links)
+            if is_cage and len({link.cable for link in links}) > 1:
+                return (
+                    "get our numbering of their ports, since in the list's one split port would "
+                    "hold two models of cable, such as copper and optics"
+                )
+        return ""
+
+    @cached_property
+    def _models(self) -> dict[str, Switch]:
+        return {switch.name: switch for switch in self.campaign.hardware.switches}
 
     def _switch_ports(self) -> list[list[str]]:
-        models = {switch.name: switch for switch in self.campaign.hardware.switches}
         devices, gpus = self.installation.devices, self.campaign.cluster.gpus
         ends = Counter(
             (end, link.gbps, link.cable)
@@ -146,7 +203,9 @@ class Plan:
             if end >= gpus
         )
         return [
-            _port_names(models[devices[switch].parts[0]], [(end[1], ends[end]) for end in own])
+            _port_names(
+                self._models[devices[switch].parts[0]], [(end[1], ends[end]) for end in own]
+            )
             for switch, own in groupby(sorted(ends), itemgetter(0))
         ]
 

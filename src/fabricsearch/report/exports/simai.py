@@ -3,9 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
+from typing import get_args
 
 from fabricsearch.fabric.graph import gpu_rows
 from fabricsearch.fabric.reach import Reach, connectivity
+from fabricsearch.report.exports.options import GpuType
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import count, listed
 
@@ -31,9 +33,19 @@ def simai(plan: Plan) -> dict[str, str]:
     ]
     links += [f"{a} {b} {gbps}Gbps {delay} 0" for (a, b), gbps in rates.items()]
     nodes = gpus + servers + graph.switches
-    header = f"{nodes} {size} {servers} {graph.switches} {len(links)} {plan.options.gpu_type}"
-    plan.notes += _notes(plan, len(links), set(rates.values()))
+    header = f"{nodes} {size} {servers} {graph.switches} {len(links)} {_gpu_type(plan)}"
+    plan.notes[:0] = _notes(plan, len(links), set(rates.values()))
     return {"simai.txt": "\n".join([header, " ".join(map(str, range(gpus, nodes))), *links, ""])}
+
+
+def _gpu_type(plan: Plan) -> str:
+    """SimAI chooses its collectives' algorithms by it."""
+    gpu = (plan.campaign.cluster.gpu or "").upper()
+    if plan.options.gpu_type or gpu in get_args(GpuType):
+        return plan.options.gpu_type or gpu
+    why = f"SimAI has no {gpu}" if gpu else "The campaign names no GPU"
+    plan.notes.append(f"{why}, so the file says H100. Choose another with --gpu-type.")
+    return "H100"
 
 
 def _notes(plan: Plan, links: int, rates: set[int]) -> list[str]:
@@ -42,7 +54,23 @@ def _notes(plan: Plan, links: int, rates: set[int]) -> list[str]:
         notes.append(f"Stock SimAI can address {MOST_LINKS:,} links, and this has {links:,}.")
     if missing := [f"{gbps}Gbps" for gbps in sorted(rates - STOCK_GBPS)]:
         notes.append(f"Add {listed(missing)} to KMIN_MAP, KMAX_MAP and PMAX_MAP in SimAI.conf.")
-    return [*notes, *_port_choice(plan), *_merged_links(plan), *_relays(plan)]
+    return [*notes, *_port_choice(plan), *_merged_links(plan), *_relays(plan), *_settings(plan)]
+
+
+def _settings(plan: Plan) -> Iterator[str]:
+    cluster = plan.campaign.cluster
+    gpus = plan.installation.devices[: cluster.gpus]
+    most = max(sum(gbps * number for gbps, number in gpu.ports) for gpu in gpus)
+    if most > cluster.host_gbps:
+        yield (
+            f"SimAI has no host link. It gives a GPU all {most} Gbps of its ports, where the "
+            f"scores cap it at cluster.host_gbps, {cluster.host_gbps}."
+        )
+    if plan.campaign.routing != "ecmp":
+        yield (
+            "SimAI hashes each flow to one path, where the scores have `routing: "
+            f"{plan.campaign.routing}`. Flows collide more in SimAI."
+        )
 
 
 def _port_choice(plan: Plan) -> Iterator[str]:

@@ -1,0 +1,188 @@
+"""What a new list must show: that each switch is one, and that no row is lost from a pattern.
+
+A stored list was accepted once, and is not asked again.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from itertools import pairwise
+
+from fabricsearch.fabric.cable_doubts import SWITCH_WORD
+from fabricsearch.fabric.graph import Graph, gpu_rows, node_tiers
+
+_ROLES = frozenset(("spine", "leaf", "core", "superspine", "agg", "tor"))
+_OTHER_THING = re.compile(
+    r"(?<![a-z])(stor|storage|nas|nfs|san|pdu|ups|pp|patch|panel|odf|cassette|shuffle|ufm|fw|"
+    r"firewall|router|border|gateway|gw|spare|old|unused|future|tbd|frontend|inband)(?![a-z])"
+)
+_HOST_WORD = re.compile(r"(?<![a-z])(node|host|server|srv|dgx|hgx|login)(?![a-z])")
+_MANY = re.compile(
+    r"(?<![a-z])(all|each|every|both|spines|leaves|leafs|cores|switches|layer)(?![a-z])"
+    r"|[0-9] ?[x\xd7] |[ (][x\xd7] ?[0-9]|[*…]|[\[{][0-9]+[-\u2013,:.]|[0-9] ?(\.\.|~| to | thru )"
+)
+_LIST = re.compile(r"\s*(?:[,;&+|/\n]|\band\b|\bor\b)\s*|\s+")
+_RANGE = re.compile(r"(.*?)([0-9]{1,9}) ?[-\u2013—] ?(?:\1)?([0-9]{1,9})")
+_DOMAIN = re.compile(r"(\.[a-z0-9-]+)*\.[a-z]{2,}\.?$")
+_ADDRESS = re.compile(r"(0x)?(?=[a-f]*[0-9])[0-9a-f]{6,}|([0-9a-f]{2,4}[:.-]){2,}[0-9a-f]{2,4}")
+_USUAL_SHARE = 2 / 3
+
+
+@lru_cache(maxsize=2**16)
+def family(name: str) -> tuple[str, ...]:
+    """The words of a plain name that its peers share: `spine` for spine01, spine-b and spineC."""
+    text = _ADDRESS.sub("0", without_domain(name[:200]))
+    words = re.findall(r"(?:spine|leaf|core|switch|plane|rail|pod)(?=[a-z]\b)|[^\W\d_]+", text)
+    return tuple([word for word in words if len(word) > 1] or words[:1])
+
+
+def without_domain(name: str) -> str:
+    """`spine01` for spine01.hall2.example.net."""
+    return _DOMAIN.sub("", name) if "." in name and len(name) < 256 else name
+
+
+def unproven_switches(graph: Graph, names: Sequence[str]) -> tuple[dict[int, str], dict[int, str]]:
+    """Why each doubtful node may be no switch, and why each may lack a row.
+
+    `names` are the switches', in their plain spelling.
+    """
+    switches = _Switches(graph, dict(enumerate(names, graph.gpus)))
+    return dict(switches.strangers()) | dict(switches.misnamed()), dict(switches.irregular())
+
+
+def uneven_gpus(graph: Graph) -> dict[int, str]:
+    """How each GPU that has cables differs in them from nearly all the others."""
+    links: dict[int, Counter[int]] = defaultdict(Counter)
+    rows = slice(gpu_rows(graph))
+    for gpu, _, gbps, count in zip(*(column[rows].tolist() for column in graph[2:]), strict=True):
+        links[gpu][gbps] += count
+    counts = {gpu: each.total() for gpu, each in links.items()}
+    [(usual, times)] = Counter(counts.values()).most_common(1)
+    if times < _USUAL_SHARE * len(counts):
+        return {}
+    return {gpu: f"{n} where most have {usual}" for gpu, n in counts.items() if n != usual}
+
+
+class _Switches:
+    """Each switch's name, tier and links: those to the tier below, and the others."""
+
+    def __init__(self, graph: Graph, names: dict[int, str]) -> None:
+        tiers = node_tiers(graph).tolist()
+        self._names = {node: name for node, name in names.items() if tiers[node] > 0}
+        self._below: dict[int, Counter[int]] = defaultdict(Counter)
+        self._above: dict[int, Counter[int]] = defaultdict(Counter)
+        for a, b, _, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
+            for node, peer in (a, b), (b, a):
+                if node >= graph.gpus:
+                    side = self._below if tiers[peer] < tiers[node] else self._above
+                    side[node][peer] += links
+        self._tiers: dict[int, dict[tuple[str, ...], list[int]]] = defaultdict(dict)
+        for node, name in self._names.items():
+            self._tiers[tiers[node]].setdefault(family(name), []).append(node)
+
+    def misnamed(self) -> Iterator[tuple[int, str]]:
+        """Names that say several devices, another kind of device, or another switch."""
+        names = set(self._names.values())
+        everywhere = set.intersection(*(set(family(name)) for name in names or [""]))
+        for families in self._tiers.values():
+            for words, nodes in families.items():
+                own = " ".join(word for word in words if word not in everywhere)
+                are_ranges = _are_ranges([self._names[node] for node in nodes])
+                for node in nodes:
+                    name = self._names[node][:200]
+                    if are_ranges or _MANY.search(name) or _is_list(name):
+                        yield node, "may name several devices, where a row takes one"
+                    elif (short := without_domain(name)) != name and short in names:
+                        yield node, f"looks like another spelling of {short[:60]!r}"
+                    elif _OTHER_THING.search(own) or (
+                        _HOST_WORD.search(own) and not SWITCH_WORD.search(name)
+                    ):
+                        yield node, "is named like something other than a switch of this fabric"
+
+    def strangers(self) -> Iterator[tuple[int, str]]:
+        """Those that are neither named like their tier's others, nor cabled like them."""
+        numbered = sum(map(_is_numbered, self._names.values()))
+        for tier, families in self._tiers.items():
+            ranked = sorted(families, key=lambda words: self._weight(words, families[words]))
+            usual = families[main := ranked[-1]]
+            sizes = {self._size(node) for node in usual}
+            for words, nodes in families.items():
+                is_akin = bool(set(words) & (set(main) | _ROLES))
+                for node in nodes:
+                    name = self._names[node]
+                    is_named = _is_numbered(name) or SWITCH_WORD.search(name)
+                    if len(nodes) == 1 and not is_named and 2 * numbered >= len(self._names):
+                        yield node, "is not named like a switch"
+                    elif tier > 1 and self._is_in_line(node) and not set(words) & _ROLES:
+                        yield node, "only carries one switch's cables on, as a patch panel does"
+                    elif words == main or (tier == 1 and len(nodes) > 1):
+                        continue
+                    elif len(usual) > 1 and not (is_akin and self._size(node) in sizes):
+                        yield node, f"is unlike {self._names[usual[0]][:60]!r} and its peers"
+
+    def irregular(self) -> Iterator[tuple[int, str]]:
+        """Those whose uplinks break a pattern that switches with the same load keep."""
+        for families in self._tiers.values():
+            loads = defaultdict(list)
+            for words, nodes in families.items():
+                for node in nodes:
+                    loads[words, self._below[node].total()].append(node)
+            for nodes in loads.values():
+                yield from dict(self._unlike_twins(nodes)).items() or self._other_counts(nodes)
+
+    def _unlike_twins(self, nodes: list[int]) -> Iterator[tuple[int, str]]:
+        twins = defaultdict(list)
+        for node in nodes:
+            twins[frozenset(self._above[node].items())].append(node)
+        largest: dict[int, list[int]] = {}
+        for kind in sorted(twins.values(), key=len):
+            largest |= dict.fromkeys(self._above[kind[0]], kind)
+        for kind in twins.values():
+            own = self._above[kind[0]]
+            usual = max((largest[peer] for peer in own), key=len, default=kind)
+            if len(usual) > 2 * len(kind):
+                other = self._above[usual[0]]
+                link = min((other - own) or (own - other))
+                why = (
+                    f"has {own[link]} links to {self._names[link][:60]!r} where "
+                    f"{len(usual)} switches like it have {other[link]}, so a row may be lost"
+                )
+                yield from ((node, why) for node in kind)
+
+    def _other_counts(self, nodes: list[int]) -> Iterator[tuple[int, str]]:
+        counts = {node: self._above[node].total() for node in nodes}
+        [(usual, times)] = Counter(filter(None, counts.values())).most_common(1) or [(0, 0)]
+        for node, count in counts.items():
+            if count < usual and (not count or times >= _USUAL_SHARE * len(nodes)):
+                yield node, f"has {count} uplinks where its like have {usual}, so a row may be lost"
+
+    def _size(self, node: int) -> tuple[int, int]:
+        return self._below[node].total(), self._above[node].total()
+
+    def _weight(self, words: tuple[str, ...], nodes: list[int]) -> tuple[bool, int, int]:
+        return bool(set(words) & _ROLES), len(nodes), sum(sum(self._size(n)) for n in nodes)
+
+    def _is_in_line(self, node: int) -> bool:
+        below, above = self._size(node)
+        return below == above and len(self._below[node]) == 1
+
+
+def _is_numbered(name: str) -> bool:
+    return any(map(str.isdigit, name)) and (len(name) > 1 or name != "0")
+
+
+def _is_list(name: str) -> bool:
+    """As `spine1, spine2` and `spine01/02` are, and `hall 2 spine 1` is not."""
+    first, *others = _LIST.split(name)
+    if not others or not first[-1:].isdigit() or not first[:1].isalpha():
+        return False
+    return all(each.isdigit() or family(each) == family(first) for each in others if each)
+
+
+def _are_ranges(names: list[str]) -> bool:
+    """As `sp1-4` and `sp5-8` are. Beside `sp1-2` of a pod there is `sp1-1`."""
+    found = [_RANGE.fullmatch(name[:200]) for name in names]
+    spans = sorted((int(each[2]), int(each[3])) for each in found if each)
+    rising = all(low < high for low, high in spans)
+    return len(spans) == len(names) and rising and all(a[1] < b[0] for a, b in pairwise(spans))

@@ -1,0 +1,93 @@
+"""Speeds as people write them. A unit is part of its number."""
+
+import re
+from fractions import Fraction
+
+from fabricsearch.fabric.cable_rows import shown
+
+MOST_GBPS = 1_000_000
+INFINIBAND_LANES = 4
+
+_INFINIBAND_GBPS = {"edr": 100, "hdr": 200, "ndr": 400, "xdr": 800}
+"""Of a port of four lanes. One of two lanes is written as in NDR200."""
+_GENERATION = r"(?:4\s*x[\s_-]*)?(?P<name>[ehnx]dr)(?:[\s_-]*(?P<rate>[0-9]{3})(?![0-9]) ?g?)?"
+_NAMED = re.compile(rf"(?<![a-z0-9]){_GENERATION}(?: ?4x)?(?![a-z0-9])", re.I)
+_UNIT = (
+    r"(?P<prefix>[kmgt])(?:iga|ega|era|ig)?[ -]?"
+    r"(?P<rest>(?:bytes?|bits?|b|o)(?:ps|/s(?:ec)?)?|b?e|base[-\w]*|)(?![a-z])"
+)
+_NUMBER = r"(?P<number>[0-9]{1,12}(?:\.[0-9]{1,6})?)"
+_AMOUNT = re.compile(
+    rf"(?<![\w.,])(?:(?P<times>[0-9]{{1,2}}) ?[x\xd7] ?)?{_NUMBER}[\s_-]?{_UNIT}(?![0-9])", re.I
+)
+_HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
+_BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
+_BESIDE = re.compile(r"ib|infiniband|eth(ernet)?|roce(v2)?|full|duplex|4x|[\s()/,_-]", re.I)
+_PREFIXES = {"k": Fraction(1, 10**6), "m": Fraction(1, 1000), "g": Fraction(1), "t": Fraction(1000)}
+_LEAST_IN_MEGABITS = 10_000
+_MOST_IN_GIGABYTES = 100
+
+
+def gbps_of(cell: str, unit: Fraction | None = None) -> int:
+    """A link's speed. `unit` is that of its column, in Gbps. Raises ValueError."""
+    speed = amount_of(cell, unit)
+    if speed is None or speed.denominator > 1 or not 1 <= speed <= MOST_GBPS:
+        raise ValueError(f"gbps is {shown(cell)}; give a speed such as 400, 400G or NDR")
+    return int(speed)
+
+
+def amount_of(cell: str, unit: Fraction | None = None) -> Fraction | None:
+    """The Gbps of a cell that holds one speed and nothing else."""
+    text = cell.strip()[:200]
+    if _BARE.fullmatch(text):
+        number = Fraction(text)
+        return number * (unit or _PREFIXES["m" if number >= _LEAST_IN_MEGABITS else "g"])
+    amounts = [*_AMOUNT.finditer(text)]
+    named = [*_NAMED.finditer(text)]
+    if _BESIDE.sub("", _NAMED.sub("", _AMOUNT.sub("", text))) or any(m["times"] for m in amounts):
+        return None
+    speeds = {_amount(each) for each in amounts} | {Fraction(m["rate"]) for m in named if m["rate"]}
+    whole = {Fraction(_INFINIBAND_GBPS[each["name"].lower()]) for each in named}
+    speed, *others = speeds or whole or {None}
+    is_split = speed is not None and all(each in (speed, 2 * speed) for each in whole)
+    return speed if is_split and not others else None
+
+
+def speeds_in(text: str) -> frozenset[Fraction]:
+    """Each speed that some words may mean, such as 400 and 800 for `2x400G OSFP`."""
+    speeds = set()
+    for each in _AMOUNT.finditer(text := text[:200]):
+        is_length = each["prefix"] in "mMkK" and not each["rest"]
+        if not is_length and (speed := _amount(each)):
+            speeds |= {speed, speed * int(each["times"] or 1)}
+    named = (
+        each["rate"] or _INFINIBAND_GBPS[each["name"].lower()] for each in _NAMED.finditer(text)
+    )
+    return frozenset(speeds or map(Fraction, named))
+
+
+def is_generation(cell: str) -> bool:
+    """Whether the cell is a name such as NDR, whose speed depends on the port's lanes."""
+    named = _NAMED.search(cell[:200])
+    return bool(named and not named["rate"] and not _AMOUNT.search(cell[:200]))
+
+
+def unit_in(header: str) -> tuple[Fraction | None, str]:
+    """The Gbps of the unit in a column's name, as in `Speed (Mb/s)`, and the rest of the name."""
+    for each in _HEADERS_UNIT.finditer(header := header[:200]):
+        if (each["rest"] or each["prefix"] in "GT") and each["rest"].lower() not in ("o", "e"):
+            return _unit(each), header[: each.start()] + header[each.end() :]
+    return None, header
+
+
+def _amount(found: re.Match[str]) -> Fraction | None:
+    number = Fraction(found["number"])
+    if found["rest"] in ("B", "B/S"):  # In capitals these may be bits, and are if bytes are absurd.
+        gigas = number * _PREFIXES[found["prefix"].lower()]
+        return gigas if gigas > _MOST_IN_GIGABYTES else None
+    return number * _unit(found)
+
+
+def _unit(found: re.Match[str]) -> Fraction:
+    is_bytes = re.fullmatch(r"B(ps|/s|/sec)?|(?i:byte.*|o.*)", found["rest"])
+    return _PREFIXES[found["prefix"].lower()] * (8 if is_bytes else 1)

@@ -1,0 +1,145 @@
+"""See that each cell of a cable's ends names one device or one physical port."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cache, lru_cache
+
+from fabricsearch.fabric.cable_evidence import without_domain
+from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_LINKS, plain_name, plain_port, quantity_of
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.sheets.tables import Cable
+
+DATE_MARK = "#DATE!"
+
+_FAILED = re.compile(r"#[¡¿]?[^\W\d_][^\sa-z]*|Err:[0-9]+|#{2,}|#(Error|Name)\W*")
+_MONTHS = (
+    "jan|feb|m[aä]r|apr|ma[yi]|jun|jul|aug|sep|o[ck]t|nov|de[cz]|ene|f[eé]v|a[bv]r|juin|ao[uû]"
+)
+_DATE = re.compile(
+    rf"[0-9]{{1,2}}[-. /]+({_MONTHS})[a-z]*\.?([-. /][0-9]{{2,4}})?|({_MONTHS})[a-z]*[-. /]+[0-9]+"
+    r"|((19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}|[0-9]{1,2}[-/.][0-9]{1,2}[-/.](19|20)[0-9]{2})"
+    r"([ t].*)?|[0-9]+月[0-9]+日|[0-9]{1,2}:[0-9]{2}:00( [ap]m)?|(3[7-9]|4[0-9])[0-9]{3}",
+    re.I,
+)
+_NUMBER = re.compile(r"[0-9]+")
+_TO = r"\s*(?:[-\u2013—~…]|\.{2,3}|to|thru|through|bis)\s*"
+_RANGE = re.compile(rf"(.*?)(?<![0-9])([0-9]{{1,9}}){_TO}(?:\1)?([0-9]{{1,9}})", re.I)
+_BRACKETS = re.compile(r"(.*)[\[{(]([0-9][-\u20130-9,.: ]*)[\]})](.*)")
+_AND = re.compile(r"\s*(?:[,;&+|\n]|\band\b)\s*|(?<=[0-9])(?:\s+|/(?=[^\W\d_]))", re.I)
+_TIMES = re.compile(
+    r"^[0-9]+ ?[x\xd7] ?\S|[ (][x\xd7] ?[0-9]+\)?$|\([0-9]+ ?[x\xd7]\)|\*|\bports\b", re.I
+)
+_UNCHOSEN = re.compile(r"tb[acd]|n/?a|any|auto|none|null|unknown|x+", re.I)
+_LONGEST, _MOST_PORTS = 2000, 4096
+
+
+class Merged(str):
+    """A value that a cell has only because it is merged with the one above."""
+
+
+def with_one_spelling(cables: list[Cable], notes: list[str]) -> list[Cable]:
+    """A device that is written with and without its domain, as LLDP does, keeps the short name."""
+    cells = {device for cable in cables for device in (cable.a, cable.b)}
+    short = {plain_name(cell): cell for cell in sorted(cells)}
+    long = defaultdict(set)
+    for name in short:
+        if name.count(".") > 1 and (stem := without_domain(name)) != name and stem in short:
+            long[stem].add(name)
+    stems = {name: stem for stem, (name, *others) in long.items() if not others}
+    if not stems:
+        return cables
+    notes.append(
+        f"{len(stems):,} devices, such as {shown(min(stems))}, also appear with no domain."
+    )
+    same = {cell: short[stems[name]] for cell in cells if (name := plain_name(cell)) in stems}
+    return [
+        each._replace(a=same.get(each.a, each.a), b=same.get(each.b, each.b)) for each in cables
+    ]
+
+
+def check_values(cables: list[Cable]) -> None:
+    """Refuse a cell whose text is lost: to a formula that failed, or by becoming a date."""
+    failed, is_date = cache(_FAILED.fullmatch), cache(_DATE.fullmatch)
+    for cable in cables:
+        for at, cell in enumerate(cable[:5]):
+            cause = "its formula fails" if failed(cell) else ""
+            if cell == DATE_MARK or (at in (1, 3) and is_date(cell[:100])):
+                cause = "the spreadsheet made it a date"
+            if cause:
+                raise refusal(
+                    f"line {cable.line}: a cell is {shown(cell)}, since {cause}; type it as text"
+                )
+
+
+def single_ports(cables: list[Cable]) -> Iterator[Cable]:
+    """A row whose ports are a range or a list, as one cable for each."""
+    cells = {port for cable in cables for port in (cable.a_port, cable.b_port)}
+    spans = (_RANGE.fullmatch(cell[:_LONGEST]) for cell in cells)
+    # Beside `3-4` as a lane of a split port there is `3-1`.
+    split = {span[1] + span[2] for span in spans if span and int(span[3]) <= max(int(span[2]), 1)}
+    ports_in, total = cache(lambda cell: _ports_in(cell, split)), 0
+    for cable in cables:
+        one, other = ports_in(cable.a_port), ports_in(cable.b_port)
+        if one == [cable.a_port] and other == [cable.b_port]:
+            yield cable
+            continue
+        counts = {len(ports) for ports in (one, other) if ports != [""]}
+        if not counts or counts == {1}:
+            yield cable._replace(a_port=one[0], b_port=other[0])
+            continue
+        count = max(counts)
+        if counts != {count} or not count or (cable.quantity and links_of(cable) != count):
+            raise refusal(
+                f"line {cable.line}: the ports {shown(cable.a_port)} and {shown(cable.b_port)}"
+                + f", with the quantity {shown(cable.quantity)}," * bool(cable.quantity)
+                + " do not tell how many cables there are. Give each cable a row of its own"
+            )
+        if (total := total + count) > MAX_CABLE_LIST_LINKS:
+            raise refusal(f"there are more than {MAX_CABLE_LIST_LINKS:,} links")
+        for at in range(count):
+            ports = one[at % len(one)], other[at % len(other)]
+            yield cable._replace(a_port=ports[0], b_port=ports[1], quantity="")
+
+
+def links_of(cable: Cable) -> int:
+    """A row's quantity."""
+    try:
+        return quantity_of(cable.quantity)
+    except ValueError as error:
+        raise refusal(f"line {cable.line}: {error}") from None
+
+
+def _ports_in(cell: str, split: set[str]) -> list[str]:
+    """The ports that a cell names. It names none if it means several that cannot be told."""
+    text = cell.strip().strip('"')
+    if not plain_port(text) or _UNCHOSEN.fullmatch(text):
+        return [""]
+    if len(text) > _LONGEST or _TIMES.search(text):
+        return []
+    before = after = ""
+    if (inner := _BRACKETS.fullmatch(text)) and not inner[2].strip().isdigit():
+        before, text, after, split = inner[1], inner[2].replace(":", "-"), inner[3], set()
+    first, *others = [part for part in _AND.split(text) if part] or [text]
+    if others and any(stem_of(part) not in ("", stem_of(first)) for part in others):
+        return [text]  # Such as `Slot 1, Port 2`.
+    head = (span[1] if (span := _RANGE.fullmatch(first)) else first).rstrip("0123456789")
+    parts = [first, *(head * bool(re.fullmatch(r"[-\u20130-9]+", part)) + part for part in others)]
+    ports = [before + port + after for part in parts for port in _in_range(part, split)]
+    return ports if len(ports) <= _MOST_PORTS else []
+
+
+def _in_range(text: str, split: set[str]) -> list[str]:
+    if (span := _RANGE.fullmatch(text)) and span[1] + span[2] not in split:
+        numbers = range(int(span[2]), int(span[3]) + 1)[: _MOST_PORTS + 1]
+        return [span[1] + str(number).zfill(len(span[2])) for number in numbers]
+    ends = re.split(_TO, text)
+    if len(ends) == 2 and "/" in ends[0] and "/" in ends[1]:  # Such as `1/1-2/2`.
+        return [""] * (_MOST_PORTS + 1)
+    return [text]
+
+
+@lru_cache(maxsize=2**12)
+def stem_of(port: str) -> str:
+    """The letters before a port's first number."""
+    return "".join(filter(str.isalpha, _NUMBER.split(port[:100])[0])).lower()

@@ -1,0 +1,61 @@
+"""Check a new file's links as a wiring."""
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.cable_evidence import uneven_gpus, unproven_switches
+from fabricsearch.fabric.cable_list import CheckedLinks, some, spare_gpus
+from fabricsearch.fabric.cable_rows import shown
+from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.sheets.hosts import Hosts
+
+_MAPPING = "in a mapping, the file NAME.mapping.yaml"
+
+
+class NewLinks(CheckedLinks):
+    """The checks of any cable list and those of a new one, in the terms of its file."""
+
+    def __init__(
+        self, campaign: Campaign, hosts: Hosts | None, odd_ports: dict[str, str], is_plain: bool
+    ) -> None:
+        super().__init__(campaign.cluster.gpus, spare_gpus(campaign))
+        self._hosts, self._odd_ports = hosts, odd_ports
+        if not is_plain:
+            self._if_uncabled = f"put `uncabled_gpus: true` {_MAPPING}"
+            self._if_doubtful = (
+                "add a lost row. If it is a switch and its cables are meant, give "
+                f"`switches: {{names}}` {_MAPPING}. If it is no part of the fabric, give "
+                "`ignore: {names}`"
+            )
+
+    def _are_spare(self, missing: list[int], cabled: set[int]) -> bool:
+        """Jobs take the first ranks."""
+        return missing[0] >= self._gpus - self._spare_gpus and super()._are_spare(missing, cabled)
+
+    def _gpu_problems(self, graph: Graph) -> list[str]:
+        problems = super()._gpu_problems(graph)
+        if problems or self._others_have_none or not (uneven := uneven_gpus(graph)):
+            return problems
+        if self._is_as_exported() and not self._hosts:
+            return []
+        each = [f"{self._shown(gpu)} has {count}" for gpu, count in uneven.items()]
+        return [
+            f"some GPUs have another number of cables than the rest: {some(each, '; ')}. Mend the "
+            f"rows. If that is meant, {self._if_uncabled.format(gpu='gpu*')}"
+        ]
+
+    def _switch_problems(self, graph: Graph) -> list[str]:
+        if (problems := super()._switch_problems(graph)) or self._is_as_exported():
+            return problems
+        names = list(self._switches)
+        by_ports = {
+            self._gpus + at: why
+            for at, name in enumerate(names)
+            if (why := self._odd_ports.get(name))
+        }
+        by_names, by_pattern = unproven_switches(graph, names)
+        return next(filter(None, map(self._unless_known, (by_ports | by_names, by_pattern))), [])
+
+    def _shown(self, node: int) -> str:
+        if not self._hosts or node >= len(self._hosts.names) * self._hosts.gpus:
+            return super()._shown(node)
+        host, gpu = divmod(node, self._hosts.gpus)
+        return f"GPU {gpu} of {shown(self._hosts.names[host])}"

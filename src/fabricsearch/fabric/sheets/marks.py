@@ -1,0 +1,50 @@
+"""Words with which a file says that a row is, or is not, a cable of the fabric.
+
+They only spare a question: a mark that is in none of these lists is asked about.
+"""
+
+import re
+from functools import lru_cache
+
+
+def _any_of(words: str) -> re.Pattern[str]:
+    return re.compile(rf"(?<![a-z])({words})(?![a-z])", re.I)
+
+
+_MANAGEMENT = "mgmt|mgt|management|oob|bmc|ipmi|ilo|idrac|console"
+MANAGEMENT = _any_of(_MANAGEMENT)
+
+_OTHER = _any_of(rf"{_MANAGEMENT}|nvlink|storage|front-? ?end|in-?band|north-south")
+_FABRIC = _any_of(r"compute|gpu|back-? ?end|scale-? ?out|east-west|converged")
+_GONE_WORDS = r"removed?|deleted?|decom\w*|cancell?ed|obsolete|retired|dismantled|superseded|void"
+_GONE = _any_of(_GONE_WORDS)
+_MAYBE_GONE = _any_of(
+    rf"{_GONE_WORDS}|old|spares?|unused|future|optional|option|alternative|later|phase [2-9]|invis|"
+    r"disconnected|unplugged|disabled|dropped|deprecated|withdrawn|duplicate|ignore|reserved|"
+    r"(not|never|no longer|don't) (be |to be |yet )?(use|in|connect|cabl|order|buy|need|requir)\w*"
+)
+_HARMLESS = _any_of(
+    r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
+    r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
+    r"dac|aoc|acc|aec|copper|optics?|optical|fib(re|er)|mmf|smf|mpo|passive|cable|link|"
+    r"uplink|downlink|plane|rail|pod|fabric|network|compute|gpu|back-? ?end|[a-z]"
+)
+
+
+@lru_cache(maxsize=2**12)
+def is_other_network(text: str) -> bool:
+    return bool(_OTHER.search(text[:500])) and not _FABRIC.search(text[:500])
+
+
+@lru_cache(maxsize=2**12)
+def is_gone(text: str, alone: bool = False) -> bool:
+    """Whether the text may say that a cable is not there; if `alone`, whether it is that word."""
+    return bool(_GONE.fullmatch(text) if alone else _MAYBE_GONE.search(text[:500]))
+
+
+@lru_cache(maxsize=2**12)
+def unknown_words(text: str) -> str:
+    """What is left of a cell without the words that are known to leave a cable as it is."""
+    if len(text) == 1 and not text.isdigit():  # A tick or a cross.
+        return text.lower()
+    return " ".join(re.findall(r"[^\W\d_]+", _HARMLESS.sub(" ", text[:500]))).lower()

@@ -1,0 +1,148 @@
+"""See that a port holds one cable, and that a cable is counted once."""
+
+import re
+from collections import Counter, defaultdict
+from functools import cache
+
+from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.sheets.cells import Merged, links_of, stem_of
+from fabricsearch.fabric.sheets.leaving_out import LeftOut
+from fabricsearch.fabric.sheets.tables import Cable
+
+_BOND = re.compile(
+    r"(port-? ?channel|po|bond|lag|mlag|clag|ae|be|bundle(-ether)?|(eth-)?trunk|trk|bagg|"
+    r"bridge-aggregation|team|peerlink|vlan|irb|lo|loopback)[-_ .]?[0-9.]*"
+)
+_PART = re.compile(r"(.*[0-9])(s|[./:])([0-9]{1,9})")
+_MOST_LANES = 16
+_PANEL = ("front", "rear", "back", "in", "out")
+_NICS = ("mlx", "ens", "enp", "ibp", "ibs", "hca", "bnxtre", "rocep", "rdma")
+
+
+def physical_cables(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
+    """Without second rows, and without the bonds and subinterfaces that lie on other rows."""
+    cables = _without_logical(_without_repeats(cables, left_out), left_out)
+    for cable in cables:
+        if cable.quantity and links_of(cable) > 1:
+            _check_bundle(cable)
+    return cables
+
+
+def _without_repeats(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
+    """A cable may be listed again from its other end, or in another table."""
+    name = cache(plain_name)
+    numbers = cache(lambda port: tuple(re.findall(r"[0-9]+", plain_port(port))) or plain_port(port))
+    first: dict[tuple[object, ...], Cable] = {}
+
+    def why(cable: Cable) -> str:
+        if not (cable.a_port and cable.b_port):
+            return ""
+        one, other = (name(cable.a), numbers(cable.a_port)), (name(cable.b), numbers(cable.b_port))
+        earlier, ports = first.get((other, one)), (cable.b_port, cable.a_port)
+        if not earlier:
+            earlier, ports = first.setdefault((one, other), cable), ports[::-1]
+            if earlier.table is cable.table:
+                return ""
+        if not all(map(_may_be_one, ports, (earlier.a_port, earlier.b_port))):
+            return ""
+        left_out.repeats.append((earlier, cable))
+        return "they repeat a cable from its other end or on another sheet"
+
+    return left_out.without(cables, why)
+
+
+def _may_be_one(port: str, other: str) -> bool:
+    """Of ports with the same numbers, such as Eth1/3 and Ethernet1/3, but not 3a and 3b."""
+    short, long = sorted(map(stem_of, (port, other)), key=len)
+    one, two = (re.sub(r"^[^0-9]*", "", plain_port(each)) for each in (port, other))
+    return long.startswith(short) and one == two
+
+
+def _without_logical(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
+    name, port = cache(plain_name), cache(plain_port)
+    is_bond, part_of = cache(_BOND.fullmatch), cache(_PART.fullmatch)
+    peers, cabled = {}, set()
+    for cable in cables:
+        a, b, one, other = name(cable.a), name(cable.b), port(cable.a_port), port(cable.b_port)
+        peers[a, one], peers[b, other] = b, a
+        if not (is_bond(one) or is_bond(other)):
+            cabled.add(frozenset((a, b)))
+
+    def why(cable: Cable) -> str:
+        for (device, at), (peer, _) in cable.ends, cable.ends[::-1]:
+            problem = ""
+            if is_bond(port(at)):
+                if frozenset((name(device), name(peer))) in cabled:
+                    return "they are bonds or subinterfaces of other rows"
+                if not cable.quantity:
+                    problem = "is no physical port. Give its cables' rows, or their quantity"
+            elif part := part_of(port(at)):
+                whole = peers.get((name(device), part[1]))
+                if part[2] == "." and whole == name(peer):
+                    return "they are bonds or subinterfaces of other rows"
+                if whole:
+                    problem = f"is part of {shown(part[1])}, which has a cable too. Mend one row"
+                elif part[2] == "." and int(part[3]) > _MOST_LANES and stem_of(at):
+                    problem = "may be a subinterface. Give each cable once, by its physical port"
+            if problem:
+                raise refusal(f"line {cable.line}: {shown(at)} of {shown(device)} {problem}")
+        return ""
+
+    return [
+        each._replace(a_port="", b_port="")
+        if is_bond(port(each.a_port)) or is_bond(port(each.b_port))
+        else each
+        for each in left_out.without(cables, why)
+    ]
+
+
+def _check_bundle(cable: Cable) -> None:
+    [column] = cable.table.header.having("quantity")
+    if port := cable.a_port or cable.b_port:
+        raise refusal(
+            f"{cable.said(column)}, but its port {shown(port)} holds one cable. If the quantity "
+            "sums up rows, name the column under a mapping's `skip_columns`. If the row is a "
+            "bundle, give all its ports, as in 1-4, or none"
+        )
+    if isinstance(cable.row.cells[column], Merged):
+        raise refusal(
+            f"{cable.said(column)}, merged with the row above, so the quantity may be each row's "
+            "or their sum. Give each row its own"
+        )
+
+
+def odd_ports(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
+    """Why, going by ports, each doubtful device that is no host may be no switch either."""
+    name = cache(plain_name)
+    stems: dict[str, Counter[str | None]] = defaultdict(Counter)
+    toward: dict[str, dict[str, Counter[str | None]]] = defaultdict(lambda: defaultdict(Counter))
+    for cable in cables:
+        for (device, at), (peer, _) in cable.ends, cable.ends[::-1]:
+            if name(device) not in hosts and not GPU.fullmatch(name(device)):
+                stem = stem_of(at) if at else None
+                stems[name(device)][stem] += 1
+                toward[name(peer)][name(device)][stem] += 1
+    unnamed = [device for device, own in stems.items() if set(own) == {None}]
+    doubts = {}
+    for device, own in stems.items():
+        peers = toward[device]
+        mixed = (peer for peer, each in peers.items() if len(each.keys() - {None}) > 1)
+        if kind := next((stem for stem in own if stem in _PANEL + _NICS), None):
+            doubts[device] = f"has a port `{kind}`, as a {'host' if kind in _NICS else 'panel'} has"
+        elif peer := next(mixed, ""):
+            kinds = " and ".join(shown(f"{stem}…") for stem in peers[peer] if stem is not None)
+            doubts[device] = (
+                f"is joined to ports of {shown(peer)} that are named {kinds}, so a row may be a "
+                "bond, or a cable that is listed from both ends"
+            )
+        elif unnamed == [device] and len(stems) > 2 and not re.search("spine|core", device):
+            doubts[device] = "is the only switch with no ports"
+        elif len(peers) > 2 and all(_is_lone(each, stems[peer]) for peer, each in peers.items()):
+            doubts[device] = "is joined only to ports of a kind of their own, as for management"
+    return doubts
+
+
+def _is_lone(used: Counter[str | None], own: Counter[str | None]) -> bool:
+    stem = next(iter(used))
+    return stem is not None and own[stem] == 1 and own.total() - own[None] > 3

@@ -1,0 +1,136 @@
+"""The speed that a row states, in whatever column. Nothing that is inferred may contradict it."""
+
+import re
+from collections.abc import Iterator
+from fractions import Fraction
+from functools import cache
+
+from fabricsearch.campaign.harmless import inert
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.cable_list import plain_name, plain_port
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.cable_speeds import (
+    INFINIBAND_LANES,
+    amount_of,
+    gbps_of,
+    is_generation,
+    speeds_in,
+    unit_in,
+)
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.sheets.mapping import Mapping, question
+from fabricsearch.fabric.sheets.tables import Cable, Table
+
+_PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
+_PORT_SPEEDS |= {"eighthundredgig": 800}
+_USUAL_GBPS = frozenset(map(Fraction, (25, 40, 50, 100, 200, 400, 800, 1600, 3200)))
+_FAST_PORT = re.compile("|".join(_PORT_SPEEDS), re.I)
+
+
+class StatedSpeeds:
+    """Reads speeds from columns of speeds, and failing those from the names of parts."""
+
+    def __init__(self, campaign: Campaign, mapping: Mapping) -> None:
+        self._mapping = mapping
+        self._offered = {part.gbps for part in campaign.hardware.cables}
+        self._parts = {
+            plain_name(name): part.gbps
+            for part in campaign.hardware.cables
+            for name in (part.name, inert(part.name))
+        }
+        self._amount, self._gbps, self._in = cache(amount_of), cache(gbps_of), cache(speeds_in)
+        self._name, self._is_blank = cache(plain_name), cache(lambda cell: not plain_port(cell))
+        self._columns, self._other_columns = cache(_speed_columns), cache(_other_columns)
+
+    def roughly(self, cable: Cable) -> Fraction | None:
+        """The first speed that the row has, unchecked."""
+        cells = ((cable.row.cell(at), unit) for at, unit in self._columns(cable.table))
+        return next(filter(None, (self._amount(*each) for each in cells)), None)
+
+    def is_offered(self, cable: Cable) -> bool:
+        """Whether the row states a speed at which the catalogue has a cable."""
+        return self.roughly(cable) in self._offered
+
+    def of(self, cable: Cable) -> int | None:
+        """Refuses a speed that is unreadable, or that may not be one link's."""
+        header, cell = cable.table.header, cable.row.cell
+        columns = [each for each in self._columns(cable.table) if not self._is_blank(cell(each[0]))]
+        try:
+            speeds = {self._gbps(cell(at), unit): at for at, unit in columns}
+        except ValueError as error:
+            raise refusal(f"line {cable.line}: {error}") from None
+        if len(speeds) > 1:
+            said = " and ".join(map(str, speeds))
+            raise self._ask(cable, max(speeds.values()), f"so its speeds are {said}")
+        for gbps, column in speeds.items():
+            self._check_lanes(cable, gbps, is_generation(cell(column)))
+            return gbps
+        for column in header.having("odd speed"):
+            if cell(column):
+                raise self._ask(cable, column, "which may not be the speed of one link")
+        if (hinted := self._hinted(cable)) is not None:
+            self._check_lanes(cable, hinted, False)
+        return hinted
+
+    def check(self, cable: Cable, gbps: int, is_inferred: bool) -> None:
+        """A part may be faster than its link, unless it is all that the file says of the speed."""
+        for column, speeds in self._mentions(cable):
+            if gbps not in speeds if is_inferred else max(speeds) < gbps:
+                raise self._ask(cable, column, f"but would be scored at {gbps}G")
+        for _, port in cable.ends if is_inferred else ():
+            if (named := _FAST_PORT.match(port)) and _PORT_SPEEDS[named[0].lower()] < gbps:
+                raise refusal(
+                    f"line {cable.line} has the port {shown(port)}, but would be scored at "
+                    f"{gbps}G. Give the speeds in a column"
+                )
+
+    def _hinted(self, cable: Cable) -> int | None:
+        roles, cell = cable.table.header.roles, cable.row.cell
+        for column in cable.table.header.having("part", "unknown"):
+            if gbps := self._parts.get(self._name(cell(column))):
+                return gbps
+        for column, speeds in self._mentions(cable):
+            is_bare = cell(column).isdigit()
+            is_speed = roles[column] == "part" or self._amount(cell(column))
+            if is_speed and not is_bare and len(speeds) == 1 and min(speeds).denominator == 1:
+                return int(min(speeds))
+        return None
+
+    def _mentions(self, cable: Cable) -> Iterator[tuple[int, frozenset[Fraction]]]:
+        """Marks such as rack `1G` or `12T` are no speeds of a fabric, and are passed over."""
+        columns, numbers = self._other_columns(cable.table)
+        for column in columns:
+            if (text := cable.row.cell(column)) and self._name(text) not in self._parts:
+                said = {self._amount(text)} if column in numbers else self._in(text)
+                if speeds := _USUAL_GBPS.intersection(said):
+                    yield column, speeds
+
+    def _check_lanes(self, cable: Cable, gbps: int, is_of_four: bool) -> None:
+        for column in cable.table.header.having("lanes"):
+            if number := re.fullmatch(r"x?([0-9]{1,2}) ?x?", cable.row.cell(column), re.I):
+                lanes = int(number[1])
+                is_a_lanes = lanes > 1 and gbps <= 200 and gbps * lanes in self._offered
+                if lanes != INFINIBAND_LANES if is_of_four else is_a_lanes:
+                    raise self._ask(cable, column, f"so the link may not run at {gbps}G")
+
+    def _ask(self, cable: Cable, column: int, problem: str) -> Unbuildable:
+        return question(
+            f"{cable.said(column)}, {problem}. Give each link's own speed in a column Speed, as "
+            "in 200G. Then this column may be left out",
+            "skip_columns",
+            [*self._mapping.skip_columns, cable.table.header.name(column)],
+        )
+
+
+def _speed_columns(table: Table) -> list[tuple[int, Fraction | None]]:
+    return [(at, unit_in(table.header.name(at))[0]) for at in table.header.having("speed")]
+
+
+def _other_columns(table: Table) -> tuple[list[int], set[int]]:
+    """Those that may mention a speed, and those of them that hold only numbers like speeds."""
+    header, numbers = table.header, set()
+    for column in [] if header.having("speed") else header.having("unknown"):
+        cells = {line.cell(column) for line in table.lines} - {""}
+        if len(cells) <= len(_USUAL_GBPS) and all(amount_of(cell) for cell in cells):
+            numbers.add(column)
+    return header.having("part", "unknown", "harmless", "network"), numbers
