@@ -9,11 +9,6 @@ import pytest
 
 from tests.cli.support import small, write_campaign
 
-CROSSED = pytest.mark.xfail(
-    strict=True,
-    reason="a GPU's ports are numbered by cable model, so copper takes port 0 in either plane",
-)
-
 
 def planes_of_ports(cables):
     """For each name of a host's port, the unjoined sets of switches that it is cabled to."""
@@ -29,7 +24,7 @@ def planes_of_ports(cables):
     return planes
 
 
-@pytest.mark.parametrize("copper", [False, pytest.param(True, marks=CROSSED)])
+@pytest.mark.parametrize("copper", [False, True])
 def test_a_port_of_one_name_is_in_one_plane(command, tmp_path, copper):
     campaign = small(cluster={"gpus": 128, "servers_per_rack": 2, "switch_space_u": 2})
     cables = campaign["hardware"]["cables"]
@@ -41,9 +36,6 @@ def test_a_port_of_one_name_is_in_one_plane(command, tmp_path, copper):
     assert {port: each for port, each in planes.items() if len(each) > 1} == {}
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a GPU's ports are numbered by peer, and the planes' leaves alternate"
-)
 def test_planes_of_unlike_leaves_are_not_crossed(command, tmp_path):
     campaign = small()
     cables = campaign["hardware"]["cables"]

@@ -14,6 +14,7 @@ from fabricsearch.fabric.devices import tally_ports
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.placing import Plan, place
+from fabricsearch.fabric.planes import port_order
 from fabricsearch.fabric.purchase import purchase
 from fabricsearch.fabric.trunks import trunks_of
 
@@ -97,7 +98,7 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
         *_device_orders("nic", Counter(card for cards in nics for card in cards)),
         *_cable_orders(runs, catalogue),
     ]
-    links = _links(runs, catalogue)
+    links = _links(graph, runs, catalogue)
     return Installation(devices, links, _lines(orders, catalogue), catalogue.protocol)
 
 
@@ -150,20 +151,25 @@ def _runs(
     return _Runs(graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach)
 
 
-def _links(runs: _Runs, catalogue: Catalogue) -> list[Link]:
+def _links(graph: Graph, runs: _Runs, catalogue: Catalogue) -> list[Link]:
     a, b, gbps, steps, reach = runs
     cables = [
         catalogue.cable_for(*each).name for each in zip(gbps.tolist(), reach.tolist(), strict=True)
     ]
-    a_port, b_port = _port_numbers(a, b, gbps, np.unique(cables, return_inverse=True)[1])
+    a_port, b_port = _port_numbers(graph, runs, np.unique(cables, return_inverse=True)[1])
     columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
     return list(map(Link, *columns, cables, map(_metres, steps.tolist())))
 
 
-def _port_numbers(a: Integers, b: Integers, gbps: Integers, cable: Integers) -> list[Integers]:
-    """A device's ports go by speed and cable, so that the lanes of a cage adjoin, then by peer."""
-    device, peer = np.concatenate((a, b)), np.concatenate((b, a))
-    order = np.lexsort((peer, np.tile(cable, 2), np.tile(gbps, 2), device))
+def _port_numbers(graph: Graph, runs: _Runs, cable: Integers) -> list[Integers]:
+    """A switch's ports go by speed and cable, so that the lanes of a cage adjoin, then by peer.
+
+    A GPU has no cages, and its ports go by speed and plane.
+    """
+    device, peer = np.concatenate((runs.a, runs.b)), np.concatenate((runs.b, runs.a))
+    is_gpu, (plane, leaf) = device < graph.gpus, port_order(graph)
+    kind = np.where(is_gpu, plane[peer], np.tile(cable, 2))
+    order = np.lexsort((peer, leaf[peer] * is_gpu, kind, np.tile(runs.gbps, 2), device))
     port = np.empty_like(order)
     port[order] = np.arange(len(order)) - np.searchsorted(device[order], device[order]) + 1
     return np.split(port, 2)
