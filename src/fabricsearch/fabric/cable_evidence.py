@@ -12,12 +12,13 @@ from itertools import pairwise
 from fabricsearch.fabric.cable_doubts import SWITCH_WORD
 from fabricsearch.fabric.graph import Graph, gpu_rows, node_tiers
 
+HOST_WORD = re.compile(r"(?<![a-z])(node|host|server|srv|dgx|hgx|login)(?![a-z])")
+
 _ROLES = frozenset(("spine", "leaf", "core", "superspine", "agg", "tor"))
 _OTHER_THING = re.compile(
     r"(?<![a-z])(stor|storage|nas|nfs|san|pdu|ups|pp|patch|panel|odf|cassette|shuffle|ufm|fw|"
     r"firewall|router|border|gateway|gw|spare|old|unused|future|tbd|frontend|inband)(?![a-z])"
 )
-_HOST_WORD = re.compile(r"(?<![a-z])(node|host|server|srv|dgx|hgx|login)(?![a-z])")
 _MANY = re.compile(
     r"(?<![a-z])(all|each|every|both|spines|leaves|leafs|cores|switches|layer)(?![a-z])"
     r"|[0-9] ?[x\xd7] |[ (][x\xd7] ?[0-9]|[*…]|[\[{][0-9]+[-\u2013,:.]|[0-9] ?(\.\.|~| to | thru )"
@@ -96,7 +97,7 @@ class _Switches:
                     elif (short := without_domain(name)) != name and short in names:
                         yield node, f"looks like another spelling of {short[:60]!r}"
                     elif _OTHER_THING.search(own) or (
-                        _HOST_WORD.search(own) and not SWITCH_WORD.search(name)
+                        HOST_WORD.search(own) and not SWITCH_WORD.search(name)
                     ):
                         yield node, "is named like something other than a switch of this fabric"
 

@@ -6,6 +6,7 @@ from fractions import Fraction
 from fabricsearch.fabric.cable_rows import shown
 
 MOST_GBPS = 1_000_000
+USUAL_GBPS = frozenset(map(Fraction, (25, 40, 50, 100, 200, 400, 800, 1600, 3200)))
 INFINIBAND_LANES = 4
 
 _INFINIBAND_GBPS = {"edr": 100, "hdr": 200, "ndr": 400, "xdr": 800}

@@ -255,12 +255,15 @@ class Accounts:
 
     def _check_alike(self, cables: list[Cable], column: int) -> None:
         kinds: dict[object, dict[str, list[Cable]]] = defaultdict(lambda: defaultdict(list))
-        is_status = cables[0].table.header.roles[column] == "status"
+        role = cables[0].table.header.roles[column]
         for cable in cables:
-            kind = is_status or frozenset(map(family, self._pair(cable)))
+            kind = role == "status" or frozenset(map(family, self._pair(cable)))
             kinds[kind][unknown_words(cable.row.cell(column))].append(cable)
         for marks in kinds.values():
-            if len(marks) > 1:
+            blank = [cable for cable in marks.get("", ()) if not cable.row.cell(column)]
+            if role == "network" and 2 * len(blank) < sum(map(len, marks.values())):
+                marks[""] = [cable for cable in marks[""] if cable.row.cell(column)]
+            if sum(map(bool, marks.values())) > 1:
                 rarest = min((each for mark, each in marks.items() if mark), key=len)
                 raise self._ask_mark(rarest[0], column)
 

@@ -22,7 +22,7 @@ _DATE = re.compile(
     r"([ t].*)?|[0-9]+月[0-9]+日|[0-9]{1,2}:[0-9]{2}:00( [ap]m)?|(3[7-9]|4[0-9])[0-9]{3}",
     re.I,
 )
-_NUMBER = re.compile(r"[0-9]+")
+_PARTS = re.compile(r"([0-9]{1,9})")
 _TO = r"\s*(?:[-\u2013—~…]|\.{2,3}|to|thru|through|bis)\s*"
 _RANGE = re.compile(rf"(.*?)(?<![0-9])([0-9]{{1,9}}){_TO}(?:\1)?([0-9]{{1,9}})", re.I)
 _BRACKETS = re.compile(r"(.*)[\[{(]([0-9][-\u20130-9,.: ]*)[\]})](.*)")
@@ -125,21 +125,36 @@ def _ports_in(cell: str, split: set[str]) -> list[str]:
         return [text]  # Such as `Slot 1, Port 2`.
     head = (span[1] if (span := _RANGE.fullmatch(first)) else first).rstrip("0123456789")
     parts = [first, *(head * bool(re.fullmatch(r"[-\u20130-9]+", part)) + part for part in others)]
-    ports = [before + port + after for part in parts for port in _in_range(part, split)]
-    return ports if len(ports) <= _MOST_PORTS else []
+    ports: list[str] = []
+    for part in parts:
+        if not (each := _in_range(part, split)) or len(ports) > _MOST_PORTS:
+            return []
+        ports += [before + port + after for port in each]
+    return ports
 
 
-def _in_range(text: str, split: set[str]) -> list[str]:
+def _in_range(text: str, split: set[str]) -> list[str] | None:
     if (span := _RANGE.fullmatch(text)) and span[1] + span[2] not in split:
-        numbers = range(int(span[2]), int(span[3]) + 1)[: _MOST_PORTS + 1]
-        return [span[1] + str(number).zfill(len(span[2])) for number in numbers]
-    ends = re.split(_TO, text)
-    if len(ends) == 2 and "/" in ends[0] and "/" in ends[1]:  # Such as `1/1-2/2`.
-        return [""] * (_MOST_PORTS + 1)
-    return [text]
+        return _numbered(span[1], span[2], span[3], "")
+    first, *last = (_PARTS.split(end) for end in re.split(_TO, text))
+    if len(last) != 1 or len(first) < 5 or first[2::2] != last[0][2::2]:
+        return [text]
+    # Both ends are written out, as in `1/3/1-1/6/1`.
+    places = [at for at in range(1, len(first), 2) if first[at] != last[0][at]]
+    if len(places) != 1:
+        return None
+    [at] = places
+    return _numbered("".join(first[:at]), first[at], last[0][at], "".join(first[at + 1 :]))
+
+
+def _numbered(before: str, first: str, last: str, after: str) -> list[str] | None:
+    numbers = range(int(first), int(last) + 1)
+    if not 0 < len(numbers) <= _MOST_PORTS:
+        return None
+    return [before + str(number).zfill(len(first)) + after for number in numbers]
 
 
 @lru_cache(maxsize=2**12)
 def stem_of(port: str) -> str:
     """The letters before a port's first number."""
-    return "".join(filter(str.isalpha, _NUMBER.split(port[:100])[0])).lower()
+    return "".join(filter(str.isalpha, _PARTS.split(port[:100])[0])).lower()

@@ -6,7 +6,7 @@ from functools import cache
 from typing import NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.cable_evidence import family
+from fabricsearch.fabric.cable_evidence import HOST_WORD, family
 from fabricsearch.fabric.cable_list import GPU, NOTHING, plain_name, plain_port, some
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
@@ -25,7 +25,7 @@ from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
 from fabricsearch.fabric.sheets.tables import Cable
 from fabricsearch.fabric.textbook import host_sizes
 
-_SWITCH_NAME = re.compile(r"(?<![a-z])(spine|leaf|switch)(?![a-z])")
+_SWITCH_NAME = re.compile(r"spine|leaf|switch|(?<![a-z])(lf|sp|tor|sw)(?![a-z])")
 _SWITCH_PORT = re.compile(r"swp\d|sw\d+p\d|ethernet\d|et-\d")
 
 _Host = dict[str, tuple[str, float]]
@@ -182,7 +182,8 @@ def _hosts_that_fit(
     possible = [
         device
         for device, ports in plugs.items()
-        if not (is_switch(device) or _SWITCH_NAME.search(device) or any(map(switch_port, ports)))
+        if not (is_switch(device) or any(map(switch_port, ports)))
+        and (HOST_WORD.search(device) or not _SWITCH_NAME.search(device))
     ]
     by_name = groups(possible, shape)
     sets = [possible, *by_name, *groups(possible, lambda device: frozenset(plugs[device]))]
@@ -192,6 +193,8 @@ def _hosts_that_fit(
         for group in dict.fromkeys(frozenset(group) for group in sets if len(group) in counts)
         if not any(peer in group for host in group for peer, _ in plugs[host].values())
     ]
+    named = [fit for fit in fits if all(HOST_WORD.search(host) or "gpu" in host for host in fit)]
+    fits = named or [fit for fit in fits if _has_hosts_ports(fit, plugs, cluster.gpus)] or fits
     if len(fits) == 1:
         hosts = [device for device in plugs if device in fits[0]]
         _check_alike(hosts, plugs)
@@ -210,6 +213,14 @@ def _hosts_that_fit(
         "hosts",
         briefly(sorted(likely, key=natural)),
     )
+
+
+def _has_hosts_ports(devices: frozenset[str], plugs: Plugs, gpus: int) -> bool:
+    """One or two for each GPU, all of one speed."""
+    kinds = {
+        (len(plugs[each]), len({gbps for _, gbps in plugs[each].values()})) for each in devices
+    }
+    return max(kinds) in ((gpus // len(devices), 1), (2 * gpus // len(devices), 1))
 
 
 def _check_alike(hosts: list[str], plugs: Plugs) -> None:

@@ -11,6 +11,7 @@ from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import (
     INFINIBAND_LANES,
+    USUAL_GBPS,
     amount_of,
     gbps_of,
     is_generation,
@@ -23,7 +24,6 @@ from fabricsearch.fabric.sheets.tables import Cable, Table
 
 _PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
 _PORT_SPEEDS |= {"eighthundredgig": 800}
-_USUAL_GBPS = frozenset(map(Fraction, (25, 40, 50, 100, 200, 400, 800, 1600, 3200)))
 _FAST_PORT = re.compile("|".join(_PORT_SPEEDS), re.I)
 
 
@@ -102,7 +102,7 @@ class StatedSpeeds:
         for column in columns:
             if (text := cable.row.cell(column)) and self._name(text) not in self._parts:
                 said = {self._amount(text)} if column in numbers else self._in(text)
-                if speeds := _USUAL_GBPS.intersection(said):
+                if speeds := USUAL_GBPS.intersection(said):
                     yield column, speeds
 
     def _check_lanes(self, cable: Cable, gbps: int, is_of_four: bool) -> None:
@@ -131,6 +131,6 @@ def _other_columns(table: Table) -> tuple[list[int], set[int]]:
     header, numbers = table.header, set()
     for column in [] if header.having("speed") else header.having("unknown"):
         cells = {line.cell(column) for line in table.lines} - {""}
-        if len(cells) <= len(_USUAL_GBPS) and all(amount_of(cell) for cell in cells):
+        if len(cells) <= len(USUAL_GBPS) and all(amount_of(cell) for cell in cells):
             numbers.add(column)
     return header.having("part", "unknown", "harmless", "network"), numbers

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of
 from fabricsearch.fabric.sheets.columns import Header, headers_in
 from fabricsearch.fabric.sheets.mapping import Mapping
 
@@ -182,7 +183,7 @@ def _ends_have_ports(table: Table) -> bool:
 
 
 def likely_columns(lines: Sequence[Line]) -> list[str]:
-    """The titles of two devices and their ports, going by what is under them; or none."""
+    """The titles of two devices, their ports and the speed, going by what is under them; or none."""
     heads = (at for at, line in enumerate(lines[:ROWS_BEFORE_HEADER]) if _has_titles(line))
     if (top := next(heads, None)) is None:
         return []
@@ -201,7 +202,12 @@ def likely_columns(lines: Sequence[Line]) -> list[str]:
         if at + 1 in columns and is_named(at) and max(kinds(at), 1) < kinds(at, at + 1) == len(rows)
     ]
     ends = next((one + other for one, other in combinations(pairs, 2) if one[1] < other[0]), ())
-    return [*map(titles.cell, ends)]
+    speeds = [at for at in columns if at not in ends and _are_speeds([r.cell(at) for r in rows])]
+    return [*map(titles.cell, [*ends, *speeds[:1]])] if ends else []
+
+
+def _are_speeds(cells: list[str]) -> bool:
+    return any(cells) and all(amount_of(cell) in USUAL_GBPS for cell in cells if cell)
 
 
 def _filled(line: Line) -> int:
