@@ -183,7 +183,7 @@ def _ends_have_ports(table: Table) -> bool:
 
 
 def likely_columns(lines: Sequence[Line]) -> list[str]:
-    """The titles of two devices, their ports and the speed, going by what is under them; or none."""
+    """The titles of two devices, their ports and the speed, going by their rows; or none."""
     heads = (at for at, line in enumerate(lines[:ROWS_BEFORE_HEADER]) if _has_titles(line))
     if (top := next(heads, None)) is None:
         return []
