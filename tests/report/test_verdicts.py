@@ -14,18 +14,18 @@ def screened(number, *scores, **fields):
     return samples.result(number, *scores, stage="screen", **fields)
 
 
-def folder_of(path, state, fine, screen):
-    """A run's folder whose fronts are all of its results."""
+def folder_of(path, state, fine, screen, campaign=None, front_of=list):
+    """A run's folder. By default its fronts are all of its results."""
     records = {
         "status.json": samples.status(state=state),
         "marked.json": [r for r in fine + screen if r.source == "user" or r.known_as],
-        FRONTS["fine"]: samples.front(fine),
-        FRONTS["screen"]: samples.front(screen, stage="screen"),
+        FRONTS["fine"]: samples.front(front_of(fine), simulator=fine[0].simulator),
+        FRONTS["screen"]: samples.front(front_of(screen), stage="screen"),
     }
     for name, record in records.items():
         (path / name).write_bytes(msgspec.json.encode(record))
     (path / "results.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(fine + screen))
-    (path / "campaign.json").write_text(samples.campaign().model_dump_json())
+    (path / "campaign.json").write_text((campaign or samples.campaign()).model_dump_json())
     return path
 
 

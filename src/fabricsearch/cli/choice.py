@@ -1,5 +1,6 @@
 """The options that decide which wiring is recommended."""
 
+from collections.abc import Callable
 from typing import Annotated, Any
 
 import typer
@@ -9,11 +10,11 @@ from fabricsearch.campaign.errors import InputError
 _MOST_GPU_PRICE = 10**9
 
 
-def _amount(text: str) -> float:
+def _amount(text: str, small: bool = False) -> float:
     from fabricsearch.report.filters import figure
 
     try:
-        return figure(text)
+        return figure(text, small)
     except InputError as error:
         raise typer.BadParameter(str(error)) from None
 
@@ -24,13 +25,17 @@ def _price(text: str) -> float:
     return price
 
 
-def _bound(meaning: str) -> Any:
-    return typer.Option(help=f"Leave out wirings that {meaning}.", parser=_amount, metavar="N")
+def _small_amount(text: str) -> float:
+    return _amount(text, small=True)
+
+
+def _bound(meaning: str, parser: Callable[[str], float] = _amount) -> Any:
+    return typer.Option(help=f"Leave out wirings that {meaning}.", parser=parser, metavar="N")
 
 
 MaxCost = Annotated[float | None, _bound("cost more")]
-MaxStepTime = Annotated[float | None, _bound("take more seconds a step")]
-MinResilience = Annotated[float | None, _bound("are less resilient")]
+MaxStepTime = Annotated[float | None, _bound("take more seconds a step", _small_amount)]
+MinResilience = Annotated[float | None, _bound("are less resilient", _small_amount)]
 MaxWatts = Annotated[float | None, _bound("draw more")]
 GpuPrice = Annotated[
     float | None,

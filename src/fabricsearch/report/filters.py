@@ -16,6 +16,9 @@ _FIGURE = re.compile(
     r"[$€£¥]?(-?(?:[1-9]\d{0,2}(?:,\d{3})+|\d*)(?:\.\d*)?(?:e[+-]?\d+)?) ?(ms|[kmb]?)[ws]?",
     re.ASCII,
 )
+_DOUBTFUL = re.compile(r"^[^,.]*,\d+ ?[mb]")
+"""The comma in `1,650M` may be a decimal one."""
+_DOUBTFUL_IF_SMALL = re.compile(r"[,kb]|m(?!s)")
 _MULTIPLES = {"": "1", "k": "1e3", "m": "1e6", "b": "1e9", "ms": "1e-3"}
 
 
@@ -25,15 +28,20 @@ class Figure(float):
     digits = ""
 
 
-def figure(typed: str) -> Figure:
-    """A number such as `60M`, `$60,000,000`, `6e7` or `900 kW`. filters.js reads the same."""
+def figure(typed: str, small: bool = False) -> Figure:
+    """A number such as `60M`, `$60,000,000`, `6e7` or `900 kW`. filters.js reads the same.
+
+    A `small` one, a step time or a resilience, is never in thousands or millions.
+    """
+    plain, doubtful = typed.strip().lower(), _DOUBTFUL_IF_SMALL if small else _DOUBTFUL
     with suppress(ArithmeticError):
-        if match := _FIGURE.fullmatch(typed.strip().lower()):
+        if (match := _FIGURE.fullmatch(plain)) and not doubtful.search(plain):
             digits = match[1].replace(",", "")
             number = Figure(Decimal(digits) * Decimal(_MULTIPLES[match[2]]))
             number.digits = digits
             return number
-    raise InputError(f"{typed[:100]!r} is not a number such as 0.9, 60M or 60,000,000.")
+    examples = "0.9 or 1.25, with a decimal point" if small else "1.5M or 60,000,000"
+    raise InputError(f"{typed[:100]!r} is not a number such as {examples}.")
 
 
 class Filters(msgspec.Struct, frozen=True):

@@ -37,7 +37,7 @@ def resilience(score: float) -> str:
 def seconds(time_s: float) -> str:
     """A simulated time, to four figures."""
     if not 0 < time_s < 0.1:
-        return f"{time_s:#.4g} s" if 0 < time_s < 999 else f"{time_s:,.0f} s"
+        return f"{time_s:#.4g} s" if 0 < time_s < 999 else f"{time_s:.0f} s"
     return f"{time_s * 1000:#.4g} ms" if time_s >= 1e-4 else f"{time_s * 1000:.4f} ms"
 
 

@@ -49,16 +49,20 @@ const FIGURE =
   /^[$€£¥]?(-?(?:[1-9]\d{0,2}(?:,\d{3})+|\d*)(?:\.\d*)?(?:e[+-]?\d+)?) ?(ms|[kmb]?)[ws]?$/;
 
 /** A number such as `60M`, `$60,000,000`, `6e7` or `900 kW`, or else null: see filters.py. */
-function figure(text) {
-  const [, number, multiple] = text.trim().toLowerCase().match(FIGURE) ?? [];
+function figure(text, small = false) {
+  const plain = text.trim().toLowerCase();
+  if ((small ? /[,kb]|m(?!s)/ : /^[^,.]*,\d+ ?[mb]/).test(plain)) return null;
+  const [, number, multiple] = plain.match(FIGURE) ?? [];
   const digits = number?.replaceAll(",", "");
   const value = Number((Number(digits || NaN) * MULTIPLES[multiple]).toPrecision(15));
   return Number.isNaN(value) ? null : { value, digits };
 }
 
 function typedFigure(input) {
-  const [text, typed] = [input.value.trim(), figure(input.value)];
-  const problem = `The filter "${text}" cannot be read. Type a number, such as 0.9 or 60M.`;
+  const small = ["step_time_s", "resilience"].includes(input.name);
+  const [text, typed] = [input.value.trim(), figure(input.value, small)];
+  const example = small ? "0.9" : "1.5M";
+  const problem = `The filter "${text}" cannot be read. Type a number, such as ${example}.`;
   input.setCustomValidity(text && !typed ? problem : "");
   input.title = input.validationMessage;
   return typed;

@@ -80,7 +80,8 @@ class Designs:
         call = Call(request)
         await call.campaigns.header(call.team, call.id)
         stage, *typed = astuple(call.query(_FirmnessQuery))
-        filters = Filters(*(figure(each) if each else None for each in typed))
+        bounds = zip(typed, (False, True, True, False), strict=True)
+        filters = Filters(*(figure(each, small) if each else None for each, small in bounds))
         team = call.grant.team
         sources = await read_sources(call.backend, self._rechecks, call.id, stage)
         tried = await self._offload.run_for(team, _trials, sources, filters)
