@@ -46,7 +46,9 @@ def drawn(draw, number):
     fields = {"step_time_error_s": draw.choice([0, 0.004]), "watts": draw.randrange(10, 20)}
     fields["known_as"] = draw.choice([None] * 8 + ["hpn", "zcube"])
     needs = homed(number, ports, copper=draw.randrange(64)).needs
-    return samples.result(number, cost, step_s, resilience, needs=needs, **fields)
+    return samples.result(
+        number, cost, step_s, resilience, needs=needs, position=number + 1, **fields
+    )
 
 
 @pytest.mark.parametrize("seed", range(16))

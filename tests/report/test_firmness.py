@@ -9,7 +9,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report import firmness, text
-from fabricsearch.report.filters import UNFILTERED
+from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import points
 from fabricsearch.report.ranking import Ranking
@@ -97,6 +97,27 @@ def test_without_a_price_a_cheaper_wiring_wins_once_all_fare_alike(results):
     _, section = tried(results, campaign(cluster={"gpu_price": None}))
     replaced = [row[0] for row in section.table.rows if row[2] != "the pick"]
     assert replaced == ["A GPU can relay around a dead NIC", "A dead port always stops the job"]
+
+
+def test_the_pick_is_made_again_within_the_filters():
+    asked = campaign(cluster={"nic_failover": "server"})
+    results = screened(asked, [build.candidate.design for build in baselines(asked)])
+    trials, section = tried(results, asked, Filters(min_resilience=0))
+    case, step, best = section.table.rows[-1][:3]
+    assert (case, step.partition("), ")[2]) == (trials[-1].case, "fails a filter")
+    [design] = (result.design for result in results if result.key[:8] == best[:8])
+    assert screened(trials[-1].varied, [design])[0].resilience > 0
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_case_that_changes_no_score_keeps_the_pick(seed):
+    members = samples.random_members(seed)
+    overview = Overview(samples.campaign(), samples.status(), samples.front(members), [])
+    for budget in range(150, 1000, 100):
+        trials = firmness.trials(overview, Filters(budget))[:2]
+        screens = [trial.results for trial in trials]
+        section = firmness.firmness_section(overview, Filters(budget), trials, screens)
+        assert [row[2] for row in section.table.rows] == ["the pick"]
 
 
 def test_a_host_link_that_caps_a_nic_is_tried_faster(results):

@@ -1,14 +1,18 @@
 """The recommendation, against sums worked by hand and against trying every wiring."""
 
+import dataclasses
+
 import msgspec
 import pytest
 
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.fabric.needs import Band, Needs
 from fabricsearch.report.downtime import downtime
-from fabricsearch.report.filters import Filters
+from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
+from fabricsearch.report.point import points
 from fabricsearch.report.shortlist import shortlist
 from fabricsearch.service.reuse.requote import changes_to_scores
 from tests.report import samples
@@ -126,6 +130,68 @@ def test_the_opening_names_the_neighbours_and_the_gain_over_the_textbook():
     ]
     assert "would cost 740 more on the best textbook design" in section.sentences[1]
     assert "too short to trust" in section.sentences[-1]
+
+
+def words(seen, filters=UNFILTERED):
+    return " ".join(pick_section(seen, filters).sentences)
+
+
+def test_without_a_price_fewer_gpus_cut_off_buy_nothing():
+    members = [result(1, 100, 1.0, -1.0), result(2, 110, 1.05, -0.125), result(3, 90, 1.2, -1.0)]
+    rows = pick_rows(overview(members))
+    assert [(why, point.result) for why, point in rows] == [
+        ("Recommended", members[0]),
+        ("To spend less", members[2]),
+    ]
+
+
+def test_the_least_training_cost_may_be_off_the_front():
+    rates = RATES.model_copy(update={"port_failover": False})
+    two_ports, one_port = homed(1, 2, cost=990), homed(2, 1, cost=1000)
+    seen = dataclasses.replace(
+        overview([two_ports], rates=rates, gpu_price=160), rechecked=[two_ports, one_port]
+    )
+    assert pick_rows(seen)[0].point.result == one_port
+    assert "00000001 beats it on the front's scores, but loses more" in words(seen)
+    assert "filter for" not in words(seen)
+    assert "stop a job about 646 times a year" in words(seen, Filters(min_resilience=0))
+
+
+def test_a_slow_pick_says_how_slow_and_is_the_cheapest_finalist():
+    members = [result(1, 100, 1.6, 0.5), result(2, 500, 1.0, 0.5)]
+    seen = overview(members, gpu_price=1)
+    assert "Its step is 60.0% longer than that of 00000002" in words(seen)
+    assert {"recommended", "cheapest"} <= set(shortlist(seen.ranking)[0].roles)
+
+
+def test_spare_gpus_stop_no_job():
+    campaign = overview([], rates=RATES).campaign
+    small = [workload.model_copy(update={"gpus": 16}) for workload in campaign.workloads]
+    stops = downtime(homed(1, 1), campaign.model_copy(update={"workloads": small})).stops
+    assert stops == downtime(homed(1, 1), campaign).stops / 4
+
+
+def test_a_second_port_saves_nothing_where_the_first_one_s_switch_is_needed():
+    campaign = overview([], rates=RATES).campaign
+    assert downtime(homed(1, 2, gpus_cut_off=64), campaign).stops == 64 * 5 + 2 * 3
+
+
+def test_a_leaf_s_only_uplink_stops_a_job():
+    tree = homed(1, 1, switches=11)
+    assert downtime(tree, overview([], rates=RATES).campaign).stops == (64 + 10) * 5 + 11 * 3
+
+
+def test_a_result_without_switches_or_power_is_shown_and_passes_no_power_filter():
+    bare = result(1, 100, 1.0, 0.5, switches=None, watts=None, failure_slowdown=None)
+    assert "00000001" in front_page(overview([bare])).parts["shortlist"]
+    assert points([bare])[0].cells()[-2:] == ["n/a", "n/a"]
+    assert pick_rows(overview([bare]), Filters(max_watts=1e9)) == []
+
+
+def test_prices_in_millions_keep_their_figures():
+    section = pick_section(overview([result(1, 0.6704, 1.0, 0.5)], gpu_price=0.035))
+    assert section.table.rows[0][3] == "0.6704"
+    assert "(2.910, at 0.03500 a GPU)" in section.sentences[0]
 
 
 def test_no_score_depends_on_the_price_or_the_rates():

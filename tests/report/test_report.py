@@ -2,11 +2,13 @@
 
 import csv
 from decimal import Decimal
+from pathlib import Path
 
 import msgspec
 import pytest
 from playwright.sync_api import expect
 
+from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report.filters import Filters
@@ -205,6 +207,42 @@ def test_a_card_s_own_figures_do_not_filter_it_out(page, show, step_time_s):
         page.get_by_label(label).fill(bound)
         assert listed(page) == []
         page.get_by_label(label).clear()
+
+
+@pytest.mark.parametrize(
+    ("label", "typed"),
+    [("Least", "0,9"), ("Least", "90%"), ("Budget", "700k USD"), ("Longest", "1,339")],
+)
+def test_a_filter_that_cannot_be_read_leaves_no_pick(page, show, label, typed):
+    show(samples.random_members(3))
+    page.get_by_label(label).fill(typed)
+    assert f'The filter "{typed}" cannot be read' in page.locator("#choice").inner_text()
+    assert "Recommended" not in page.locator("#choice").inner_text()
+    assert page.locator("#designs").is_hidden()
+
+
+def test_the_pick_under_a_filter_says_that_it_is_no_longer_the_pick(page, show):
+    dear, first = samples.result(3, 300, 0.5, 0.9), samples.result(1, 200, 1.0, 0.5)
+    show([first, dear])
+    page.get_by_label("Budget").fill("250")
+    page.locator("#repick [data-show]").first.click()
+    assert page.locator("#overtaken").is_hidden()
+    go_on_to(page, [first, samples.result(2, 201, 0.7, 0.5), dear], state="running")
+    assert "00000001 is no longer recommended: 00000002" in page.locator("#overtaken").inner_text()
+
+
+def test_what_was_asked_shows_whole_figures_in_a_laptop_s_window(page, tmp_path):
+    page.set_viewport_size({"width": 1280, "height": 800})
+    overview = Overview(
+        load_campaign(Path(__file__).parents[2] / "examples/16k.yaml"),
+        STATUS,
+        samples.front([]),
+        [],
+    )
+    (tmp_path / "report.html").write_text(report_html(overview, {}), encoding="utf-8")
+    page.goto((tmp_path / "report.html").as_uri())
+    table = page.locator("#evidence .scroll").last
+    assert table.evaluate("place => place.scrollWidth <= place.clientWidth")
 
 
 def test_a_rival_opens_from_its_row(page, show):

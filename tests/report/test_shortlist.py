@@ -3,7 +3,8 @@ import io
 
 import pytest
 
-from fabricsearch.report.filters import Filters
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.front_csv import front_csv
 from fabricsearch.report.point import points
 from fabricsearch.report.rivals import Contest, beating, family_bests, rivals_section
@@ -83,6 +84,32 @@ def test_the_verdict_on_a_proposal_names_the_saving_and_the_gain():
     assert section.title == "What beats 00000009 (yours)"
     assert "00000001 is at least as fast and as resilient for 25 less (25.0%)" in str(section)
     assert "00000002 cuts step time by 25.0%" in str(section)
+
+
+@pytest.mark.parametrize(("error_s", "tied"), [(0.0, False), (0.002, True)])
+def test_a_lucky_step_does_not_clear_a_dearer_wiring(error_s, tied):
+    cheap, lucky = (
+        result(1, 80, 1.004, 0.9),
+        result(2, 100, 1.0, 0.9, step_time_error_s=2 * error_s),
+    )
+    [verdict] = rivals_section(*points([lucky]), Contest(points([cheap, lucky]))).sentences
+    assert verdict.startswith("00000001 is as fast" if tied else "Nothing found")
+
+
+def test_a_figure_that_is_typed_as_shown_admits_its_wiring():
+    [point] = points([result(1, 60_004_000, 1.339268, 0.2677, watts=9628)])
+    _, _, cost, step, resilience, _, power = point.cells()
+    assert Filters(*map(figure, (cost, step, resilience, power))).admits(point)
+    assert not Filters(figure("60M")).admits(point)
+
+
+@pytest.mark.parametrize(
+    ("typed", "small"),
+    [("0,9", True), ("1,339", True), ("500m", True), ("90%", True), ("1,650M", False), ("", False)],
+)
+def test_a_figure_that_is_in_doubt_is_refused(typed, small):
+    with pytest.raises(InputError, match="is not a number"):
+        figure(typed, small)
 
 
 def test_a_family_is_judged_by_its_cheapest_build_among_the_fastest():

@@ -52,7 +52,7 @@ def said(request, tmp_path, monkeypatch):
 OURS = samples.result(9, 100, 2.0, 0.5, source="user")
 
 
-@pytest.mark.parametrize("state", ["running", "cancelled", "failed"])
+@pytest.mark.parametrize("state", ["cancelled", "failed"])
 @pytest.mark.parametrize("own_screen", [[], [screened(9, 100, 1.9, 0.5, source="user")]])
 def test_wirings_that_were_only_screened_count(said, state, own_screen):
     text = said(state, [OURS], [screened(1, 75, 1.5, 0.6), screened(2, 50, 3.0, 0.6), *own_screen])
@@ -84,11 +84,25 @@ def test_a_proposal_that_was_scored_at_the_other_stage_counts(said):
     assert "00000001 (yours)" in text
 
 
+def test_a_proposal_that_was_only_screened_is_held_against_the_pick(said):
+    text = said(
+        "done", [samples.result(1, 100, 2.0, 0.5)], [screened(2, 70, 2.0, 0.5, source="user")]
+    )
+    assert "00000002 (yours) has only screen scores. If they hold it is the better buy" in text
+    assert "What beats 00000002 (yours)" in text
+
+
+def test_an_old_simulator_s_scores_are_marked_in_place_of_its_verdict(said):
+    text = said("done", [samples.result(1, 100, 2.0, 0.5, simulator="fine-2")], [])
+    assert "fine-2, an old simulator with known mistakes" in text
+    assert "old simulator" not in said("done", [OURS], [])
+
+
 def test_the_knee_of_an_unfinished_search_comes_with_a_warning(tmp_path, capfd):
     from fabricsearch.cli.arguments import open_design
     from fabricsearch.cli.commands import read
 
-    folder = folder_of(tmp_path, "running", [OURS], [])
+    folder = folder_of(tmp_path, "cancelled", [OURS], [])
     open_design("knee", samples.campaign(), Saved(folder))
     assert "its re-check is unfinished" in capfd.readouterr().err
     read.front(str(folder), "fine")

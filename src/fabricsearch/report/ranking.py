@@ -92,8 +92,9 @@ class Ranking:
             return []
         scale, keys = Scale(map(self.counts, self._serious)), {p.key for p in self._serious}
         rest = (point for point in self.wirings if point.key not in keys)
+        by_value = self.by_training_cost(self._serious, self.guessed_price)  # This breaks ties.
         return [
-            *sorted(self._serious, key=lambda p: (scale.score(self.counts(p)), p.cost, p.key)),
+            *sorted(by_value, key=lambda point: scale.score(self.counts(point))),
             *self.by_training_cost(rest, self.guessed_price),
         ]
 

@@ -1,0 +1,69 @@
+"""What the study of one design says, against sums worked by hand."""
+
+import json
+
+import pytest
+
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.report.point import points
+from fabricsearch.report.study import sketch, study
+from tests.report import samples
+
+RAILS = Genome((Attached(400, 8, stride=8),))
+TWO_PLANES = Genome((Attached(200, 64, copies=2),))
+CLOS = Genome((Attached(400, 16), Upper(0, 400, uplinks=16, switches=2)))
+
+
+def campaign(workload=(), **sections):
+    file = json.loads(samples.campaign_text()) | {"limits": {}} | sections
+    file["workloads"][0] |= dict(workload)
+    return parse_campaign(json.dumps(file).encode())
+
+
+def section(dossier, title):
+    return next(each for each in dossier.findings if each.title == title)
+
+
+def test_traffic_within_servers_is_not_booked_as_computation():
+    hidden, exposed = (
+        study(campaign({"tp_overlap": share}), RAILS).explanation.workloads["dense"]
+        for share in (1, 0)
+    )
+    assert exposed.parts.compute_s == hidden.parts.compute_s
+    assert exposed.parts.bubble_s > hidden.parts.bubble_s
+
+
+@pytest.mark.parametrize("design", [RAILS, CLOS, TWO_PLANES])
+def test_the_last_row_of_the_failures_is_the_scores_own(design):
+    dossier = study(campaign(), design)
+    assert (
+        section(dossier, "Worst failures")
+        .table.total[-1]
+        .startswith(points([dossier.result])[0].cells()[5])
+    )
+
+
+@pytest.mark.parametrize(
+    ("design", "sections", "stops"),
+    [
+        (RAILS, {}, True),
+        (RAILS, {"cluster": {"gpus": 64, "nic_failover": "server"}}, False),
+        (TWO_PLANES, {}, False),
+        (TWO_PLANES, {"failures": {"port_failover": False}}, True),
+    ],
+)
+def test_one_dead_link_stops_a_job_under_stress_if_it_does_in_the_downtime(design, sections, stops):
+    dossier = study(campaign(**sections), design, stress=True)
+    [row] = (row for row in section(dossier, "Under stress").table.rows if row[0].startswith("1%"))
+    assert (row[-1] == "the job stops in 3") == stops
+    assert (None in dossier.stress.links_down[0].step_times_s) == stops
+
+
+def test_the_worst_leaf_says_how_oversubscribed_a_tier_is():
+    rows = [f"gpu{gpu},leaf{gpu // 8},400,1" for gpu in range(64)]
+    uplinks = 1, 5, 5, 5, 4, 4, 4, 4
+    rows += [f"leaf{n},spine{s},400,{up}" for n, up in enumerate(uplinks) for s in (0, 1)]
+    dossier = sketch(campaign(), CableList("\n".join(["a,b,gbps,quantity", *rows])))
+    assert "oversubscribed by up to 4:1" in " ".join(dossier.description.sentences)
