@@ -40,12 +40,15 @@ async def _perhaps_beside_a_fault(striker, change):
     if striker.dice.random() < 0.3:
         await change
         return {}
+    return await _beside(striker, change, striker.dice.choice(faults))
 
+
+async def _beside(striker, change, fault):
     async def after(seconds, work):
         await asyncio.sleep(seconds)
         await work
 
-    fault, lead_s = striker.dice.choice(faults), striker.dice.uniform(-3, 2)
+    lead_s = striker.dice.uniform(-4, 2)
     await asyncio.gather(after(-lead_s, fault(striker)), after(lead_s, change))
     return {"beside": fault.__name__}
 
@@ -73,6 +76,13 @@ async def replace_in_place(striker):
     return {"on": [node.name]}
 
 
+async def replace_beside_an_outage(striker):
+    """Machines lose power, or all their processes, at some step of a replacement."""
+    [node] = await striker.some(1)
+    fault = striker.dice.choice([nodes.reboot_node, nodes.reboot_all, nodes.kill_all])
+    return await _beside(striker, _change(striker, node, joining=True), fault)
+
+
 async def resize(striker):
     """From three nodes to five, or from five to three."""
 
@@ -84,4 +94,4 @@ async def resize(striker):
     return await _perhaps_beside_a_fault(striker, twice(len(striker.cluster.nodes) < 5))
 
 
-FAULTS = (replace_node, replace_lost_node, replace_in_place, resize)
+FAULTS = (replace_node, replace_lost_node, replace_in_place, replace_beside_an_outage, resize)
