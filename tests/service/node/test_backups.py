@@ -171,6 +171,24 @@ async def test_a_disk_that_is_in_use_another_s_or_old_replaces_nothing(priced, b
     assert (tmp_path / "latest.zip").read_bytes() == good
 
 
+async def test_a_deposed_leader_s_longer_log_replaces_no_backup(priced, back_up, tmp_path):
+    nodes = await priced(3)
+    status = await nodes.admin(Admin.status)
+    [leader] = [node.name for node in status.nodes if node.leader]
+    others = sorted(nodes.plan.nodes.keys() - {leader})
+    async with nodes.store(leader) as store:
+        await patiently(store.read)
+        nodes.kill(*others)
+        writes = [Transaction(puts=[(b"d/unsaved/%d" % n, encode(n))]) for n in range(50)]
+        await asyncio.gather(*map(store.commit, writes), return_exceptions=True)
+    nodes.kill(leader)
+    nodes.start(*others)
+    await commit(nodes, puts=[(b"d/saved", encode(0))])
+    assert (await back_up(nodes))[0] == 0
+    status, err = await back_up(nodes, "--from-disk", nodes.data(leader))
+    assert status == 2 and "in term" in err
+
+
 async def interrupted(nodes, file, monkeypatch, interrupt):
     """Back up, with a call to `interrupt` once the first values have come."""
     fetch, calls = Remote.fetch, []

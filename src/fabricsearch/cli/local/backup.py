@@ -43,9 +43,9 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
         )
     if disk:
         note(
-            f"{out} holds all that this node had received, up to position"
-            f" {made.manifest.position}. The other nodes may have saved more without it: back up"
-            " each disk that is left, and restore the one with the highest position."
+            f"{out} holds all that this node had received, up to {_reach(made.manifest)}. The"
+            " other nodes may have saved more without it: back up each disk that is left, and"
+            " restore the one with the highest term, and of those the highest position."
         )
 
 
@@ -91,8 +91,13 @@ def _check_no_worse(new: Manifest, out: Path, *, is_of_a_disk: bool) -> None:
         return
     if not earlier.position and is_of_a_disk:
         raise InputError(f"{out} may hold more than this disk does. Name another file.")
-    if earlier.position > new.position:
+    is_same = earlier.cluster == new.cluster
+    if (earlier.term * is_same, earlier.position) > (new.term * is_same, new.position):
         raise InputError(
-            f"{out} reaches position {earlier.position}, and the new backup only"
-            f" {new.position}. Name another file."
+            f"{out} reaches {_reach(earlier)}, and the new backup only {_reach(new)}."
+            " Name another file."
         )
+
+
+def _reach(manifest: Manifest) -> str:
+    return f"position {manifest.position} in term {manifest.term}"

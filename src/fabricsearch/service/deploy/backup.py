@@ -50,6 +50,8 @@ class Manifest(msgspec.Struct, kw_only=True):
     jumps: tuple[Jump, ...] = ()
     position: int = 0
     """It holds all that was saved up to here. Backups of 0.4.0 and earlier do not say."""
+    term: int = 0
+    """Of two backups of one cluster, the one of the later term holds all that the other saved."""
     doubts: list[str] = []
     """What no node could vouch for."""
 
@@ -122,6 +124,7 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             partitions=plan.partitions,
             jumps=plan.jumps,
             position=jumped(plan.jumps, agreed.revision),
+            term=agreed.term,
             doubts=agreed.doubts,
         )
         with zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:

@@ -64,7 +64,7 @@ class _Source:
 async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Agreed:
     """All that the node at `via` has applied, from two nodes, or from all if those two differ."""
     async with contextlib.aclosing(Remote(plan, folder)) as remote:
-        since = (await remote.status(via)).header.revision
+        begun = (await remote.status(via)).header
         sources = [_Source(remote, name, address, spool) for name, address in plan.nodes.items()]
         problems: dict[str, str] = {}
         wanted = 2
@@ -74,7 +74,7 @@ async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Ag
             copies = [copy for copy in await asyncio.gather(*rounds) if copy]
             if len(copies) < len(sources[:wanted]):
                 continue
-            if misfit := _misfit(copies, since):
+            if misfit := _misfit(copies, begun.revision):
                 next(each for each in sources if each.name == misfit).misfits += 1
                 problems[misfit] = f"{misfit}: it is behind the others"
                 await asyncio.sleep(_PAUSE_S)
@@ -85,7 +85,7 @@ async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Ag
                 continue
             if len(copies) == 1 < len(plan.nodes):
                 agreed.doubts.append(f"only {copies[0].node} gave a copy, so none was compared")
-            return agreed
+            return agreed._replace(term=begun.raft_term)
     raise Unavailable("\n".join(["no node gave a copy of the store", *problems.values()]))
 
 

@@ -130,6 +130,8 @@ class Agreed(NamedTuple):
     """The nodes that hold something else."""
     doubts: list[str]
     """What no copy can vouch for."""
+    term: int = 0
+    """Raft's. A leader that was cut off may have gone further in an earlier one, to no effect."""
 
 
 def agree(copies: Sequence[Copy]) -> Agreed:

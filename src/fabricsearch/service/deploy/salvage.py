@@ -64,12 +64,13 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             copy = Copy(node, changes, history.tables_in(tree))
             requests, doubts = _requests_after(folder, copy)
             _Replay(copy, spool).run(requests)
+            end = etcd_log.read_log_end(folder)
         except (ValueError, LookupError, struct.error, DecodeError) as error:
             raise InputError(f"{data} is damaged: {error}. Use another node's") from error
     if (folder / "damaged").exists():
         doubts.append("the node had found that its store is damaged")
     agreed = history.agree([copy])
-    return agreed._replace(doubts=agreed.doubts + doubts)
+    return agreed._replace(doubts=agreed.doubts + doubts, term=end.term if end else 0)
 
 
 def _owner_of(plan: Plan, data: Path) -> str:
