@@ -1,0 +1,15 @@
+# What goes wrong
+
+Kind: wrong answer. Status: fixed.
+
+`run --from` took a folder whose store lacked results, and said that all were reused.
+
+Found by the tester of clients. It reused 144, of 488 in the folder's files.
+
+Cause: Only `run --out` and `score` compared the store with the files.
+
+Fix: One check serves all three, before any server starts.
+
+Test: `tests/cli/test_run_folders.py`.
+
+Cost: The store is opened once more.
