@@ -2,9 +2,13 @@
 
 import asyncio
 import contextlib
+import ctypes
+import os
+import signal
 import time
 
 import psutil
+import pytest
 
 
 def until(condition, timeout_s=400):
@@ -31,6 +35,20 @@ def ended(process):
         return process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+@contextlib.contextmanager
+def traced(pid):
+    """Hold a process as a debugger does. If it is killed meanwhile, its parent is not told."""
+    attach = 16
+    if ctypes.CDLL(None).ptrace(*map(ctypes.c_long, (attach, pid, 0, 0))):
+        pytest.skip("this machine does not let a process trace its descendants")
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+            pass
 
 
 def pause(pid):

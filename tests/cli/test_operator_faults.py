@@ -72,7 +72,6 @@ def test_a_node_serves_though_nothing_reads_its_log(command, folder):
         end_within(node, 10)
 
 
-@pytest.mark.xfail(strict=True, reason="a kernel is refused unless some cache can be written")
 def test_kernels_run_where_no_cache_can_be_written(tmp_path):
     """Files stand where the folders would go, which stops even root."""
     (tmp_path / "doubling.py").write_text(_A_KERNEL)

@@ -1,6 +1,7 @@
 """Kernels are compiled once a machine, and never used after their source changes."""
 
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -65,6 +66,26 @@ def test_a_release_may_change_or_move_a_type_that_a_kernel_does_not_import(tmp_p
         modules = {"reader": READER, module: PAIR.format(fields=fields)}
         script = READ.format(module=module)
         assert answer_and_cache_hits(tmp_path / site, script, **modules) == ["1", hits]
+
+
+def test_a_cached_file_that_is_damaged_in_any_way_is_compiled_again(tmp_path):
+    chance, sites = random.Random(1), (tmp_path / f"site{number}" for number in range(99))
+    script = RUN.replace("caller", "callee")
+
+    def run():
+        return answer_and_cache_hits(next(sites), script, callee=CALLEE.format(answer=7))
+
+    def flipped(data):
+        at = chance.randrange(len(data))
+        return data[:at] + bytes([data[at] ^ 1 << chance.randrange(8)]) + data[at + 1 :]
+
+    run()
+    for pattern in ("*.nbc", "*.nbi"):
+        for damage in (flipped, lambda data: b"", lambda data: data[: len(data) // 2]):
+            [path] = (tmp_path / "cache").rglob(pattern)
+            path.write_bytes(damage(path.read_bytes()))
+            assert run() == ["7", "0"]
+    assert run() == ["7", "1"]
 
 
 def test_an_import_within_a_function_counts_too(tmp_path):

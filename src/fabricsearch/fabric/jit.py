@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import pickle
 import re
 from collections.abc import Callable
 from functools import cache
@@ -17,6 +18,8 @@ from platformdirs import user_cache_path
 F = TypeVar("F", bound=Callable[..., Any])
 
 _SAVE_WAIT_S = 30
+_DIGEST_BYTES = 32
+_LOCATORS = f"{__name__}._Anywhere,InTreeCacheLocator,UserWideCacheLocator,{__name__}._ReadOnly"
 _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^ *from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _MODULE = re.compile(rb"fabricsearch[\w.]*")
@@ -54,6 +57,48 @@ class _Anywhere(UserProvidedCacheLocator):  # type: ignore[misc]
         return "kernels"
 
 
+class _ReadOnly(_Anywhere):
+    """The last resort. Kernels are read if they are there, and otherwise compiled each time."""
+
+    def ensure_cache_path(self) -> None:
+        pass
+
+
+class _CheckedFiles(IndexDataCacheFile):  # type: ignore[misc]
+    """Each file ends in a digest. One that is damaged, stale or unreadable counts as missing."""
+
+    def load(self, key: Any) -> Any:
+        """An index that was made afresh may name a file that still holds other code."""
+        its_key, code = super().load(key) or (None, None)
+        return code if its_key == key else None
+
+    def save(self, key: Any, code: Any) -> None:
+        super().save(key, (key, code))
+
+    def _load_index(self) -> Any:
+        return self._load_data(self._index_name) or {}
+
+    def _save_index(self, overloads: Any) -> None:
+        self._save_data(self._index_name, overloads)
+
+    def _load_data(self, name: str) -> Any:
+        try:
+            data = Path(self._data_path(name)).read_bytes()
+        except OSError:
+            return None
+        body, digest = data[:-_DIGEST_BYTES], data[-_DIGEST_BYTES:]
+        return pickle.loads(body) if digest == self._digest(name, body) else None
+
+    def _save_data(self, name: str, value: Any) -> None:
+        body = self._dump(value)
+        with self._open_for_write(self._data_path(name)) as file:
+            file.write(body + self._digest(name, body))
+
+    def _digest(self, name: str, body: bytes) -> bytes:
+        context = f"{name} {self._version} {self._source_stamp}"
+        return hashlib.sha256(context.encode() + body).digest()
+
+
 class _Cache(FunctionCache):  # type: ignore[misc]
     """One kernel's compiled code, apart for each version of the source of its arguments' types.
 
@@ -78,7 +123,7 @@ class _Cache(FunctionCache):  # type: ignore[misc]
         modules = {name.decode() for name in _MODULE.findall(serialize.dumps(signature))}
         name = f"{self._impl.filename_base}-{_fingerprint(*sorted(modules))}"
         stamp = self._impl.locator.get_source_stamp()
-        self._cache_file = IndexDataCacheFile(self.cache_path, name, stamp)
+        self._cache_file = _CheckedFiles(self.cache_path, name, stamp)
 
 
 def _compile(function: F, **options: Any) -> F:
@@ -88,7 +133,7 @@ def _compile(function: F, **options: Any) -> F:
     config = numba.config
     previous = config.CACHE_DIR, config.CACHE_LOCATOR_CLASSES
     config.CACHE_DIR = str(cache_root() / _fingerprint(function.__module__))
-    config.CACHE_LOCATOR_CLASSES = f"{__name__}._Anywhere,InTreeCacheLocator,UserWideCacheLocator"
+    config.CACHE_LOCATOR_CLASSES = _LOCATORS
     try:
         if not config.DISABLE_JIT:
             compiled._cache = _Cache(function)

@@ -1,10 +1,13 @@
 """The record of how far a front can be trusted. Clients import it, so it loads no numpy."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
+from fabricsearch.search.task import Task
+from fabricsearch.simulate.result import Stage
 
 _FAMILIES_NAMED = 3
 
@@ -22,6 +25,37 @@ class Beaten(Struct, frozen=True):
 
     known_as: str
     design: Design
+
+
+class LeftOut(Struct, frozen=True):
+    """A wiring that no worker could score. Nothing is saved for it, so the front may lack it."""
+
+    stage: Stage
+    design: Design
+    source: Literal["search", "textbook", "user", "reused"]
+    known_as: str | None
+    key: str | None
+    problem: str
+
+    @classmethod
+    def of(cls, task: Task, problem: str) -> "LeftOut":
+        return cls(task.stage, task.design, task.source, task.known_as, task.key, problem)
+
+    def task(self) -> Task:
+        return Task(self.stage, self.design, self.source, self.known_as, self.key)
+
+
+def left_out_note(left_out: Sequence[LeftOut]) -> str | None:
+    """What a status says of them."""
+    if not left_out:
+        return None
+    first = left_out[0]
+    name = " ".join(filter(None, [first.known_as, first.key and first.key[:8]])) or "one"
+    return (
+        f"the front may be incomplete: no worker could score {len(left_out):,} of its wirings"
+        f" (the {first.stage} stage of {name} {first.problem}). The status's `search.left_out`"
+        " has their designs, and extending the campaign tries them again"
+    )
 
 
 class Unscored(Struct, frozen=True, kw_only=True):
@@ -56,12 +90,17 @@ class Trust(Struct, frozen=True, kw_only=True):
     families: list[Family]
     """Those with the most members on the front first."""
     beaten: list[Beaten] = []
+    left_out: list[LeftOut] = []
+    """With any, the verdict is not `settled`."""
     too_slow: int = 0
     """The wirings in `unscored`. Only campaigns of 0.3.0 and earlier have any."""
     unscored: list[Unscored] = []
 
     def advice(self) -> str:
         """The verdict as a sentence."""
+        if self.left_out:
+            count = len(self.left_out)
+            return f"No worker could score {count:,} of the wirings, so the front may lack them."
         moved = f"The last quarter of the search improved {1 - self.matched_share:.1%} of the front"
         named = "; ".join(self.open_families[:_FAMILIES_NAMED])
         if others := self.open_families[_FAMILIES_NAMED:]:

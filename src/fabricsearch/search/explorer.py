@@ -66,7 +66,6 @@ class Explorer:
             self.proposer.exclude(task.design)
         self._screened: set[Design] = set()
         self._stopgap: Stopgap | None = None
-        self._failed: list[Genome] = []
 
     def ask(self, fine: bool = True) -> Task | None:
         """The next task, or None if there is none for now. With `fine` false, only screens."""
@@ -90,8 +89,6 @@ class Explorer:
         self._fruitless = 0
         self._screened.add(result.design)
         self.proposer.tell(result)
-        if result.outcome == "failed" and isinstance(result.design, Genome):
-            self._failed.append(result.design)
         task = self._screening.pop(result.design, None)
         self._beaten.pop(result.design, None)
         if task and not result.known_as:
@@ -136,13 +133,11 @@ class Explorer:
 
     def hand_over(self) -> Handover:
         """What a successor needs for `start_early`."""
-        return Handover.of(self._trust.members(), self._rechecks.queued(), self._failed)
+        return Handover.of(self._trust.members(), self._rechecks.queued())
 
     def start_early(self, handover: Handover, spent: int) -> None:
         """Allow `ask` while a log that has spent so much is being told, until `caught_up`."""
         self._stopgap = Stopgap(handover.parents, spent, self.proposer)
-        for genome in handover.failed:
-            self.proposer.exclude(genome)
         for task in handover.rechecks:
             self._rechecks.request(task)
 
@@ -156,6 +151,18 @@ class Explorer:
             self._rechecks.give_back(task)
         elif self._end_screen(task):
             (self._late if task.design in self._handed_back else self._waiting).appendleft(task)
+
+    def want(self, task: Task) -> None:
+        """Hand out a task that the search would not ask for by itself, unless it is saved."""
+        if task.stage == "fine":
+            self._rechecks.request(task)
+        elif all(task.design != each.design for each in self._unfinished()):
+            self._waiting.append(task)
+            self.proposer.exclude(task.design)
+
+    def recheck_own(self, key: str) -> None:
+        """A user has proposed this wiring, whose screen has been told."""
+        self._rechecks.request_own(key)
 
     def extend(self, budget: int) -> None:
         """Set a new total budget."""
@@ -186,6 +193,9 @@ class Explorer:
         refusals = self._refusals or self.proposer.dead_ends
         limits = [limit for limit, _ in refusals.most_common() if limit != "ports"] or ["ports"]
         return f"no wiring that the search tried can be built; they broke: {', '.join(limits)}"
+
+    def _unfinished(self) -> list[Task]:
+        return [*self._screening.values(), *self._waiting, *self._late]
 
     def _end_screen(self, task: Task) -> bool:
         """False if the task was not in flight."""

@@ -20,13 +20,9 @@ class Handover(Struct, frozen=True):
 
     parents: list[Result]
     rechecks: list[Task]
-    failed: list[Genome] = []
-    """Not to be tried again. One that fails before it has a key cannot be seen to be a repeat."""
 
     @classmethod
-    def of(
-        cls, front: Sequence[Result], queued: Sequence[Task], failed: Sequence[Genome]
-    ) -> "Handover":
+    def of(cls, front: Sequence[Result], queued: Sequence[Task]) -> "Handover":
         """An even sample of the front, and the re-checks that will be the last to start.
 
         Cable lists are left out, as they may be large.
@@ -34,7 +30,7 @@ class Handover(Struct, frozen=True):
         parents = front[:: 1 + len(front) // MOST_OF_EACH]
         lean = [replace(parent, workloads={}, needs=b"") for parent in parents]
         rechecks = [task for task in queued[-MOST_OF_EACH:] if isinstance(task.design, Genome)]
-        return cls(lean, rechecks, [*failed[-MOST_OF_EACH:]])
+        return cls(lean, rechecks)
 
 
 class Stopgap:

@@ -5,6 +5,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
 from fabricsearch.search.residuals import Indices, Residuals
@@ -85,6 +86,11 @@ class Rechecks:
         if task.key and task.key not in self._fine and task.key not in self._pending:
             self._pending[task.key] = task
             self._queue.append(task)
+
+    def request_own(self, key: str) -> None:
+        """The same for a screened wiring, as a user's."""
+        if key in self._index:
+            self.request(replace(self._tasks[self._index[key]], source="user"))
 
     def take(self) -> Task | None:
         """The next re-check to run."""

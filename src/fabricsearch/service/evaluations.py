@@ -10,6 +10,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Terms, wait
+from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Header, decode
@@ -36,9 +37,9 @@ class UserEvaluations:
 
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
-        report = None
-        while report is None:
-            worker = await self._choose(campaign, header)
+        report, tries = None, Tries()
+        while report is None or report.setback:
+            worker = await self._choose(campaign, header, tries)
             lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
             self._load[worker] += 1
             try:
@@ -48,6 +49,8 @@ class UserEvaluations:
             finally:
                 self._load -= Counter([worker])
                 del self._evaluations[lease]
+            if report and report.setback:
+                tries.add(worker, report)
         if not report.key and report.limit != CLOSED:
             raise Unbuildable(report.limit, report.problem)
         return report.key or None
@@ -66,7 +69,7 @@ class UserEvaluations:
     def left(self, worker: str) -> None:
         self._terms.left(worker, self._context.clock.now())
 
-    async def _choose(self, campaign: str, header: Header) -> str:
+    async def _choose(self, campaign: str, header: Header, tries: Tries) -> str:
         workers, clock, versions = (
             self._context.workers,
             self._context.clock,
@@ -80,6 +83,10 @@ class UserEvaluations:
             if clock.now() > began + TERM_S:
                 raise Unavailable(workers.problem(header.simulators))
             await asyncio.sleep(0.1)
+        chosen = set(tries.next_workers(each.worker for each in able))
+        if not (able := [each for each in able if each.worker in chosen]):
+            problem = f"No worker could score it, and nothing is saved. Try {tries.count}"
+            raise Unbuildable("workers", f"{problem} {tries.problem}.")
         turn = next(self._numbers) % len(able)
         in_turn = able[turn:] + able[:turn]
         return min(

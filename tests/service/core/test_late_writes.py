@@ -119,6 +119,10 @@ async def test_archivings_that_race_in_a_full_store_both_succeed(world):
 async def make_every_kind_of_write(world):
     world.start_server("short-lived")
     api, campaign = api_of(world), await world.submit(campaign_named("long-lived", 120))
+    await world.until(lambda: world.store.results[campaign])
+    for server in world.servers.values():
+        for alive in server.breeders:
+            alive.clear()
     await world.finished(campaign)
     world.servers.pop("short-lived").kill()
     await users.administrator(world)

@@ -82,9 +82,10 @@ async def test_only_a_candidate_that_itself_fails_is_set_aside_and_it_is_shown(w
         worker.pool.trouble = 0.5
     campaign = await world.submit(campaign_named("pre-empted", 100))
     status = await world.finished(campaign)
-    failed = [r for r in await checks.all_results(world, campaign) if r["outcome"] == "failed"]
-    assert status.failed == len(failed) > 0
-    assert {result["reason"] for result in failed} == {"it killed its evaluator", "it hung"}
+    left_out = status.search.left_out
+    assert status.failed == 0 and f"no worker could score {len(left_out)} " in status.message
+    assert {each.problem for each in left_out} == {"it killed its evaluator", "it hung"}
+    await checks.check_done(world, campaign, exactly=True)
     await checks.check_front(world, campaign, "screen")
 
 
@@ -110,9 +111,12 @@ async def test_scores_that_are_not_numbers_or_out_of_range_never_reach_the_log(w
     world.physics.result = result
     campaign = await world.submit(campaign_named("nan", 30))
     await world.finished(campaign)
-    failed = [result for result in screens(world, campaign) if result["outcome"] == "failed"]
-    assert {result["key"] for result in failed} == set(told)
-    assert all("scores were refused" in result["reason"] for result in failed)
+    saved = {result["key"]: result for result in screens(world, campaign)}
+    text = campaign_named("nan", 30).model_dump_json().encode()
+    assert len(told) == len(lies)
+    for key in told:
+        true = honest(key, "screen", None, text)
+        assert all(saved[key][field] == getattr(true, field) for lie in lies for field in lie)
     await checks.check_front(world, campaign, "screen")
 
 

@@ -79,14 +79,14 @@ def test_a_loss_costs_only_time(fault):
 @pytest.mark.parametrize(
     ("kind", "limits", "outcome"),
     [
-        ("hangs in a piece", 1.3, "failed"),
-        ("hangs in building", 1.2, "failed"),
+        ("hangs in a piece", 3.3, "left out"),
+        ("hangs in building", 3.2, "left out"),
         ("fatal to helpers", 0.3, "scored"),
         ("slow", 0.3, "scored"),
         ("slow in turns", 0.3, "scored"),
     ],
 )
-def test_only_a_wiring_that_hangs_or_crashes_where_it_is_held_is_failed(kind, limits, outcome):
+def test_only_a_wiring_that_hangs_or_crashes_where_it_is_held_is_left_out(kind, limits, outcome):
     @simulated(evaluators=4)
     async def scenario(world):
         physics, stuck, seen = world.physics, [], set()
@@ -106,8 +106,8 @@ def test_only_a_wiring_that_hangs_or_crashes_where_it_is_held_is_failed(kind, li
         assert now() - stuck_at < limits * LIMIT_S
         await checks.check_done(world, campaign, exactly=True)
         screens = [r for r in world.store.results[campaign] if r["stage"] == "screen"]
-        its_own = [r for r in screens if r["key"] in stuck or r["outcome"] == "failed"]
-        assert [result["outcome"] for result in its_own] == [outcome]
+        its_own = [r["outcome"] for r in screens if r["key"] in stuck]
+        assert its_own + ["left out"] * len(status.search.left_out) == [outcome]
         assert status.repeated == 0 and set(physics.computations.values()) == {1}
 
     scenario()

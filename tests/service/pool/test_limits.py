@@ -1,22 +1,19 @@
 import asyncio
 import itertools
 from pathlib import Path
-
-import msgspec
+from types import SimpleNamespace
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric import labelling
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.task import Task
-from fabricsearch.service.log.batch import design_hash
 from fabricsearch.service.pool.engine import ScoringEngine
 from fabricsearch.service.pool.job import Job
 from fabricsearch.service.pool.pool import EvaluatorPool
-from fabricsearch.service.wire.protocol import Submit, Tasks, Text
+from fabricsearch.service.system import resources
+from fabricsearch.service.wire.protocol import Report, Tasks, Text
 from fabricsearch.service.worker.machine import Worker
-from fabricsearch.service.worker.tries import STRIKES
 from fabricsearch.simulate.pieces import in_turn
-from fabricsearch.simulate.result import Result
 from tests.fabric.test_canonical import UNLIKE_PARTS
 
 BENCHMARKS = Path(__file__).parents[3] / "benchmarks"
@@ -44,7 +41,7 @@ class HangingEngine(ScoringEngine):
         return super().cpu_limit_s(job) / 180
 
 
-async def test_a_genome_that_hangs_bliss_is_submitted_as_failed():
+async def test_a_genome_that_hangs_bliss_is_handed_back():
     campaign = load_campaign(BENCHMARKS / "teams/09-everything-on-offer.yaml")
     events, genome = asyncio.Queue(), UNLIKE_PARTS[0]
     pool = EvaluatorPool(
@@ -56,12 +53,17 @@ async def test_a_genome_that_hangs_bliss_is_submitted_as_failed():
         worker.receive("", Tasks("c", "team", None, {"lease": Task("screen", genome, "search")}), 0)
         worker.receive("", Text("c", "", campaign.model_dump_json()), 0)
         worker.advance(0)
-        for _ in range(STRIKES):
-            worker.evaluated(await events.get(), 0)
-            worker.advance(0)
+        worker.evaluated(await events.get(), 0)
     finally:
         await pool.close()
-    [submit] = [message for _, message in worker.outgoing if isinstance(message, Submit)]
-    result = msgspec.json.decode(submit.result, type=Result)
-    assert (result.outcome, result.key) == ("failed", design_hash(genome).hex())
-    assert result.reason.startswith("hung")
+    *_, (_, report) = worker.outgoing
+    assert (type(report), report.key, report.setback) == (Report, "", "crash")
+    assert report.problem.startswith("hung")
+
+
+def test_an_evaluator_may_use_half_of_a_large_machine(monkeypatch, tmp_path):
+    monkeypatch.setattr(resources, "_CGROUP", tmp_path)
+    for total_gib, limit_gib in [(4, 4), (12, 8), (128, 64)]:
+        memory = SimpleNamespace(total=total_gib << 30)
+        monkeypatch.setattr("psutil.virtual_memory", lambda memory=memory: memory)
+        assert resources.default_memory_limit_bytes() == limit_gib << 30

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.service.pieces.holding import Subject
 from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pieces.notes import Post
@@ -20,7 +21,7 @@ from fabricsearch.service.pool.pool import EvaluatorPool
 from fabricsearch.service.pool.process import ProofFailed
 from fabricsearch.service.worker.shares import Account, Shares
 from fabricsearch.simulate.result import NO_FRONT, Rivals
-from tests.waiting import ended, eventually, pause
+from tests.waiting import ended, eventually, pause, traced
 
 ENGINE = "tests.service.pool.faulty_engine:FaultyEngine"
 MEMORY_LIMIT_BYTES = 400 * 2**20
@@ -100,11 +101,20 @@ async def test_a_task_that_breaks_its_evaluator_is_blamed_and_the_pool_goes_on(s
         assert isinstance(await driver.outcome("fine"), Scored)
 
 
-async def test_only_a_step_that_has_hung_gets_a_shorter_limit(start):
+async def test_a_design_that_cannot_be_sent_is_refused_and_puts_nothing_out_of_step(start):
     driver = await start()
-    events = [await driver.outcome(action) for action in ("spin", "spin", "fine\nspin")]
-    assert all(event.is_overdue for event in events)
-    assert [event.cpu_s > 0.2 for event in events] == [True, False, True]
+    for task, design in enumerate([Genome((Attached(gbps=2**64, group=8),)), CableList("\ud800")]):
+        driver.pool.key(task, b"{}", design)
+        event = await driver.events.get()
+        assert (type(event), event.task, event.limit) == (Refused, task, "input")
+        assert isinstance(await driver.outcome("fine", task=9), Scored)
+
+
+async def test_an_evaluator_that_a_debugger_holds_is_replaced_and_nothing_blamed(start, tmp_path):
+    driver = await start()
+    with traced((await driver.hold(tmp_path)).pid):
+        assert isinstance(await driver.events.get(), Interrupted)
+        assert isinstance(await driver.outcome("fine"), Scored)
 
 
 @pytest.mark.parametrize(("fault", "why"), [("segfault", "SIGSEGV"), ("work 0.3", "too slow")])

@@ -6,9 +6,6 @@ import hashlib
 import json
 from collections import Counter
 
-import msgspec
-
-from fabricsearch.fabric.genome import Genome
 from fabricsearch.service.api.codings import Encoder
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
@@ -110,7 +107,7 @@ def is_match(offer, member, fastest_s):
 
 
 async def check_done(world, campaign, exactly):
-    """The budget is met, the screen's front is covered, and no sound wiring has failed."""
+    """The budget is met, the screen's front is covered, and only fatal wirings are left out."""
     status = await world.status(campaign)
     require((status.state, status.stopped_because) == ("done", "budget"), "complete")
     log = world.store.results[campaign]
@@ -131,10 +128,12 @@ async def check_done(world, campaign, exactly):
     for key, scores in world.physics.unscored[decode(text, bytes)].items():
         is_saved = any(result["key"] == key for result in screens)
         require(is_saved or is_beaten(scores, front), "nothing_left_out")
-    for result in saved:
-        if result["outcome"] == "failed" and result["source"] != "user":
-            design = msgspec.convert(result["design"], Genome)
-            require(world.physics.kind_of(world.physics.key_of(design)) in FATAL, "genuine")
+    require(all(result["outcome"] == "scored" for result in log), "genuine")
+    left_out = [world.physics.key_of(each.design) for each in status.search.left_out]
+    require(all(world.physics.kind_of(key) in FATAL for key in left_out), "genuine")
+    require(not left_out or "may be incomplete" in status.message, "nothing_left_out")
+    fatal = world.physics.crashed[decode(text, bytes)]
+    require(not exactly or fatal <= set(left_out), "nothing_left_out")
     require(status.disagreements == 0, "genuine")
     counts = Counter(screen=0, fine=0) | Counter(result["stage"] for result in log)
     require((status.spent, status.saved) == (spent, counts), "exact_counts")

@@ -6,9 +6,9 @@ from collections import Counter, defaultdict
 
 import msgspec
 
+from fabricsearch.fabric.design import CableList
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Paused, Refused, Scored
-from fabricsearch.service.pool.job import LATER_TRIES
 from fabricsearch.service.pool.pool import EvaluatorPool
 from fabricsearch.simulate.result import SIMULATOR, Result
 from tests.service.simulation.promises import require
@@ -48,6 +48,8 @@ class Physics:
         self.pieces = Counter()
         self.unscored = defaultdict(dict)
         """By campaign and key, the scores of those that were handed back or given up."""
+        self.crashed = defaultdict(set)
+        """By campaign, the keys of the search's fatal wirings that an evaluator has met."""
         self.is_dear = lambda design: self.kind_of(self.key_of(design)) == "slow"
         """Whether a search's screen of it is handed back, or given up if it is beaten."""
 
@@ -91,6 +93,8 @@ class Pool(EvaluatorPool):
         super().__init__(processes, on_event, memory_limit_bytes=1)
         self.physics, self.random = physics, random
         self.trouble = 0.0
+        self.crashes_in = {}
+        """The steps that this machine fails at, each with the reason."""
         self.awake = asyncio.Event()
         self.awake.set()
         self.used_s = Counter()
@@ -161,11 +165,11 @@ class _Evaluator:
         if self._pool.random.random() < self._pool.trouble / (20 if self._holds else 1):
             raise _Died
         if crash:
-            self._verdict = Crashed(0, 0, crash, crash == _HUNG)
+            self._verdict = Crashed(0, 0, crash)
             raise _Died
 
     async def _hang(self, job):
-        await self._work(job, self._physics.limit_s * (LATER_TRIES if job.has_hung else 1), _HUNG)
+        await self._work(job, self._physics.limit_s, _HUNG)
 
     async def _do(self, job):
         self._holds = False
@@ -173,6 +177,10 @@ class _Evaluator:
             return self._answer(Keyed, job, "")
         physics = self._physics
         kind = physics.kind_of(key := physics.key_of(job.design))
+        if kind in FATAL and not isinstance(job.design, CableList):
+            physics.crashed[job.campaign_json].add(key)
+        if job.step in self._pool.crashes_in:
+            await self._work(job, physics.screen_s / 10, self._pool.crashes_in[job.step])
         if job.piece:
             if kind == "fatal to helpers":
                 await self._work(job, physics.screen_s, "ran out of memory")
@@ -195,6 +203,7 @@ class _Evaluator:
             physics.loses_rechecks and result.stage == "fine"
         ):
             afresh = physics.result(result.key, result.stage, job.design, job.campaign_json)
+            afresh = msgspec.structs.replace(afresh, known_as=result.known_as)
             return self._answer(Scored, job, afresh)
         return self._answer(Refused, job, "max_cost", "it costs too much now")
 

@@ -109,7 +109,7 @@ def create_without_a_ratchet(patch):
 
 
 def skip_lost_repricings(patch):
-    patch.setattr(Backlog, "lost", Backlog.refused)
+    patch.setattr(Backlog, "lost", lambda self, result: self.refused(result, "lost"))
 
 
 def list_a_member_twice(patch):

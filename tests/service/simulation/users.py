@@ -100,15 +100,17 @@ async def evaluate(world, campaign, stage):
             await world.call(lambda api: api.evaluate(None, campaign, design, stage))
         )
         require(result in world.store.results[campaign], "stored_score")
-        is_its_own = result["outcome"] == "failed" or result["key"] == world.physics.key_of(design)
-        require(is_its_own, "stored_score")
+        require(result["key"] == world.physics.key_of(design), "stored_score")
+
+
+async def propose(world, campaign, result, name):
+    def note(api):
+        call = SimpleNamespace(id=campaign, backend=SimpleNamespace(store=api._store))
+        return note_proposal(call, json.dumps(result).encode(), name)
+
+    await world.call(note)
 
 
 async def propose_a_saved_wiring(world, campaign):
-    def note(api, line):
-        call = SimpleNamespace(id=campaign, backend=SimpleNamespace(store=api._store))
-        return note_proposal(call, line, "vendor.csv")
-
     if saved := world.store.results[campaign]:
-        line = json.dumps(world.random.choice(saved)).encode()
-        await world.call(lambda api: note(api, line))
+        await propose(world, campaign, world.random.choice(saved), "vendor.csv")

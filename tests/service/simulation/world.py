@@ -272,5 +272,5 @@ def _is(result, stage, key, position):
     return result["key"] == key and result["stage"] == stage and result["position"] == position
 
 
-class BreederKilled(Exception):
+class BreederKilled(ConnectionError):
     """A breeder's process has gone."""

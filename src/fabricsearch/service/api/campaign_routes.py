@@ -22,7 +22,6 @@ from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.proposals import (
-    carry_names,
     marked_results,
     note_proposal,
     proposals_of,
@@ -67,7 +66,6 @@ async def submit(call: Call) -> web.Response:
     if made is None:
         origin = await origin_in(call, query.earlier, campaign)
         made = await call.campaigns.submit(call.grant.team, campaign, key, origin)
-    await carry_names(call, query.earlier, made.id)
     return reply(made)
 
 

@@ -1,48 +1,53 @@
 """What a new campaign takes from an earlier one: its results, or else its front."""
 
+import contextlib
+
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.report.records import Front
 from fabricsearch.search.task import Task
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.proposals import marked_results
 from fabricsearch.service.campaigns import Origin
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.records import Inheritance
+from fabricsearch.service.reuse.backlog import is_textbook
+from fabricsearch.service.reuse.own import NAMES, names_by_key, own_left_out, read_proposals
 from fabricsearch.service.reuse.requote import changes_to_scores
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result
-
-_LONG_NOTE = 1000
+from fabricsearch.store.base import Span, prefix
 
 
 async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
     """It reads no more than the earlier campaign's summary. The results wait for the workers."""
     campaigns = call.campaigns
+    old = await campaigns.campaign(call.team, earlier)
+    # A search that did without the textbook builds has found any that it has by itself.
+    with_textbook = new.search.start_from_known or not old.search.start_from_known
+    names = prefix(layout.proposals(earlier, NAMES))
+    [named] = (await call.backend.store.read(Span(names.start, names.end, 1))).spans
+    only_names = Inheritance(earlier=earlier) if named else None
     if (await campaigns.header(call.team, earlier)).simulators != SIMULATOR:
-        return await _from_the_front(call, earlier, new)
-    if changed := changes_to_scores(await campaigns.campaign(call.team, earlier), new):
-        return Origin(f"No score can be reused, because {', '.join(changed[:5])} changed.")
+        origin = await _from_the_front(call, earlier, new, with_textbook)
+        return origin._replace(inheritance=origin.inheritance or only_names)
+    if changed := changes_to_scores(old, new):
+        note = f"No score can be reused, because {', '.join(changed[:5])} changed."
+        note += " Your own wirings are left out: score them again." * bool(named)
+        return Origin(note, inheritance=only_names)
     upto, saved = await campaigns.extent(call.team, earlier)
     if not saved:
         return Origin("The earlier campaign has no results to reuse.")
-    own = await _own_results(call, earlier)
-    inheritance = Inheritance(
-        earlier=earlier,
-        upto=upto,
-        saved=saved,
-        own=[(result.stage, result.key) for result in own],
-        cable_lists=_named_lists([result.design for result in own]),
-        with_textbook=new.search.start_from_known,
-    )
+    inheritance = Inheritance(earlier=earlier, upto=upto, saved=saved, with_textbook=with_textbook)
     return Origin(inheritance=inheritance)
 
 
-async def _from_the_front(call: Call, earlier: str, new: Campaign) -> Origin:
-    """Users' own wirings, and then the fronts' members."""
+async def _from_the_front(call: Call, earlier: str, new: Campaign, with_textbook: bool) -> Origin:
+    """Users' own wirings, then the fronts' members, and then those that were saved as failed."""
     texts = [await call.campaigns.front(call.team, earlier, stage) for stage in STAGES]
     fronts = [msgspec.json.decode(text, type=Front) for text in texts]
     note = (
@@ -51,7 +56,7 @@ async def _from_the_front(call: Call, earlier: str, new: Campaign) -> Origin:
         " scored afresh where it still fits."
     )
     own = {result.key: result.design for result in await _own_results(call, earlier)}
-    seeds = []
+    seeds, problems = [], {}
     for key, design in own.items():
         try:
             await call.backend.offload.run_for(
@@ -59,19 +64,29 @@ async def _from_the_front(call: Call, earlier: str, new: Campaign) -> Origin:
             )
             seeds.append(Task("screen", design, "user"))
         except InputError as refusal:
-            if len(note) < _LONG_NOTE:
-                note += f" Your wiring {key[:KEY_DIGITS]} is left out: {refusal}".rstrip(".") + "."
-    if (left_out := len(own) - len(seeds)) > 1:
-        note += f" In all, {left_out:,} of your wirings are left out."
+            problems[key] = str(refusal)
+    note += own_left_out(problems, names_by_key(await read_proposals(call.backend.store, earlier)))
+    results = [member for front in reversed(fronts) for member in front.members]
+    if any(front.failed for front in fronts):
+        results += await _failed(call, earlier)
     members = {
-        member.key: Task("screen", member.design)
-        for front in reversed(fronts)
-        for member in front.members
-        if member.key not in own and (member.source != "textbook" or new.search.start_from_known)
+        result.key: Task("screen", result.design)
+        for result in results
+        if result.key not in own and (with_textbook or not is_textbook(result))
     }
     lists = _named_lists([seed.design for seed in seeds])
     inheritance = Inheritance(earlier=earlier, cable_lists=lists) if lists else None
     return Origin(note, [*seeds, *members.values()], inheritance)
+
+
+async def _failed(call: Call, earlier: str) -> list[Result]:
+    """A machine's fault may have been saved as theirs."""
+    failed = []
+    with contextlib.suppress(Archived):
+        async for page in call.campaigns.results(call.team, earlier, None, 0):
+            lines = (line for line in page.splitlines() if b'"outcome":"failed"' in line)
+            failed += [msgspec.json.decode(line, type=Result) for line in lines]
+    return failed
 
 
 def _check(design: Design, campaign: Campaign) -> None:

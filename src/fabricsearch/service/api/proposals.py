@@ -4,7 +4,6 @@ A saved result never changes, so both are noted beside the log.
 """
 
 import asyncio
-import contextlib
 import hashlib
 import time
 
@@ -12,15 +11,13 @@ import msgspec
 
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.api.call import Backend, Call
-from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
+from fabricsearch.service.reuse.own import NAMES, proposal_in, read_proposals
 from fabricsearch.simulate.result import Result, Stage
-from fabricsearch.store.base import Entry, Span, Transaction, prefix
-
-_NAMES = "names"
+from fabricsearch.store.base import Span, Transaction, prefix
 
 
 async def note_proposal(call: Call, saved_json: bytes, name: str) -> None:
@@ -37,30 +34,18 @@ async def note_proposal(call: Call, saved_json: bytes, name: str) -> None:
 async def proposals_of(backend: Backend, team: str | None, campaign: str) -> list[Proposal]:
     """Each wiring under each of its names, newest first."""
     await backend.campaigns.campaign(team, campaign)  # It checks the team.
-    [notes] = (await backend.store.read(prefix(layout.proposals(campaign, _NAMES)))).spans
-    return sorted(map(_proposal_in, notes), key=lambda proposal: -proposal.scored_at)
-
-
-async def carry_names(call: Call, earlier: str, campaign: str) -> None:
-    """A new quote knows users' wirings by the names that they had."""
-    with contextlib.suppress(NotFound):
-        for proposal in await proposals_of(call.backend, call.team, earlier):
-            await _save(call, campaign, proposal)
+    return await read_proposals(backend.store, campaign)
 
 
 async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
     """A note's time only rises, so a commit that lands late finds its guard broken."""
     store, digest = call.backend.store, hashlib.sha256(proposal.name.encode()).hexdigest()
-    key = layout.proposals(campaign, _NAMES) + f"{proposal.key}-{digest[:16]}".encode()
+    key = layout.proposals(campaign, NAMES) + f"{proposal.key}-{digest[:16]}".encode()
     exists = (await read_header(store, campaign)).exists(campaign)
     [found] = (await store.read(Span(key))).spans
-    if all(_proposal_in(note).scored_at < proposal.scored_at for note in found):
+    if all(proposal_in(note).scored_at < proposal.scored_at for note in found):
         put = key, encode(msgspec.json.encode(proposal))
         await landed(store, Transaction([exists, unchanged(key, found)], [put]))
-
-
-def _proposal_in(note: Entry) -> Proposal:
-    return msgspec.json.decode(decode(note, bytes), type=Proposal)
 
 
 async def marked_results(backend: Backend, team: str | None, campaign: str, stage: Stage) -> bytes:

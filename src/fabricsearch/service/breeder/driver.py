@@ -1,6 +1,7 @@
 """Feed a breeder its events, and send its answers."""
 
 import asyncio
+from collections.abc import Sequence
 from typing import cast
 
 from msgspec import Raw
@@ -62,6 +63,7 @@ class Driver:
         wants_progress: bool = False,
         wants_handover: bool = False,
         earlier: EarlierPart | None = None,
+        own: Sequence[str] = (),
     ) -> Outcome:
         async with self._turn:
             self._asked.clear()
@@ -75,6 +77,7 @@ class Driver:
                 wants_progress=wants_progress,
                 wants_handover=wants_handover,
                 earlier=earlier,
+                own=list(own),
             )
             self._messages, self.left = [], []
             outcome = self._failure or await self._stepper(step)

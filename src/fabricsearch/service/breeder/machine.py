@@ -3,15 +3,20 @@
 import math
 from collections import deque
 from dataclasses import dataclass
-from itertools import islice
+from functools import partial
+from itertools import chain, islice
+from typing import cast
 
 import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.evidence import Trust, left_out_note
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.service.breeder.outsourcing import Outsourcing
+from fabricsearch.service.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log.records import Progress
@@ -24,13 +29,13 @@ _LEASES_A_SPARE = 8
 _SWEEP_S = 0.25
 _TRUST_S, _SHORT_LOG = 2.0, 5000
 """Weighing the evidence of a long log takes as long as breeding a thousand children."""
+_OVERRUN = "no worker can score its wirings"
 _RESULTS = msgspec.json.Decoder(Result)
 
 
 @dataclass(slots=True)
 class _Lease:
-    task: Task | Result
-    """Or a result of an earlier campaign, to be priced again."""
+    task: Leased
     worker: str
     renewed_at: float
 
@@ -42,6 +47,7 @@ class Breeder:
         self._start = start
         self._explorer = explorer
         explorer.start_from(start.seeds)
+        self._setbacks = Setbacks(start.left_out)
         handover = start.bookmark and unpacked(start.bookmark.handover)
         if start.bookmark and handover:
             explorer.start_early(handover, start.bookmark.spent)
@@ -74,10 +80,16 @@ class Breeder:
         if step.caught_up and not self._caught_up:
             self._is_open = self._caught_up = True
             explorer.caught_up()
+            for left_out in self._setbacks.left_out:
+                explorer.want(left_out.task())
         if self._backlog and step.earlier:
+            self._backlog.own(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
+        for key in step.own:
+            explorer.recheck_own(key)
         asks = []
         for worker, message in step.messages:
+            self._setbacks.heard(worker, step.now)
             if isinstance(message, Ask):
                 asks.append((worker, message))
             elif isinstance(message, Renew):
@@ -85,19 +97,24 @@ class Breeder:
             elif isinstance(message, Children):
                 self._outsourcing.take(message.genomes)
             else:
-                self._report(message)
+                self._report(worker, message)
         for worker in step.left:
             self._terms.left(worker, step.now)
+            self._setbacks.gone(worker)
         self._sweep(step.now)
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._reuse, self._backlog = self._backlog.outcome(), None
         grant = self._grant_reuse if self._backlog else self._grant
         answers = [(worker, grant(worker, ask, step.now)) for worker, ask in asks]
+        if self._setbacks.is_overrun:
+            return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because = None if self._backlog else explorer.stopped_because
         return Outcome(
             answers=answers,
             stopped_because=stopped_because,
-            progress=self._progress(step.now) if step.wants_progress or stopped_because else None,
+            progress=self._progress(step.now, bool(stopped_because))
+            if step.wants_progress or stopped_because
+            else None,
             handover=packed(explorer.hand_over()) if step.wants_handover else b"",
             wants_earlier=bool(self._caught_up and self._backlog and self._backlog.wants_more),
         )
@@ -112,6 +129,7 @@ class Breeder:
 
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
+        self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
         if self._backlog:
             self._backlog.tell(result)
@@ -123,28 +141,38 @@ class Breeder:
             if lease := self._leases.get(name):
                 lease.renewed_at = now
 
-    def _report(self, report: Report) -> None:
+    def _report(self, worker: str, report: Report) -> None:
         """The search ignores `duplicate` for a task whose own result it has been told."""
         if report.lease not in self._leases:
             return
         task = self._end_lease(report.lease)
-        if isinstance(task, Result):
-            self._core_seconds["reused"] = self._core_seconds.get("reused", 0) + report.cpu_s
-            if self._backlog and not report.key:
-                self._backlog.refused(task)
+        use = "reused" if isinstance(task, Result) else task.stage if report.yours else "unsaved"
+        self._core_seconds[use] = self._core_seconds.get(use, 0) + report.cpu_s
+        if report.setback:
+            self._setbacks.add(task, worker, report)
             return
-        self._core_seconds[task.stage if report.yours else "unsaved"] += report.cpu_s
+        self._setbacks.settle(task)
         if not report.key:
-            self._explorer.unbuildable(task, report.limit)
+            self._refused(task, report.limit, report.problem)
+        elif isinstance(task, Result):
+            pass
         elif report.key in self._saved[task.stage] or not (self._caught_up or report.yours):
             self._explorer.duplicate(task, report.key)
         else:
             self._reported.setdefault((task.stage, report.key), []).append(task)
 
+    def _refused(self, task: Leased, limit: str, problem: str) -> None:
+        if isinstance(task, Task):
+            self._explorer.unbuildable(task, limit)
+        elif self._backlog:
+            self._backlog.refused(task, problem)
+
     def _sweep(self, now: float) -> None:
         if now < self._swept_at + _SWEEP_S:
             return
         self._swept_at = now
+        for task, problem in self._setbacks.hopeless(now):
+            self._refused(task, "workers", f"no worker could price it: it {problem}")
         for name, lease in list(self._leases.items()):
             if self._terms.lapsed(lease.worker, lease.renewed_at, now):
                 if isinstance(task := self._end_lease(name), Task):
@@ -152,12 +180,12 @@ class Breeder:
                 elif self._backlog:
                     self._backlog.lost(task)
 
-    def _end_lease(self, name: str) -> Task | Result:
+    def _end_lease(self, name: str) -> Leased:
         task = self._leases.pop(name).task
         self._rechecks_leased -= isinstance(task, Task) and task.stage == "fine"
         return task
 
-    def _lease(self, task: Task | Result, worker: str, now: float) -> str:
+    def _lease(self, task: Leased, worker: str, now: float) -> str:
         self._granted += 1
         name = f"{self._start.run}-{self._granted}"
         self._leases[name] = _Lease(task, worker, now)
@@ -174,7 +202,11 @@ class Breeder:
         screens: dict[str, Genome] = {}
         fine = ask.fine
         for _ in range(min(ask.count, MOST_TASKS_AN_ASK) if self._is_open else 0):
-            if (task := self._next_task(fine > 0)) is None:
+            task = self._setbacks.take(worker, fine > 0, now) or self._next_task(fine > 0)
+            if isinstance(task, Result):  # The first phase has ended without it.
+                self._setbacks.settle(task)
+                continue
+            if task is None:
                 break
             fine -= task.stage == "fine"
             self._rechecks_leased += task.stage == "fine"
@@ -200,13 +232,22 @@ class Breeder:
 
     def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:
         assert self._backlog
-        results = islice(iter(self._backlog.take, None), min(ask.count, MOST_TASKS_AN_ASK))
-        reused = {self._lease(result, worker, now): result for result in results}
+        again = iter(partial(self._setbacks.take, worker, True, now), None)
+        results = chain(again, iter(self._backlog.take, None))
+        reused = {
+            self._lease(result, worker, now): cast(Result, result)
+            for result in islice(results, min(ask.count, MOST_TASKS_AN_ASK))
+        }
         start = self._start
         earlier = start.earlier_json if reused else ""
         return Tasks(start.campaign, start.team, ask.ask, {}, reused=reused, earlier=earlier)
 
-    def _progress(self, now: float) -> Progress:
+    def _trust(self) -> Trust:
+        trust = replace(self._explorer.trust(), left_out=self._setbacks.left_out)
+        is_false = trust.left_out and trust.verdict == "settled"
+        return replace(trust, verdict="moving") if is_false else trust
+
+    def _progress(self, now: float, is_last: bool) -> Progress:
         explorer = self._explorer
         rechecks = len(self._saved["fine"])
         if self._backlog:
@@ -214,11 +255,11 @@ class Breeder:
         self._paces.append((now, explorer.spent, rechecks))
         then, spent_then, rechecks_then = self._paces[0]
         trust = None
-        if now >= self._trust_due_at or explorer.stopped_because:
-            trust, self._trust_due_at = (
-                explorer.trust(),
-                now + _TRUST_S * (explorer.spent > _SHORT_LOG),
-            )
+        if now >= self._trust_due_at or is_last:
+            trust = self._trust()
+            self._trust_due_at = now + _TRUST_S * (explorer.spent > _SHORT_LOG)
+        problems = [left_out_note(self._setbacks.left_out) or explorer.message]
+        problems.append(None if is_last else self._setbacks.message())
         return Progress(
             duplicates=explorer.duplicates,
             rechecks_pending=explorer.rechecks_pending,
@@ -227,6 +268,6 @@ class Breeder:
             reuse=self._reuse,
             inheritance=self._start.inheritance if self._backlog else None,
             core_seconds=dict(self._core_seconds),
-            message=explorer.message,
+            message="; ".join(filter(None, problems)) or None,
             trust=trust,
         )

@@ -4,6 +4,7 @@ import gc
 import logging
 import os
 import select
+import signal
 import sys
 from typing import BinaryIO, TypeVar
 
@@ -21,6 +22,8 @@ from fabricsearch.service.system.json_logs import configure_logging
 Message = TypeVar("Message")
 _NICENESS = 3
 """Below heartbeats and commits, which replays would starve after an outage. Above evaluators."""
+_STEP_LIMIT_S = 300
+"""Of processor time. The process then ends, and a new breeder takes over."""
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 
@@ -62,6 +65,7 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
         campaign = Campaign.model_validate_json(start.campaign_json)
         breeder = Breeder(start, Explorer(campaign, step.budget))
         while True:
+            signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
             outward.write(frame(_encoded(breeder.step(step))))
             outward.flush()
             while not select.select([inward], [], [], 0)[0] and breeder.breed_ahead():

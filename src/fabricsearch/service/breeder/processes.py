@@ -9,8 +9,8 @@ import zstandard
 from msgspec.structs import replace
 
 from fabricsearch.service.breeder.steps import Outcome, Start, Step, Stepper
-from fabricsearch.service.system.forks import Child, Forks, killed_if_stopped
-from fabricsearch.service.system.frames import frame, receive_frame
+from fabricsearch.service.system.forks import Child, Forks
+from fabricsearch.service.system.frames import frame
 
 _OUTCOME = msgspec.msgpack.Decoder(Outcome)
 _COMPRESSOR = zstandard.ZstdCompressor(1)
@@ -27,9 +27,8 @@ class BreederProcesses:
     async def __call__(self, start: Start) -> AsyncIterator[Stepper]:
         child = await self._forks.fork()
         try:
-            with killed_if_stopped(child.process), killed_if_stopped(child.template):
-                child.writer.write(frame(start))
-                yield partial(_step, child)
+            child.writer.write(frame(start))
+            yield partial(_step, child)
         finally:
             child.end()
 
@@ -41,4 +40,4 @@ async def _step(child: Child, step: Step) -> Outcome:
     """Uncompressed, a page of results would take a dozen turns of the event loop to send."""
     results = step.results and _COMPRESSOR.compress(step.results)
     child.writer.write(frame(replace(step, results=results)))
-    return _OUTCOME.decode(await receive_frame(child.reader))
+    return _OUTCOME.decode(await child.answer())

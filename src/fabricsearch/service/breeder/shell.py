@@ -30,7 +30,8 @@ from fabricsearch.service.log.records import (
 from fabricsearch.service.log.writes import PAUSE_S, until_answered
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, Views, read_header
-from fabricsearch.service.reuse.feed import feed
+from fabricsearch.service.reuse.feed import Feed
+from fabricsearch.service.reuse.own import noted_keys
 from fabricsearch.service.reuse.seeds import read_seeds
 from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
@@ -47,6 +48,7 @@ _FOLLOW_S = 0.06
 """The further wait, while the search has all the tasks that workers want."""
 _FOLLOW_CLOSELY_S = 0.025
 """The least time between reads of the log."""
+_LOST = "the process of its search died or was stuck, and a new one is reading its results"
 
 
 class BreederShell:
@@ -123,15 +125,30 @@ class BreederShell:
             sha256 = self._progress.seeds
             seeds = await read_seeds(self._store, campaign, sha256) if sha256 else []
             start = Start(campaign, view.header.team, run, text, bookmark, seeds)
+            if trust := self._progress.trust:
+                start = replace(start, left_out=trust.left_out)
             if inheritance := self._progress.inheritance:
                 earlier = Span(layout.campaign_input(inheritance.earlier))
                 [found] = (await self._store.read(earlier)).spans
                 earlier_json = decode(found[0], bytes).decode() if found else ""
                 start = replace(start, inheritance=inheritance, earlier_json=earlier_json)
-            await self._breed(view, compactor, start, control.budget)
+            try:
+                await self._breed(view, compactor, start, control.budget)
+            except* (EOFError, ConnectionError):
+                await self._note_loss()
+                raise
         await view.refresh()
         self._views.share(view)
         return view.control.state != "running" and await compactor.put_away(self._progress)
+
+    async def _note_loss(self) -> None:
+        """The message stands until a successor has caught up."""
+        with contextlib.suppress(Unavailable):
+            revision, [found] = await self._store.read(Span(self._progress_key))
+            progress = decode(found[0], Progress) if found else Progress()
+            notes = replace(progress, message=_LOST, screens_per_s=None, as_of=revision)
+            guards = [self._fence, unchanged(self._progress_key, found)]
+            await self._store.commit(Transaction(guards, [(self._progress_key, encode(notes))]))
 
     async def _end_outdated(self, header: Header, control: Control, guard: Guard) -> None:
         """No server of its simulator versions is left, or this one would not own it."""
@@ -148,8 +165,8 @@ class BreederShell:
             self._driver = driver = Driver(self._context, budget, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
             if start.inheritance:
-                feeding = feed(self._store, self._campaign, self._fence, start.inheritance, driver)
-                helpers.append(group.create_task(feeding))
+                feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
+                helpers.append(group.create_task(feed.run()))
             try:
                 if start.bookmark:
                     await wait(driver.ran_short, _GIVE_WAY_S)
@@ -196,6 +213,9 @@ class BreederShell:
         is_due = (not self._noting or self._noting.done()) and driver.progress_is_due()
         bookmark = self._next_bookmark(view) if is_due and guards else None
         outcome = await driver.step(results, wants_progress=is_due, wants_handover=bool(bookmark))
+        if outcome.stopped_because:
+            own = await noted_keys(self._store, self._campaign, "screen")
+            outcome = await driver.step(own=own) if own else outcome
         if outcome.error or outcome.stopped_because:
             self._stop_noting()
             return not (guards and await self._finish(view, outcome, ending, guards))

@@ -5,10 +5,12 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
+from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log.records import Inheritance, Progress
 from fabricsearch.service.wire.protocol import Tasks, ToBreeder
+from fabricsearch.simulate.result import Stage
 
 
 class Start(Struct, frozen=True):
@@ -19,7 +21,6 @@ class Start(Struct, frozen=True):
     run: str
     """Begins the name of each of its leases, and is no other breeder's."""
     campaign_json: bytes
-    """As its predecessor last wrote them down."""
     bookmark: Bookmark | None = None
     """With one, it gives out work while it catches up."""
     seeds: list[Task] = []
@@ -28,6 +29,8 @@ class Start(Struct, frozen=True):
     """With one, the search waits until it has been taken over."""
     earlier_json: str = ""
     """The input of the campaign that it comes from."""
+    left_out: list[LeftOut] = []
+    """By its predecessors. They are tried again."""
 
 
 class EarlierPart(Struct, frozen=True):
@@ -36,6 +39,10 @@ class EarlierPart(Struct, frozen=True):
     results: bytes = b""
     is_whole: bool | None = None
     """Set in the last part: whether that log could be read to its end."""
+    own: list[tuple[Stage, str]] = []
+    """In the first part: users' wirings whose results came from another source."""
+    names: dict[str, str] = {}
+    """Likewise: users' names for their wirings, by key."""
 
 
 class Step(Struct, frozen=True, kw_only=True):
@@ -53,6 +60,8 @@ class Step(Struct, frozen=True, kw_only=True):
     wants_progress: bool
     wants_handover: bool
     earlier: EarlierPart | None = None
+    own: list[str] = []
+    """The keys of users' wirings whose screens came from another source."""
 
 
 class Outcome(Struct, frozen=True, kw_only=True):

@@ -16,7 +16,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Paused, Refused, Scored, Worked
 from fabricsearch.service.pool.heap import Heap
-from fabricsearch.service.pool.job import LATER_TRIES, Engine, Job
+from fabricsearch.service.pool.job import Engine, Job
 from fabricsearch.service.pool.sites import Sites
 from fabricsearch.service.pool.turns import DoPiece, Turns
 from fabricsearch.service.system.frames import frame, read_frame
@@ -77,22 +77,21 @@ class EvaluatorLoop:
         except InputError as error:
             return Refused(job.task, self._cpu_s(), "input", str(error))
         except MemoryError:
-            return Crashed(job.task, self._cpu_s(), "ran out of memory")
+            return Crashed(job.task, self._cpu_s(), events.OUT_OF_MEMORY)
         except Exception as error:
             traceback.print_exc()
             reason = f"raised {type(error).__name__}: {error}"
             return Crashed(job.task, self._cpu_s(), reason[:_MAX_REASON_CHARACTERS])
 
     def _prove(self, job: Job) -> Event:
-        self._turns.begin(None, partial(_restart_limit, _PROOF_LIMIT_S, 1))
+        self._turns.begin(None, partial(_restart_limit, _PROOF_LIMIT_S))
         self._engine.prove()
         if (cpu_s := self._cpu_s()) > _SLOW_PROOF_S:
             return Crashed(job.task, cpu_s, f"took {cpu_s:.0f} s, which is too slow")
         return Keyed(job.task, cpu_s, "")
 
     def _do(self, job: Job) -> Event:
-        share = LATER_TRIES if job.has_hung else 1
-        limit = partial(_restart_limit, self._engine.cpu_limit_s(job), share)
+        limit = partial(_restart_limit, self._engine.cpu_limit_s(job))
         self._turns.begin(partial(self._pause, job.task), limit)
         if job.piece:
             outcome = self._sites.do(job, job.piece)
@@ -122,6 +121,6 @@ class EvaluatorLoop:
         return job.outcomes
 
 
-def _restart_limit(limit_s: float, share: float, ahead_s: float) -> None:
+def _restart_limit(limit_s: float, ahead_s: float) -> None:
     """The timer runs only while the process does, and its signal reaches even compiled code."""
-    signal.setitimer(signal.ITIMER_PROF, share * max(limit_s, _LEAST_LIMIT * ahead_s))
+    signal.setitimer(signal.ITIMER_PROF, max(limit_s, _LEAST_LIMIT * ahead_s))

@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from fabricsearch.simulate.result import Result
 
+OUT_OF_MEMORY = "ran out of memory"
+
 
 class Round(Struct, frozen=True, array_like=True, gc=False):
     """Pieces that do not depend on each other."""
@@ -60,11 +62,9 @@ class Refused(_Event, frozen=True):
 
 
 class Crashed(_Event, frozen=True):
-    """The task itself raised an error, killed its evaluator, hung or ran out of memory."""
+    """The step raised an error, killed its evaluator, hung or ran out of memory."""
 
     reason: str
-    is_overdue: bool = False
-    """Whether it used up its processor time."""
 
 
 class Interrupted(_Event, frozen=True):

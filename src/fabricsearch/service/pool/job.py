@@ -12,9 +12,6 @@ if TYPE_CHECKING:
 
 Step = Stage | Literal["key", "proof", "piece", "resume", "reprice"]
 
-LATER_TRIES = 1 / 20
-"""The share of the limit for a step that `has_hung`. It is still more than a sound part takes."""
-
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):
     """Some parts of a divisible method, and what they are given, all packed."""
@@ -47,8 +44,6 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     forget: list[int] = []
     """Tasks whose wirings this evaluator need no longer keep."""
     earlier: Earlier | None = None
-    has_hung: bool = False
-    """Whether this step of this wiring has used up its whole limit on this machine before."""
 
 
 class Pool(Protocol):

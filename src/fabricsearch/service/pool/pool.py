@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections import deque
 from collections.abc import Callable, Coroutine
 from functools import partial
 
@@ -10,7 +9,15 @@ import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.service.pool.events import Crashed, Event, Interrupted, Keyed, Paused, Worked
+from fabricsearch.service.pool.events import (
+    Crashed,
+    Event,
+    Interrupted,
+    Keyed,
+    Paused,
+    Refused,
+    Worked,
+)
 from fabricsearch.service.pool.job import Earlier, Job, Piece
 from fabricsearch.service.pool.process import EvaluatorProcess, ProofFailed
 from fabricsearch.service.pool.queues import Queues, Seat, Task
@@ -24,7 +31,6 @@ _TEMPLATE = "fabricsearch.service.pool.template"
 _EXIT_S = 1
 _SURPLUS_CHECKS = 120
 """A process that has held a score is kept this long, since a new one has met no campaign."""
-_HANGS_KEPT = 64
 _NO_DESIGN = CableList()
 
 
@@ -55,7 +61,6 @@ class EvaluatorPool:
         """Those that hold no score. The first get the work."""
         self._forking = 0
         self._tasks: dict[int, Task] = {}
-        self._hung: deque[tuple[bool, Design, bytes]] = deque(maxlen=_HANGS_KEPT)
         self._queues = Queues(processes)
         self._loops: set[asyncio.Task[None]] = set()
         self._errors: asyncio.Queue[BaseException] = asyncio.Queue()
@@ -93,8 +98,7 @@ class EvaluatorPool:
 
         Both steps of an urgent task go to the first evaluator that is free. The spare usually is.
         """
-        self._tasks[task] = Task(Job(task, "key", campaign_json, design), team, urgent)
-        self._enqueue(self._tasks[task])
+        self._admit(Task(Job(task, "key", campaign_json, design), team, urgent))
 
     def score(self, task: int, stage: Stage, rivals: Rivals | None = None) -> None:
         """Score a task that has been keyed. Given rivals, a slow one may be refused instead."""
@@ -106,8 +110,7 @@ class EvaluatorPool:
         self, task: int, campaign_json: bytes, design: Design, earlier: Earlier, team: str = ""
     ) -> None:
         """Carry an earlier campaign's result over, as a task of one step."""
-        self._tasks[task] = Task(Job(task, "reprice", campaign_json, design, earlier=earlier), team)
-        self._enqueue(self._tasks[task])
+        self._admit(Task(Job(task, "reprice", campaign_json, design, earlier=earlier), team))
 
     def resume(self, task: int, outcomes: list[bytes]) -> None:
         """Let a paused score go on at once."""
@@ -119,8 +122,7 @@ class EvaluatorPool:
 
     def piece(self, task: int, campaign_json: bytes, design: Design, piece: Piece) -> None:
         """Do a piece of any score, as a task of one step, before all others."""
-        self._tasks[task] = Task(Job(task, "piece", campaign_json, design, piece=piece))
-        self._enqueue(self._tasks[task])
+        self._admit(Task(Job(task, "piece", campaign_json, design, piece=piece)))
 
     def drop(self, task: int) -> None:
         """Forget a task at any point. No more is heard of it, and a long one is soon stopped."""
@@ -158,9 +160,34 @@ class EvaluatorPool:
         self._spawn(self._bury(seat))
         self._send_soon()
 
+    def _admit(self, task: Task) -> None:
+        """Answers are matched to steps by their order, so every step must be sure to arrive."""
+        self._tasks[task.job.task] = task
+        try:
+            msgspec.msgpack.encode(task.job)
+        except (OverflowError, UnicodeError):
+            problem = "The design holds a number beyond 64 bits, or text that is not Unicode."
+            self._call_soon(self._refuse, task, Refused(task.job.task, 0, "input", problem))
+        else:
+            self._enqueue(task)
+
+    def _refuse(self, task: Task, refusal: Refused) -> None:
+        if self._tasks.get(refusal.task) is task:
+            del self._tasks[refusal.task]
+            self._on_event(refusal)
+
+    def _call_soon(self, call: Callable[..., None], *arguments: object) -> None:
+        """An error breaks the pool, which could otherwise go on out of step with its evaluators."""
+
+        def checked() -> None:
+            try:
+                call(*arguments)
+            except Exception as error:
+                self._errors.put_nowait(error)
+
+        asyncio.get_running_loop().call_soon(checked)
+
     def _enqueue(self, task: Task) -> None:
-        if self._hung:
-            task.job = replace(task.job, has_hung=_identity(task.job) in self._hung)
         self._queues.add(task, asyncio.get_running_loop().time())
         self._send_soon()
 
@@ -173,7 +200,7 @@ class EvaluatorPool:
     def _send_soon(self) -> None:
         if not self._send_is_due:
             self._send_is_due = True
-            asyncio.get_running_loop().call_soon(self._send)
+            self._call_soon(self._send)
 
     def _send(self) -> None:
         self._send_is_due = False
@@ -258,8 +285,6 @@ class EvaluatorPool:
             log.warning("a %s step %s, on %.2000s", task.job.step, event.reason, design)
             if not was_busy or not await self._is_sound():
                 event = Interrupted(event.task, event.cpu_s)
-            elif event.is_overdue and not task.job.has_hung and not task.job.piece:
-                self._hung.append(_identity(task.job))
         if self._tasks.get(task.job.task) is task:
             del self._tasks[task.job.task]
             self._on_event(replace(event, task=task.job.task))
@@ -294,8 +319,3 @@ class EvaluatorPool:
             surplus_checks = surplus_checks + 1 if surplus else 0
             if surplus_checks > _SURPLUS_CHECKS:
                 self._evaluators[surplus[-1]].kill()
-
-
-def _identity(job: Job) -> tuple[bool, Design, bytes]:
-    """A screen may build its wiring again, so a key and a screen are one step here."""
-    return job.step == "fine", job.design, job.campaign_json

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import signal
 from collections.abc import Callable
 
 import msgspec
@@ -11,16 +10,15 @@ import psutil
 from fabricsearch.service.pool.blame import own_fault
 from fabricsearch.service.pool.events import Crashed, Event, Interrupted
 from fabricsearch.service.pool.job import Job
-from fabricsearch.service.system.forks import Child, Forks, killed_if_stopped
-from fabricsearch.service.system.frames import LENGTH, frame, receive_frame
+from fabricsearch.service.system.forks import Child, Forks
+from fabricsearch.service.system.frames import LENGTH, frame
+from fabricsearch.service.system.watch import Watch
 
 IDLE_CHECKS = 15
-"""Checks in a row that find an evaluator stopped or asleep before it is replaced. Counting checks
-and not seconds means that pausing the whole agent, or changing the clock, costs nothing."""
+"""Checks in a row at which an evaluator has done nothing, before it is replaced."""
 _FORKS = 3
 """Tries, since a template may be killed from outside."""
 
-_IDLE = {psutil.STATUS_SLEEPING, psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
 _DECODER: msgspec.msgpack.Decoder[Event] = msgspec.msgpack.Decoder(Event)
 
 
@@ -41,8 +39,8 @@ class EvaluatorProcess(asyncio.Protocol):
         self._unread = bytearray()
         self._crash: Crashed | None = None
         self.ended = asyncio.Event()
-        self._reported_cpu_s = self._checked_cpu_s = 0.0
-        self._checks = self._idle_checks = 0
+        self._reported_cpu_s = 0.0
+        self._checks, self._watch = 0, Watch(child.process)
         self._deadlocked = False
         self._streams = self._transport.get_protocol()
         self._transport.set_protocol(self)
@@ -56,9 +54,8 @@ class EvaluatorProcess(asyncio.Protocol):
             with contextlib.suppress(EOFError, ConnectionError), contextlib.ExitStack() as failing:
                 child = await forks.fork()
                 failing.callback(child.end)
-                with killed_if_stopped(child.process):
-                    if failure := msgspec.msgpack.decode(await receive_frame(child.reader)):
-                        raise ProofFailed(failure)
+                if failure := msgspec.msgpack.decode(await child.answer()):
+                    raise ProofFailed(failure)
                 failing.pop_all()
                 return cls(child, memory_limit_bytes)
             await asyncio.sleep(0.1)
@@ -78,8 +75,7 @@ class EvaluatorProcess(asyncio.Protocol):
         if self._deadlocked:
             return Crashed(0, cpu_s, "hung: it waited for something that never came")
         reason = own_fault(ending, self._memory_limit_bytes)
-        is_overdue = ending.exit_code == -signal.SIGPROF
-        return Crashed(0, cpu_s, reason, is_overdue) if reason else Interrupted(0, cpu_s)
+        return Crashed(0, cpu_s, reason) if reason else Interrupted(0, cpu_s)
 
     def send(self, jobs: list[Job]) -> None:
         if not self._transport.is_closing():
@@ -95,7 +91,7 @@ class EvaluatorProcess(asyncio.Protocol):
             event = _DECODER.decode(unread[LENGTH.size : end])
             del unread[:end]
             self._reported_cpu_s += event.cpu_s
-            self._checks = self._idle_checks = 0
+            self._checks = self._watch.idle_looks = 0
             if isinstance(event, Crashed):  # Whatever state it left behind goes with the process.
                 self._crash = event
                 self.kill()
@@ -107,7 +103,7 @@ class EvaluatorProcess(asyncio.Protocol):
         self._streams.connection_lost(exc)
 
     def check(self, is_wanted: bool) -> None:
-        """Give up on a job that is not wanted, or gets no processor time and waits for none."""
+        """Give up on a job that is not wanted, or that has stopped advancing."""
         self._checks += 1
         if self._checks == 1:  # Most jobs end before a second check.
             return
@@ -115,11 +111,9 @@ class EvaluatorProcess(asyncio.Protocol):
             self.kill()
             return
         with contextlib.suppress(psutil.NoSuchProcess):
-            status, cpu_s = self._child.process.status(), sum(self._child.process.cpu_times()[:2])
-            is_idle = status in _IDLE and cpu_s == self._checked_cpu_s
-            self._idle_checks, self._checked_cpu_s = (self._idle_checks + 1) * is_idle, cpu_s
-            if self._idle_checks >= IDLE_CHECKS:
-                self._deadlocked = status != psutil.STATUS_STOPPED
+            self._watch.look()
+            if self._watch.idle_looks >= IDLE_CHECKS:
+                self._deadlocked = self._watch.status == psutil.STATUS_SLEEPING
                 self.kill()
 
     def kill(self) -> None:

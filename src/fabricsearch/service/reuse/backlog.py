@@ -5,12 +5,17 @@ from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log.records import Inheritance
+from fabricsearch.service.reuse.own import own_left_out
 from fabricsearch.simulate.result import Result, Stage
 
 MOST_OUT = 2048
 """Each costs the service as much as a screen does, and a worker far less."""
+
+
+def is_textbook(result: Result) -> bool:
+    """Its source alone does not say, since reuse replaces that."""
+    return result.source == "textbook" or result.known_as is not None
 
 
 class Backlog:
@@ -21,8 +26,10 @@ class Backlog:
 
     def __init__(self, inheritance: Inheritance, saved: Mapping[Stage, Container[str]]) -> None:
         self._inheritance = inheritance
-        self._own = frozenset(inheritance.own)
-        self._cable_lists = frozenset(inheritance.cable_lists)
+        self._own: set[tuple[Stage, str]] = set()
+        self._names: dict[str, str] = {}
+        self._left_out: dict[str, str] = {}
+        """Why each of users' own is, by its key."""
         self._saved = saved
         self._waiting: dict[Stage, deque[Result]] = {"screen": deque(), "fine": deque()}
         self._out: set[tuple[Stage, str]] = set()
@@ -38,14 +45,19 @@ class Backlog:
     def is_done(self) -> bool:
         return self._is_whole is not None and not (self._out or any(self._waiting.values()))
 
+    def own(self, identities: Iterable[tuple[Stage, str]], names: dict[str, str]) -> None:
+        """Take in which results of other sources are users' own, and what they are called."""
+        self._own.update(identities)
+        self._names |= names
+
     def add(self, results: Iterable[Result], is_whole: bool | None) -> None:
         """Take in the next part of the earlier log."""
         for result in results:
-            is_own = (result.stage, result.key) in self._own
-            if self._is_wanted(result) and (
-                is_own or result.source != "textbook" or self._inheritance.with_textbook
-            ):
-                carried = replace(result, source="user" if is_own else "reused", position=0)
+            is_own = result.source == "user" or (result.stage, result.key) in self._own
+            carried = replace(result, source="user" if is_own else "reused", position=0)
+            if result.outcome != "scored":
+                self.refused(carried, "it had no score")
+            elif is_own or self._inheritance.with_textbook or not is_textbook(result):
                 self._waiting[result.stage].append(carried)
         if is_whole is not None:
             self._is_whole = is_whole
@@ -60,15 +72,19 @@ class Backlog:
             if result.key not in self._saved[result.stage]:
                 self._out.add((result.stage, result.key))
                 return result
+            self._reused += 1
         return None
 
     def tell(self, saved: Result) -> None:
         """Take in a result of the new log."""
-        self._out.discard(identity := (saved.stage, saved.key))
-        self._reused += saved.source == "reused" or identity in self._own
+        if (identity := (saved.stage, saved.key)) in self._out:
+            self._out.remove(identity)
+            self._reused += 1
 
-    def refused(self, result: Result) -> None:
+    def refused(self, result: Result, problem: str) -> None:
         self._out.discard((result.stage, result.key))
+        if result.source == "user":
+            self._left_out.setdefault(result.key, problem)
 
     def lost(self, result: Result) -> None:
         if (result.stage, result.key) in self._out:
@@ -76,7 +92,7 @@ class Backlog:
             self._waiting[result.stage].appendleft(result)
 
     def outcome(self) -> str | None:
-        """For the status, once it is done. None if only cable lists were inherited."""
+        """For the status, once it is done. None if no result was inherited."""
         saved, reused = self._inheritance.saved, self._reused
         if not saved:
             return None
@@ -85,17 +101,8 @@ class Backlog:
         why = "The others had failed, no longer fit, or could now score differently."
         if not self._is_whole:
             why = "It was archived, deleted or damaged before the others were."
-        return f"{reused:,} of the earlier campaign's {saved:,} results are reused. {why}"
+        own = own_left_out(self._left_out, self._names)
+        return f"{reused:,} of the earlier campaign's {saved:,} results are reused. {why}" + own
 
     def _has_screens_out(self) -> bool:
         return any(stage == "screen" for stage, _ in self._out)
-
-    def _is_wanted(self, result: Result) -> bool:
-        design = result.design
-        if (
-            isinstance(design, CableList)
-            and not design.csv
-            and design.sha256 not in self._cable_lists
-        ):
-            return False
-        return result.outcome == "scored"

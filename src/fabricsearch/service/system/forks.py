@@ -9,18 +9,19 @@ import json
 import os
 import socket
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 import psutil
 
-from fabricsearch.service.system.frames import receive_frame
 from fabricsearch.service.system.lifetime import child_environment, end_within, module_command
 from fabricsearch.service.system.template import Ending
+from fabricsearch.service.system.watch import answer_of
 
 _TEMPLATE = "fabricsearch.service.system.template"
-_STOPPED_LOOKS = 3
+_REAPING_S = 5
+"""A process that a debugger holds, or that waits for a disk, outlasts its killing."""
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 
 
@@ -44,13 +45,18 @@ class Child(NamedTuple):
         self.kill()
         self.news[1].transport.abort()
 
+    async def answer(self) -> bytes:
+        """Its next frame. Raises EOFError or ConnectionError if it has died or is stuck."""
+        return await answer_of(self.process, self.reader)
+
     async def ending(self) -> Ending | None:
-        """End it if it lives, and say how it ended. None if its template died."""
+        """End it if it lives, and say how it ended. None if that cannot be learnt."""
         self.kill()
         try:
-            with killed_if_stopped(self.template):
-                return msgspec.msgpack.decode(await receive_frame(self.news[0]), type=Ending)
-        except (EOFError, ConnectionError):
+            async with asyncio.timeout(_REAPING_S):
+                ending = await answer_of(self.template, self.news[0])
+            return msgspec.msgpack.decode(ending, type=Ending)
+        except (EOFError, ConnectionError, TimeoutError):
             return None
         finally:
             self.end()
@@ -93,8 +99,12 @@ class Forks:
                 socket.send_fds(self._control, [b"."], [each.fileno() for each in theirs])
             served, news = [await _streams(each.detach(), on_failure) for each in ours]
             try:
-                with killed_if_stopped(template):
-                    process = psutil.Process(msgspec.msgpack.decode(await receive_frame(news[0])))
+                pid = await answer_of(template, news[0], with_children=True)
+                process = psutil.Process(msgspec.msgpack.decode(pid))
+            except ConnectionAbortedError:
+                if self._template and self._template.pid == template.pid:
+                    self._template = None  # It may be unable to die.
+                raise
             except (EOFError, psutil.NoSuchProcess):
                 raise ConnectionResetError("a child process died as it started") from None
             on_failure.pop_all()
@@ -113,22 +123,3 @@ async def _streams(
     reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=descriptor))
     on_failure.callback(writer.transport.abort)
     return reader, writer
-
-
-@contextlib.contextmanager
-def killed_if_stopped(process: psutil.Process) -> Iterator[None]:
-    """A process that is paused by itself would hold its work up, behind a live heartbeat."""
-
-    async def watch() -> None:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            looks = 0
-            while looks < _STOPPED_LOOKS:
-                await asyncio.sleep(0.3)
-                looks = looks + 1 if process.status() == psutil.STATUS_STOPPED else 0
-            process.kill()
-
-    watching = asyncio.create_task(watch())
-    try:
-        yield
-    finally:
-        watching.cancel()

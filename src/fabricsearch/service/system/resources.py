@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-_MAX_MEMORY_BYTES = 8 * 2**30
+_LEAST_MEMORY_BYTES = 8 * 2**30
 _CGROUP = Path("/sys/fs/cgroup")
 
 
@@ -23,8 +23,8 @@ def usable_cores() -> int:
 
 
 def default_memory_limit_bytes() -> int:
-    """What one evaluator may use: twice the need of the largest fabric, if the machine has it."""
-    limits = [_MAX_MEMORY_BYTES, psutil.virtual_memory().total]
+    """What one evaluator may use: half of the machine's, or up to 8 GiB if that is more."""
+    total: int = psutil.virtual_memory().total
     with contextlib.suppress(OSError, ValueError):
-        limits.append(int((_CGROUP / "memory.max").read_text()))
-    return min(limits)
+        total = min(total, int((_CGROUP / "memory.max").read_text()))
+    return max(total // 2, min(total, _LEAST_MEMORY_BYTES))

@@ -3,6 +3,8 @@
 Any message may be lost, late or repeated: whoever needs an answer asks again.
 """
 
+from typing import Literal
+
 from msgspec import Raw, Struct
 
 from fabricsearch.fabric.genome import Genome
@@ -20,6 +22,7 @@ CLOSED = "closed"
 """The `limit` in the report of a user's task whose campaign takes no more results."""
 
 Simulators = dict[Stage, str]
+Setback = Literal["crash", "memory", "interrupted", "cut off"]
 
 
 class _Message(Struct, frozen=True, tag=str.lower, gc=False):
@@ -55,7 +58,7 @@ class Renew(_Message, frozen=True):
 
 
 class Report(_Message, frozen=True, omit_defaults=True):
-    """To the server that granted it: the task's key is saved, or it breaks a limit."""
+    """To the server that granted it: the task is saved, breaks a limit, or has had a setback."""
 
     campaign: str
     lease: str
@@ -65,6 +68,8 @@ class Report(_Message, frozen=True, omit_defaults=True):
     cpu_s: float = 0
     yours: bool = False
     """Whether that processor time led to the saved result."""
+    setback: Setback | None = None
+    """This worker could not score it, for that `problem`. Another may."""
 
 
 class Children(_Message, frozen=True):

@@ -133,7 +133,7 @@ class Demand:
         self._divide()
 
     def host(self, guests: dict[str, str]) -> None:
-        """Take in the team of each campaign that has long work here, whether it runs or not."""
+        """Take in the team of each campaign with long or users' work here, running or not."""
         if guests != self.guests:
             self.guests = guests
             for campaign, team in guests.items():

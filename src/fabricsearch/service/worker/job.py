@@ -9,10 +9,9 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.search.task import Task
-from fabricsearch.service.log.batch import design_hash
 from fabricsearch.service.pool.job import Earlier
-from fabricsearch.service.wire.protocol import Claim, Hold, Submit, ToPartition
-from fabricsearch.simulate.result import SIMULATOR, Result, Stage
+from fabricsearch.service.wire.protocol import USER_LEASE, Claim, Hold, Submit, ToPartition
+from fabricsearch.simulate.result import Result, Stage
 
 
 class Phase(Enum):
@@ -52,7 +51,7 @@ class Job:
     """Of its cable list, until the last has come."""
     number: int | None = None
     """Its task in the pool, while it has one."""
-    strikes: int = 0
+    interruptions: int = 0
     cpu_s: float = 0
     """Up to its first pause, and from its last."""
     pieces_s: float = 0
@@ -60,6 +59,11 @@ class Job:
     charged_s: float = 0
     """To its campaign: an estimate, until it is settled."""
     is_settled: bool = False
+
+    @property
+    def is_users(self) -> bool:
+        """Whether a user's request waits for it."""
+        return self.lease.startswith(USER_LEASE)
 
     @property
     def weight(self) -> Stage:
@@ -84,18 +88,3 @@ class Job:
             known_as=task.known_as or result.known_as,
         )
         self.key, self.phase = result.key, Phase.SUBMITTING
-
-    def fail(self, reason: str) -> None:
-        """A design that has no key is saved under its hash."""
-        task = self.task
-        self.key = task.key or self.key or design_hash(task.design).hex()
-        self.finish(
-            Result(
-                key=self.key,
-                stage=task.stage,
-                simulator=SIMULATOR[task.stage],
-                outcome="failed",
-                reason=reason[:2000] or "unknown",
-                design=task.design,
-            )
-        )

@@ -14,11 +14,18 @@ from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pieces.holding import Subject
 from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pieces.notes import Post
-from fabricsearch.service.pool.events import Crashed, Event, Keyed, Paused, Refused, Scored
+from fabricsearch.service.pool.events import (
+    OUT_OF_MEMORY,
+    Crashed,
+    Event,
+    Keyed,
+    Paused,
+    Refused,
+    Scored,
+)
 from fabricsearch.service.pool.job import Earlier, Pool
 from fabricsearch.service.wire.protocol import (
     CLOSED,
-    USER_LEASE,
     Answer,
     Busy,
     CablePart,
@@ -32,6 +39,7 @@ from fabricsearch.service.wire.protocol import (
     Report,
     Revoke,
     Routes,
+    Setback,
     Stored,
     Tasks,
     Text,
@@ -43,13 +51,15 @@ from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.service.worker.nursery import Nursery
 from fabricsearch.service.worker.reserve import LONG_S, Reserve
+from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.shares import Account
-from fabricsearch.service.worker.tries import STRIKES, Tries
 from fabricsearch.simulate.pieces import PIECE_S
 from fabricsearch.simulate.result import SIMULATOR
 
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
+INTERRUPTIONS = 3
+"""A job whose evaluator is killed or stopped so often is handed back."""
 _URGENT_ROOM = 2
 """For each evaluator, in a pool that is full."""
 _WANTING = Phase.WAITING, Phase.KEYING, Phase.SCORING
@@ -83,7 +93,7 @@ class Worker:
         self._jobs: dict[int, Job] = {}
         post = Post(self.outgoing.append, self._connected, next(attempts))
         self._pieces = Pieces(pool, attempts, self._demand.shares, self._account, post)
-        self._tries = Tries(pool, attempts, self._pieces)
+        self._runs = Runs(pool, attempts, self._pieces)
         self._urgent: list[Job] = []
         """Users' jobs, trickles and those that hold a claim go before any campaign's queue."""
         self._renewed_at = -math.inf
@@ -120,7 +130,7 @@ class Worker:
     def evaluated(self, event: Event, now: float) -> None:
         if self._pieces.takes(event, now):
             return
-        job = self._tries.jobs[event.task]
+        job = self._runs.jobs[event.task]
         job.cpu_s += event.cpu_s
         if isinstance(event, Keyed):
             self._keyed(job, event, now)
@@ -129,33 +139,35 @@ class Worker:
             self._charge(job, job.cpu_s)
             self._pieces.hold(self._subject(job), event)
             return
-        self._tries.drop(job)
+        self._runs.drop(job)
         if isinstance(event, Refused):
             self._end(job, Report(job.campaign, job.lease, "", event.limit, event.problem))
-            return
-        job.strikes += isinstance(event, Crashed)
-        if isinstance(event, Scored):
+        elif isinstance(event, Scored):
             job.finish(event.result)
-        elif isinstance(event, Crashed) and job.strikes >= STRIKES:
-            if job.earlier:  # The search may still score it afresh.
-                self._end(job, Report(job.campaign, job.lease, "", "crashed", event.reason))
-                return
-            job.fail(event.reason)
+            self._settle_account(job)
+            self._tell_partition(job, now)
+        elif isinstance(event, Crashed):
+            self._hand_back(
+                job, "memory" if event.reason == OUT_OF_MEMORY else "crash", event.reason
+            )
         else:
-            self._start_again(job)
-            return
-        self._settle_account(job)
-        self._tell_partition(job, now)
+            job.interruptions += 1
+            if job.interruptions < INTERRUPTIONS:
+                self._start_again(job)
+            else:
+                self._hand_back(job, "interrupted", "had its evaluator killed or stopped")
 
     def tick(self, now: float) -> None:
         """Call this every few hundredths of a second."""
         self._demand.tick(now)
         self._pieces.tick(now)
-        self._demand.host(self._pieces.campaigns())
+        evaluated = {job.campaign for job in self._jobs.values() if job.is_users}
+        teams = {campaign: self._demand.supplies[campaign].account.team for campaign in evaluated}
+        self._demand.host(dict(sorted(teams.items())) | self._pieces.campaigns())
         self._take_stock(now)
         for job in self._jobs.values():
             if job.phase is Phase.CLAIMING and now > job.sent_at + PARK_S:
-                self._tries.drop(job)
+                self._runs.drop(job)
             if now >= job.retry_at:
                 self._tell_partition(job, now)
         if now >= self._renewed_at + RENEW_S:
@@ -166,7 +178,7 @@ class Worker:
         """Fill the pool."""
         while job := self._next_job():
             _, team, campaign_json, _ = self._subject(job)
-            self._tries.begin(job, campaign_json, team, self._is_urgent(job))
+            self._runs.begin(job, campaign_json, team, self._is_urgent(job))
         self._pieces.advance(self._short_work, now, self._may_go_on)
 
     def ask(self, now: float) -> None:
@@ -176,14 +188,14 @@ class Worker:
             rechecks = (job for job in jobs if job.weight == "fine" and not job.is_settled)
             fine_held = Counter(supplies[job.campaign].account.team for job in rechecks)
             self.outgoing += self._demand.asks(
-                len(self._tries.jobs), fine_held, now, self._backed_up()
+                len(self._runs.jobs), fine_held, now, self._backed_up()
             )
 
     def abandon(self) -> None:
         """Take every job out of the pool, for good."""
         self._pieces.abandon()
         for job in self._jobs.values():
-            self._tries.drop(job)
+            self._runs.drop(job)
 
     def _take_routes(self, routes: Routes, now: float) -> None:
         if routes.revision <= self.routes.revision:
@@ -220,6 +232,7 @@ class Worker:
             supply.is_reusing = lease in tasks.reused
             if result := tasks.reused.get(lease):
                 job.earlier = Earlier(result, earlier_json)
+            self._demand.shares.enter(supply.account)
             self._charge(job, supply.account.expected[job.weight].seconds)
             self._jobs[job.attempt] = job
             if job.earlier and task.key and task.source == "user":  # Its user may ask for it too.
@@ -276,18 +289,17 @@ class Worker:
         elif isinstance(answer, Go | Busy):
             if job.phase is Phase.CLAIMING:
                 self._take_verdict(job, isinstance(answer, Go), now)
-        elif job.result and job.result.outcome == "scored":
-            job.fail(f"its scores were refused: {answer.problem}")
-            self._tell_partition(job, now)
+        else:
+            self._hand_back(job, "crash", f"had its scores refused: {answer.problem}")
 
     def _take_verdict(self, job: Job, go: bool, now: float) -> None:
         job.granted = go
         if not go:
             self._charge(job, job.cpu_s)  # The other attempt will probably do the work.
-            self._tries.drop(job)
+            self._runs.drop(job)
             job.retry_at = now + _BUSY_AGAIN_S
         elif job.number is not None:
-            self._tries.score(job, job.number)
+            self._runs.score(job, job.number)
         else:
             account = self._demand.supplies[job.campaign].account
             self._charge(job, account.expected[job.weight].seconds)
@@ -295,13 +307,13 @@ class Worker:
 
     def _keyed(self, job: Job, keyed: Keyed, now: float) -> None:
         if job.granted:
-            self._tries.score(job, keyed.task)
+            self._runs.score(job, keyed.task)
             return
         job.key, job.phase = keyed.key, Phase.CLAIMING
-        if job.task.key not in (None, job.key):
-            self._tries.drop(job)
-            job.fail(f"its design was built again with another key, {job.key}")
-        self._tell_partition(job, now)
+        if job.task.key in (None, job.key):
+            self._tell_partition(job, now)
+        else:
+            self._hand_back(job, "crash", f"was built again with another key, {job.key}")
 
     def _subject(self, job: Job) -> Subject:
         supply = self._demand.supplies[job.campaign]
@@ -328,7 +340,7 @@ class Worker:
         ]
 
     def _short_work(self) -> list[Account]:
-        jobs = self._unhindered(self._tries.jobs.values())
+        jobs = self._unhindered(self._runs.jobs.values())
         return [self._demand.supplies[job.campaign].account for job in jobs]
 
     def _start_again(self, job: Job) -> None:
@@ -341,13 +353,22 @@ class Worker:
         if room <= -_URGENT_ROOM * self._pool.processes:
             return None
 
+        within_share: dict[str, bool] = {}
+
+        def is_within_share(account: Account) -> bool:
+            if account.team not in within_share:
+                within_share[account.team] = self._users_are_within_share(account)
+            return within_share[account.team]
+
         def fits(job: Job) -> bool:
             account = self._demand.supplies[job.campaign].account
             return (
                 (room > 0 or self._is_urgent(job))
                 and not self._pool.is_backed_up(account.team)
                 and (
-                    job.lease.startswith(USER_LEASE) or self._may_go_on(account, self._task_s(job))
+                    is_within_share(account)
+                    if job.is_users
+                    else self._may_go_on(account, self._task_s(job))
                 )
             )
 
@@ -356,6 +377,20 @@ class Worker:
                 self._urgent.remove(job)
                 return job
         return self._demand.next_job(fits)
+
+    def _users_are_within_share(self, account: Account) -> bool:
+        """Evaluations go before every search, until their team has its evaluators and its time."""
+        supplies, team, rank = self._demand.supplies, account.team, self._demand.shares.rank
+        wanting = [each.account for each in supplies.values() if each.breeder]
+        wanting += [supplies[job.campaign].account for job in self._urgent]
+        others = {other.team: other for other in wanting if other.team != team}
+        running = sum(
+            job.is_users and supplies[job.campaign].account.team == team
+            for job in self._unhindered(self._runs.jobs.values())
+        )
+        return running < self._pool.processes / (1 + len(others)) or all(
+            rank(account) < rank(other) for other in others.values()
+        )
 
     def _is_urgent(self, job: Job) -> bool:
         """Whether it is a user's, or would wait far longer for the usual task than it takes.
@@ -366,7 +401,7 @@ class Worker:
         is_quick = self._task_s(job) < self._usual_s / (2 if shares.is_owed(account) else 8)
         if is_quick and not self._pieces.cores:
             is_quick = any(shares.rank(account) < shares.rank(other) for other in self._slow)
-        return is_quick or job.lease.startswith(USER_LEASE)
+        return is_quick or job.is_users
 
     def _task_s(self, job: Job) -> float:
         """Its campaign's first may be long."""
@@ -375,7 +410,7 @@ class Worker:
 
     def _steps_s(self) -> list[float]:
         """The likely length of each task, turn and piece in the pool."""
-        jobs = self._unhindered(self._tries.jobs.values())
+        jobs = self._unhindered(self._runs.jobs.values())
         return [*map(self._task_s, jobs), *[PIECE_S] * self._pieces.cores]
 
     def _may_go_on(self, account: Account, task_s: float = PIECE_S) -> bool:
@@ -391,7 +426,7 @@ class Worker:
             for job in self._unhindered(self._jobs.values())
             if job.phase in _WANTING and job.weight == "screen"
         )
-        supplies, jobs = self._demand.supplies, self._unhindered(self._tries.jobs.values())
+        supplies, jobs = self._demand.supplies, self._unhindered(self._runs.jobs.values())
         slow = (job for job in jobs if self._task_s(job) >= self._usual_s)
         self._slow = {supplies[job.campaign].account for job in slow}
         self._reserve.observe({supplies[name].account: n for name, n in wanting.items()}, now)
@@ -415,8 +450,12 @@ class Worker:
         closed = Report(job.campaign, job.lease, limit=CLOSED)
         self._end(job, closed if job.task.source == "user" and not job.task.key else None)
 
+    def _hand_back(self, job: Job, setback: Setback, problem: str) -> None:
+        """The fault may be this machine's, so nothing is saved."""
+        self._end(job, Report(job.campaign, job.lease, problem=problem, setback=setback))
+
     def _end(self, job: Job, report: Report | None) -> None:
-        self._tries.drop(job)
+        self._runs.drop(job)
         self._settle_account(job)
         del self._jobs[job.attempt]
         if job.phase is Phase.WAITING:
@@ -455,7 +494,7 @@ class Worker:
 
     def _is_unwanted(self, job: Job, now: float) -> bool:
         """Whether its search has stopped, or the server at which its user waited has gone."""
-        if job.lease.startswith(USER_LEASE):
+        if job.is_users:
             stopped = now > self._lost_at.get(job.server, now) + TERM_S
         else:
             stopped = job.campaign not in self.routes.campaigns
@@ -464,8 +503,10 @@ class Worker:
     def _renew(self, now: float) -> None:
         leases = defaultdict(list)
         for job in list(self._jobs.values()):
-            if self._is_stranded(job, now) or self._is_unwanted(job, now):
+            if self._is_unwanted(job, now):
                 self._end(job, None)
+            elif self._is_stranded(job, now):
+                self._hand_back(job, "cut off", f"could not reach {self._partition_url(job)}")
             else:
                 leases[job.server, job.campaign].append(job.lease)
                 self._ask_for_texts(job, now)

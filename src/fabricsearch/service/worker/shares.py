@@ -107,6 +107,11 @@ class Shares:
         far_behind_s = team.used_s - self._floor.credit_s / 2
         return all(other.used_s <= far_behind_s for other in self._present if other is not team)
 
+    def enter(self, account: Account) -> None:
+        """Before a charge for work that was not asked for, lest an idle spell pay for it."""
+        team = self._teams[account.team]
+        team.used_s = self._floor.lift(team.used_s)
+
     def charge(self, account: Account, cpu_s: float, is_spare: bool) -> None:
         account.used_s += cpu_s
         if not is_spare:

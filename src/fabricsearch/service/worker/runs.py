@@ -6,15 +6,13 @@ from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pool.job import Pool
 from fabricsearch.service.worker.job import Job, Phase
 
-STRIKES = 3
 
-
-class Tries:
-    """Each try has a number that is never used again, so the pool can tell which were dropped."""
+class Runs:
+    """Each run has a number that is never used again, so the pool can tell which were dropped."""
 
     def __init__(self, pool: Pool, numbers: Iterator[int], pieces: Pieces) -> None:
         self.jobs: dict[int, Job] = {}
-        """By the number of each try."""
+        """By the number of each run."""
         self._pool, self._numbers, self._pieces = pool, numbers, pieces
 
     def begin(self, job: Job, campaign_json: bytes, team: str, urgent: bool) -> None:

@@ -1,0 +1,42 @@
+"""Where to try a task again after an evaluator has failed at it, and when to stop."""
+
+from collections.abc import Iterable
+
+from fabricsearch.service.wire.protocol import Report, Setback
+
+_WEIGHTS: dict[Setback, int] = {"crash": 10, "memory": 10, "interrupted": 1, "cut off": 0}
+_ENOUGH = 30
+"""Three crashes. Evaluators that are killed from outside say much less about the task."""
+_MOST_WORKERS = 32
+
+
+class Tries:
+    """One task's setbacks. None of them is saved, since any may be the machine's own."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self.problem = ""
+        """The last try's."""
+        self._weight = 0
+        self._workers: set[str] = set()
+        self._wants_memory = False
+
+    def add(self, worker: str, report: Report) -> None:
+        assert report.setback
+        self.count += 1
+        self.problem = report.problem
+        self._weight += _WEIGHTS[report.setback]
+        self._workers.add(worker)
+        self._wants_memory = report.setback != "crash"
+
+    def next_workers(self, present: Iterable[str]) -> list[str]:
+        """Those that should try it, and none once it is hopeless.
+
+        A worker has a second try only after all have had one. If memory may be what the task
+        lacks, it goes on to further workers, since the next may be larger.
+        """
+        present = list(present)
+        fresh = [worker for worker in present if worker not in self._workers]
+        if self._weight < _ENOUGH:
+            return fresh or present
+        return fresh if self._wants_memory and len(self._workers) < _MOST_WORKERS else []

@@ -1,0 +1,71 @@
+"""A new quote keeps users' wirings and their names, however many, or says which it leaves out."""
+
+import json
+from unittest.mock import patch
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import Inheritance
+from fabricsearch.service.reuse.backlog import Backlog
+from fabricsearch.service.reuse.own import read_proposals
+from tests.service.core.test_campaigns import api_of, put_away
+from tests.service.core.test_reuse import quote
+from tests.service.core.worlds import simulated
+from tests.service.simulation import users
+from tests.service.simulation.reusing import submit_reusing
+from tests.service.simulation.world import campaign_named
+
+
+async def score_named(world, campaign, count):
+    saved = []
+    for number in range(count):
+        line = await api_of(world).evaluate(None, campaign, CableList(str(number)), "screen")
+        saved.append(json.loads(line))
+        await users.propose(world, campaign, saved[-1], f"vendor {number}")
+    return saved
+
+
+@simulated(screen_s=0.001)
+async def test_what_a_submission_writes_does_not_grow_with_users_wirings_or_names(world):
+    old = await put_away(world, 10)
+    saved = await score_named(world, old, 300)
+    with patch.object(world.store, "apply", wraps=world.store.apply) as apply:
+        new = await quote(world, old)
+        assert len(world.store.entries[layout.named(layout.PROGRESS, new)].value) < 500
+        await world.finished(new)
+    names = layout.proposals(new, "names")
+    assert sum(any(k.startswith(names) for k, _ in c.args[0].puts) for c in apply.mock_calls) == 3
+    store = world.servers["server-0"].store
+    assert await read_proposals(store, new) == await read_proposals(store, old) != []
+    own = {result["key"] for result in world.store.results[new] if result["source"] == "user"}
+    assert own == {result["key"] for result in saved if world.physics.still_fits(result["key"])}
+
+
+@simulated()
+async def test_a_proposal_that_breaks_a_limit_of_the_new_quote_is_named_with_that_limit(world):
+    old = await put_away(world, 10)
+    _, dear = await score_named(world, old, 2)
+    world.physics.still_fits = lambda key: key != dear["key"]
+    status = await world.finished(await quote(world, old))
+    assert f"{dear['key'][:8]} (vendor 1) is left out: it costs too much now." in status.reuse
+
+
+@simulated()
+async def test_a_quote_of_a_quote_leaves_the_textbook_builds_out_if_asked(world):
+    first = await world.submit(campaign_named("first", 60, known=True))
+    await world.finished(first)
+    second = await submit_reusing(world, "team", campaign_named("second", 1, known=True), first)
+    await world.finished(second)
+    third = await quote(world, second)
+    await world.finished(third)
+    textbook = {result["key"] for result in world.store.results[first] if result["known_as"]}
+    assert textbook & {result["key"] for result in world.store.results[second]}
+    assert not textbook & {r["key"] for r in world.store.results[third] if r["source"] == "reused"}
+
+
+@simulated()
+async def test_a_result_that_a_user_saved_first_in_the_new_quote_counts_as_reused(world):
+    result = world.physics.result("ab" * 16, "screen", CableList("mine"), b"")
+    backlog = Backlog(Inheritance(earlier="old", saved=1), {"screen": {result.key}, "fine": ()})
+    backlog.add([result], True)
+    assert backlog.take() is None and backlog.outcome().startswith("All 1 ")

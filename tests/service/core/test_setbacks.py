@@ -1,0 +1,124 @@
+"""What a machine fails at is never saved as a wiring's result, and never holds a campaign up."""
+
+import asyncio
+import json
+from collections import Counter
+
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.service.pool.events import OUT_OF_MEMORY
+from tests.service.core.test_campaigns import api_of
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks, users
+from tests.service.simulation.world import campaign_named
+
+DESIGN = CableList(csv="mine")
+
+
+@pytest.mark.parametrize(
+    ("step", "reason", "faulty"),
+    [("key", "raised EOFError", 2), ("screen", "hung", 2), ("fine", OUT_OF_MEMORY, 7)],
+)
+def test_one_sound_worker_scores_all_that_the_others_fail_at(step, reason, faulty):
+    @simulated(workers=faulty + 1)
+    async def scenario(world):
+        for worker in world.workers[1:]:
+            worker.pool.crashes_in = {step: reason}
+        campaign = await world.submit(campaign_named("mixed", 100))
+        status = await world.finished(campaign)
+        assert (status.failed, status.search.left_out, status.message) == (0, [], None)
+        await checks.check_done(world, campaign, exactly=True)
+        for number in range(8):
+            saved = await api_of(world).evaluate(None, campaign, CableList(str(number)), "fine")
+            assert json.loads(saved)["outcome"] == "scored"
+
+    scenario()
+
+
+@simulated()
+async def test_tasks_leave_a_worker_whose_evaluators_are_always_killed(world):
+    world.workers[1].pool.trouble = 1
+    campaign = await world.submit(campaign_named("crowded", 100))
+    assert (await world.finished(campaign)).search.left_out == []
+    await checks.check_done(world, campaign, exactly=True)
+
+
+@simulated()
+async def test_what_no_worker_can_score_is_named_and_an_extension_tries_it_again(world):
+    for worker in world.workers:
+        worker.pool.crashes_in = {"fine": OUT_OF_MEMORY}
+    campaign = await world.submit(campaign_named("too large", 30))
+    status = await world.finished(campaign)
+    keys = {each.key for each in status.search.left_out}
+    assert keys and status.saved["fine"] == 0 and OUT_OF_MEMORY in status.message
+    assert "may lack them" in status.search.advice()
+    with pytest.raises(Unbuildable, match=f"nothing is saved.*{OUT_OF_MEMORY}"):
+        await api_of(world).evaluate(None, campaign, DESIGN, "fine")
+
+    world.start_worker()
+    await asyncio.sleep(1)
+    await users.extend(world, campaign, 31, cancel_first=False)
+    status = await world.finished(campaign)
+    assert keys <= {r["key"] for r in world.store.results[campaign] if r["stage"] == "fine"}
+    assert (status.search.left_out, status.message) == ([], None)
+    assert b'"outcome":"scored"' in await api_of(world).evaluate(None, campaign, DESIGN, "fine")
+
+
+@simulated()
+async def test_a_campaign_that_no_worker_can_screen_says_so_and_stops_until_it_is_extended(world):
+    for worker in world.workers:
+        worker.pool.crashes_in = {"screen": OUT_OF_MEMORY}
+    campaign = await world.submit(campaign_named("hopeless", 50))
+    await asyncio.sleep(2)
+    status = await world.status(campaign)
+    assert status.state == "running" and OUT_OF_MEMORY in status.message
+    status = await world.finished(campaign, within_s=600)
+    assert (status.state, status.spent) == ("failed", 0) and OUT_OF_MEMORY in status.message
+    for worker in world.workers:
+        worker.pool.crashes_in = {}
+    await users.extend(world, campaign, 50, cancel_first=False)
+    assert (await world.finished(campaign)).spent == 50
+
+
+@simulated()
+async def test_the_status_says_that_a_search_keeps_dying(world):
+    campaign = await world.submit(campaign_named("dying", 10**5))
+    await asyncio.sleep(2)
+    for _ in range(3000):
+        for alive in (alive for server in world.servers.values() for alive in server.breeders):
+            alive.clear()
+        await asyncio.sleep(0.001)
+    assert "died or was stuck" in (await world.status(campaign)).message
+    await asyncio.sleep(5)
+    assert (await world.status(campaign)).message is None
+
+
+@simulated(screen_s=0.01)
+async def test_a_teams_short_evaluations_take_its_share_and_no_more(world):
+    async def sweep(caller):
+        for number in range(10**6):
+            await api_of(world).evaluate(None, swept, CableList(f"{caller} {number}"), "fine")
+
+    swept = await world.submit(campaign_named("swept", 1), "red")
+    await world.finished(swept)
+    await world.submit(campaign_named("other", 10**5), "blue")
+    callers = [asyncio.create_task(sweep(caller)) for caller in range(64)]
+    await asyncio.sleep(10)
+    used = sum((worker.pool.used_s for worker in world.workers), start=Counter())
+    for caller in callers:
+        caller.cancel()
+    share = sum(s for text, s in used.items() if b"swept" in text) / used.total()
+    assert 0.3 < share < 0.6
+
+
+@simulated()
+async def test_a_users_wiring_that_the_search_screened_first_is_rechecked(world):
+    campaign = await world.submit(campaign_named("proposed", 200))
+    saved = world.store.results[campaign]
+    await world.until(lambda: len(saved) > 100)
+    worst = max(saved, key=lambda r: (r["cost"], r["step_time_s"], -r["resilience"]))
+    await users.propose(world, campaign, worst, "vendor")
+    await world.finished(campaign)
+    assert [r["stage"] for r in saved if r["key"] == worst["key"]] == ["screen", "fine"]
