@@ -1,5 +1,7 @@
 """Create a cluster's folders, and keep them in step with its plan."""
 
+import contextlib
+import hashlib
 import secrets
 import shlex
 import shutil
@@ -13,7 +15,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.node.address import Address, etcd_cluster_id, port_count
-from fabricsearch.service.node.bundle import SEED, NodeBundle, Plan, WorkerBundle, founders
+from fabricsearch.service.node.bundle import SEED, NodeBundle, Plan, WorkerBundle, founders, sha256_of
 from fabricsearch.service.system.files import sync, write_private
 from fabricsearch.store.jumps import Jump
 
@@ -63,6 +65,7 @@ def create(
         admin_token=new_secret(),
         worker_token=new_secret(),
         jumps=jumps,
+        seed_sha256=sha256_of(snapshot) if snapshot else hashlib.sha256().hexdigest(),
         **vars(settings),
     )
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -107,6 +110,20 @@ def update(folder: Path, plan: Plan) -> None:
     for name in plan.nodes:
         _write_node(folder, plan, name)
     _publish(folder, plan)
+
+
+def check_authority(folder: Path, plan: Plan) -> None:
+    """Refuse a folder that could not write a node's."""
+    for path in (folder / "ca.pem", folder / "ca.key") if plan.tls else ():
+        if not path.is_file():
+            raise InputError(f"{path} is missing: use the whole folder that `cluster init` wrote")
+
+
+def drop_seeds(folder: Path) -> None:
+    """Once the cluster has formed, no copy of a node's folder may form it again."""
+    for seed in folder.glob(f"n[0-9]*/{SEED}"):
+        with contextlib.suppress(OSError):
+            seed.unlink()
 
 
 def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> None:

@@ -62,10 +62,9 @@ def port_count(servers: int) -> int:
 
 
 class Member(msgspec.Struct, frozen=True):
-    """One life of a node in etcd, from joining to removal. It goes with one data folder.
+    """A node in etcd, from joining to removal.
 
-    A joining etcd finds its own identity by its peer URL, in a list that it gets from any peer.
-    The URL names the life, so that a stale list cannot give an empty disk an old vote.
+    Its peer URL carries its name, and a word that makes each joining of that name a new member.
     """
 
     peer_url: str

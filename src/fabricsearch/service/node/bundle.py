@@ -1,5 +1,6 @@
 """The folders that `cluster init` writes: the operator's, one for each node, and the workers'."""
 
+import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import ClassVar, Literal, Self
@@ -61,6 +62,14 @@ class Plan(_File, frozen=True, kw_only=True):
     worker_token: str
     jumps: tuple[Jump, ...] = ()
     """One for each restore that led to this cluster."""
+    seed_sha256: str = ""
+    """Of what the first nodes start from. A plan of 0.4.0 has none."""
+
+    def check_seed(self, seed: Path) -> None:
+        """Refuse one that would give its node another store than the others'."""
+        is_right = not self.seed_sha256 or self.seed_sha256 == sha256_of(seed)
+        if not is_right or (self.jumps and not seed.stat().st_size):
+            raise InputError(f"{seed} is not whole: copy it from the operator's folder again")
 
     @property
     def quota_bytes(self) -> int:
@@ -107,6 +116,11 @@ class WorkerBundle(_File, frozen=True, kw_only=True):
     def config(self, folder: Path, evaluators: int) -> WorkerConfig:
         ca = str(folder.resolve() / "ca.pem") if self.tls else None
         return WorkerConfig(servers=self.servers, token=self.token, ca=ca, evaluators=evaluators)
+
+
+def sha256_of(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def founders(cluster: str, nodes: dict[str, Address], tls: bool) -> tuple[Member, ...]:

@@ -1,84 +1,38 @@
-"""When a node's etcd member may vote. No I/O: a view goes in, and the next step comes out.
+"""When a node's etcd member may run. No I/O: a view goes in, and the next step comes out.
 
 Raft assumes that a disk keeps what it confirmed. A member that has forgotten a write can elect a
-leader that never had it. So a disk that is not proven current is *held*, and has two ways back:
+leader that never had it. So a disk that is not proven current is *held*. Its member keeps its
+identity and its place among the voters, and starts only on a log that reaches a *floor*, which
+covers every commit that it can have had a part in:
 
-- If the others have a majority, its member is removed and the node joins as a new one. That begins
-  on a peer's log, and on a file that was made equal to the peer's.
-- If not, it starts only while enough held members with lesser logs stay out. Whatever write it has
-  forgotten, they lack too. So every majority without them includes a member that has the write.
+- If the others have a majority, that is an entry which they committed after it stopped.
+- If not, it is the newest log of enough stopped nodes, which `outage.py` finds.
+
+Recovery never changes who votes. Only a node that the operator has added joins, as a learner.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-import msgspec
-
-from fabricsearch.service.node.address import Member
+from fabricsearch.service.node.address import Address, Member
+from fabricsearch.service.node.eras import has_forked, next_era_term
 from fabricsearch.service.node.etcd_log import LogEnd
+from fabricsearch.service.node.outage import Sight
+from fabricsearch.service.node.report import Report, Roster
 
-PATIENCE_S = 4.0
+PATIENCE_S = 10.0
 """How long to wait for a node that is not strictly needed."""
-SLOW_SYNC_S = 0.05
-BEHIND_S = 10.0
-"""At full speed the leader's log reaches about this far back. Beyond it, a copy is due anyway."""
 COPY_S = 2.0
 """A copy from the leader that is not done by then is slower than fetching what changed."""
 LONGEST_COPY_S = 30.0
 """The leader's file grows for as long as it sends one, and the backlog may outrun the member."""
-UNCHECKED_S = 60.0
+CATCHING_UP_S = 60.0
 """Damaged data may never catch up, so after this long it is given up."""
+LEARNER_ABSENT_S = 4.0
+LEARNER_TURN_S = 120.0
+"""etcd has one learner at a time, so no added node may keep the next waiting for longer."""
 _VOTERS_TO_SPARE_ONE = 5
-
-
-class Roster(msgspec.Struct, frozen=True):
-    """The members as of a position in Raft's log. Position 0 is a cluster that has never run."""
-
-    position: int
-    members: tuple[Member, ...]
-
-    def find(self, peer_url: str | None) -> Member | None:
-        return next((each for each in self.members if each.peer_url == peer_url), None)
-
-    def supersedes(self, other: "Roster") -> bool:
-        differs = self.members != other.members or not other.position
-        return differs and self.position >= other.position
-
-    @property
-    def voters(self) -> list[Member]:
-        return [each for each in self.members if not each.learner]
-
-    @property
-    def majority(self) -> int:
-        return len(self.voters) // 2 + 1
-
-
-class Report(msgspec.Struct, frozen=True, kw_only=True):
-    """What a node says of itself."""
-
-    cluster: str
-    name: str
-    roster: Roster
-    """The latest that this node has seen."""
-    peer_url: str | None = None
-    """The member whose data it has."""
-    held: bool = True
-    """Its member is stopped, and its disk is not proven current."""
-    log: LogEnd | None = None
-    """Where a held log ends."""
-    serving: bool = False
-    led: bool = False
-    """Its member votes and has a leader. So a majority is at work, however slowly it answers."""
-    joining: bool = False
-    """It has begun a new life, whose member it is about to start."""
-    sync_s: float = 0.0
-    awaiting: str = ""
-    short_of_disk: bool = False
-    wants_defragmenting: bool = False
-    defragmenting: bool = False
-
-    def is_much_slower_than(self, other: "Report") -> bool:
-        return self.sync_s > max(SLOW_SYNC_S, 4 * other.sync_s)
+_FOUNDING_TERM = 1
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,30 +43,28 @@ class View:
     peers: Sequence[Report] = ()
     """From those that answered."""
     agreed: Roster | None = None
-    """The members, if a majority has just confirmed them."""
-    running: bool = False
+    """The cluster, if a majority has just confirmed it by committing a new entry."""
+    agreed_term: int = 0
+    """That entry's."""
+    planned: Sequence[str] = ()
+    """The nodes in this node's own folder."""
+    at_home: bool = True
+    """This very process answers at the node's address."""
     caught_up: bool = False
     """Its member has applied all that was committed before it started."""
     seeded: bool = False
     """It is one of a new cluster's first nodes, and has never started."""
-    adding: bool = False
-    """This run of the node has begun a new life, whose member has never started."""
-    may_fetch: bool = True
-    """Fetching has not failed for good. If it has, only the leader's copy is left."""
     fetched: bool = False
-    """The new life's file has just been made equal to a peer's."""
+    """The draft of its store has just been made equal to a peer's."""
     copying_s: float = 0.0
     """For how long the leader has been sending its member a copy of the store."""
-    unchecked: bool = False
-    """Its member began on inherited data, which has not been found equal to a voter's."""
-    failing: bool = False
-    """Its member keeps ending before it can serve."""
-    retired: bool = False
-    """The operator has removed this node."""
+    may_refuse_copy: bool = True
     waited_s: float = 0.0
-    """Since it last served, or took a step other than a wait or a comparison."""
+    """Since it last served, took a step other than a wait, or heard from other nodes than now."""
+    learner_s: float = 0.0
+    """For how long the learner among the agreed members has been there."""
     learner_absent_s: float = 0.0
-    """For how long the learner among the agreed members has not been seen running."""
+    """For how long that learner has not been seen at work."""
 
 
 @dataclass(frozen=True)
@@ -126,6 +78,11 @@ class Found:
 
 
 @dataclass(frozen=True)
+class Pause:
+    """Stop the member, and keep the proof of its disk."""
+
+
+@dataclass(frozen=True)
 class Hold:
     """Stop the member, and forget the proof of its disk."""
 
@@ -133,39 +90,41 @@ class Hold:
 
 
 @dataclass(frozen=True)
-class Remove:
-    """Have the majority remove a member."""
+class Fence:
+    """Raise the stopped member's term, so that it follows no leader of an earlier era."""
+
+    term: int
+
+
+@dataclass(frozen=True)
+class Vouch:
+    """Take the disk as current, since its log reaches the floor."""
 
     member: Member
 
 
 @dataclass(frozen=True)
 class Fetch:
-    """Set the data aside for a new life, unless that is done, and bring it up to date."""
+    """Bring a draft of the store up to date.
 
+    From a majority it is made of the node's own file, since they hold all that this does. From one
+    `donor` it is made of a copy.
+    """
 
-@dataclass(frozen=True)
-class Join:
-    """Begin a new life likewise, and have it added as a learner."""
-
-
-@dataclass(frozen=True)
-class Copy:
-    """Start this node's learner on an empty log, for the leader to fill."""
-
-    member: Member
+    donor: Address | None = None
 
 
 @dataclass(frozen=True)
 class Inherit:
-    """Start this node's learner on the fetched file and a peer's log, for the leader to add to."""
+    """Add a peer's log to the draft. If that reaches the floor, they become the node's data."""
 
     member: Member
+    floor: LogEnd
 
 
 @dataclass(frozen=True)
-class Compare:
-    """Check inherited data against a voter's, and give it up if it differs."""
+class Join:
+    """Have the majority add this node, which the operator has added, as a learner."""
 
 
 @dataclass(frozen=True)
@@ -176,8 +135,17 @@ class Promote:
 
 
 @dataclass(frozen=True)
+class Dismiss:
+    """Have the majority remove a learner."""
+
+    member: Member
+
+
+@dataclass(frozen=True)
 class Leave:
     """Stop the node for good."""
+
+    reason: str
 
 
 @dataclass(frozen=True)
@@ -188,144 +156,203 @@ class Wait:
 
 
 Step = (
-    Start | Found | Hold | Remove | Fetch | Join | Copy | Inherit | Compare | Promote | Leave | Wait
-)
+    Start | Found | Pause | Hold | Fence | Vouch | Fetch | Inherit
+    | Join | Promote | Dismiss | Leave | Wait
+)  # fmt: skip
 
-_SLOW = "the other nodes have a majority, but are slow to answer"
+_FULL = Wait("this node's disk is full: free some space, and it will rejoin")
+_FORKED = Wait(
+    "this node holds saved data that the working nodes lack, so it keeps that and stays out. If "
+    "they started on old or empty disks, stop them and empty their data folders. To go on with "
+    "their history instead, save this one with `fabricsearch cluster backup --from-disk`, and "
+    "then empty this node's data folder"
+)
+_RESTORE = "If a majority has lost its data, use `fabricsearch cluster restore`"
 
 
 def decide(view: View) -> Step:
     """The next step toward being a working member."""
-    if view.running:
-        return _while_running(view)
-    if not view.me.held:
-        return Hold(damaged=True) if view.failing and view.agreed else Start()
-    if view.agreed:
-        return _rejoin(view, view.agreed)
-    if _has_majority(view):
-        return Wait(_SLOW)
-    roster = max((each.roster for each in (view.me, *view.peers)), key=lambda each: each.position)
-    if view.seeded and roster.position == 0:
-        missing = _silent(view, roster)
-        return (
-            Wait(f"a new cluster needs all of its nodes: start {missing}") if missing else Found()
-        )
-    return _without_majority(view, roster)
-
-
-def _has_majority(view: View) -> bool:
-    return any(each.serving or each.led for each in (view.me, *view.peers))
-
-
-def _while_running(view: View) -> Step:
-    if view.agreed is None:
-        if _has_majority(view):
-            return Wait(_SLOW)
-        lost = [each.name for each in view.peers if each.held and each.log is None]
-        silent = _silent(view, view.me.roster)
+    me = view.me
+    if me.held and not view.at_home:
         return Wait(
-            "no majority of the nodes is working"
-            + (f"; no answer from {silent}" if silent else "")
-            + (f"; no data on {', '.join(lost)}" if lost else "")
+            f"this process does not answer at {me.address}, so another may be {me.name}: check "
+            "that this is the right folder for this machine"
         )
-    member = view.agreed.find(view.me.peer_url)
-    if member is None:
-        return Hold()
-    if member.learner and view.copying_s and view.may_fetch:
-        return Hold()
-    if member.learner and view.unchecked and view.waited_s >= UNCHECKED_S:
-        return Hold(damaged=not any(map(view.me.is_much_slower_than, view.peers)))
+    if view.agreed:
+        return _with_majority(view, view.agreed)
+    if any(each.serving or each.led for each in (me, *view.peers)):
+        slow = Wait("the other nodes have a majority, but are slow to answer")
+        return Start() if me.paused else slow
+    return _without_majority(view, Sight([*view.peers, me]))
+
+
+def refusal_of_trust(view: View) -> str | None:
+    """Why going on without the nodes out of sight would certainly lose data, or cannot work."""
+    me, sight = view.me, Sight([*view.peers, view.me])
+    if not me.stopped or view.agreed:
+        return _FORKED.reason if me.stopped and decide(view) == _FORKED else None
+    if me.log is None or not me.whole:
+        return f"{me.name} has no data to trust"
+    if sight.has_forked(me):
+        return _FORKED.reason
+    if me.is_old or (sight.ahead and not sight.running):
+        return _lacking(sight, [me.name] if me.is_old else sight.ahead)
+    if not sight.has_majority:
+        return f"fewer than a majority of the nodes answer: start {', '.join(sight.unseen)} first"
+    return None
+
+
+def _with_majority(view: View, agreed: Roster) -> Step:
+    me, member = view.me, agreed.find(view.me.name)
+    if me.name in agreed.retired and (member is None or member.learner):
+        return Dismiss(member) if member else Leave(f"node {me.name} was removed from the cluster")
+    if member and member.address != me.address:
+        return Leave(f"the cluster's node {me.name} is at {member.address}, not at {me.address}")
+    if not me.stopped:
+        return _while_running(view, agreed, member)
+    if _is_ahead_of(me, agreed):
+        return _FORKED
+    if me.paused:
+        is_member = member is not None and member.peer_url == me.peer_url
+        return Start() if is_member and not me.failing else Hold(damaged=is_member)
+    if me.short_of_disk:
+        return _FULL
+    if not view.fetched:
+        return Fetch()
+    if member:
+        return Inherit(member, LogEnd(view.agreed_term, agreed.position))
+    return _join(view, agreed)
+
+
+def _is_ahead_of(me: Report, agreed: Roster) -> bool:
+    """Whether this log has commits that the working nodes lack. One is a vote that they deny."""
+    if me.log is None:
+        return False
+    had_vote = any(voter.name == me.name for each in me.rosters[:1] for voter in each.voters)
+    return (
+        me.committed > agreed.position
+        or has_forked(me.log.term, me.committed, agreed.eras)
+        or (had_vote and agreed.find(me.name) is None)
+    )
+
+
+def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
+    me = view.me
+    if member is None or member.peer_url != me.peer_url:
+        return Pause()
     if member.learner and view.caught_up:
-        return Compare() if view.unchecked else Promote(member)
-    if not member.learner and _had_better_fetch(view, view.agreed):
-        return Remove(member)
-    if not member.learner and _cannot_keep_up(view, view.agreed):
-        return Hold()
+        return Promote(member)
+    voters = {each.name for each in agreed.voters}
+    others = [peer for peer in view.peers if peer.name in voters and not peer.stopped]
+    if member.learner or sum(peer.serving for peer in others) >= agreed.majority:
+        # A voter that is sent a copy commits nothing meanwhile, but could if another were lost.
+        is_spare = member.learner or len(others) + 1 >= _VOTERS_TO_SPARE_ONE
+        if view.may_refuse_copy and view.copying_s >= (COPY_S if is_spare else LONGEST_COPY_S):
+            return Hold()
+        if view.waited_s >= CATCHING_UP_S and not view.copying_s:
+            return Hold(damaged=not any(map(me.is_much_slower_than, view.peers)))
     return Wait("catching up with the other nodes")
 
 
-def _had_better_fetch(view: View, agreed: Roster) -> bool:
-    """A voter that is sent a copy commits nothing meanwhile, but could if another were lost.
-
-    So it leaves early only if four others run. It keeps its proof until it has been removed.
-    """
-    voters = {each.peer_url for each in agreed.voters}
-    others = [peer for peer in view.peers if peer.peer_url in voters and not peer.held]
-    patience_s = COPY_S if len(others) + 1 >= _VOTERS_TO_SPARE_ONE else LONGEST_COPY_S
-    return view.copying_s >= patience_s and sum(peer.serving for peer in others) >= agreed.majority
-
-
-def _cannot_keep_up(view: View, agreed: Roster) -> bool:
-    """Such a voter commits nothing, but would count in a bare majority and keep a good disk out.
-
-    It leaves only while every other voter serves, or it could take the majority with it.
-    """
-    quicker = {p.peer_url for p in view.peers if p.serving and view.me.is_much_slower_than(p)}
-    is_spare = all(each.peer_url in {*quicker, view.me.peer_url} for each in agreed.voters)
-    return is_spare and view.waited_s >= BEHIND_S and len(agreed.voters) >= _VOTERS_TO_SPARE_ONE
-
-
-def _rejoin(view: View, agreed: Roster) -> Step:
-    if view.me.short_of_disk:
-        return Wait("this node's disk is full: free some space, and it will rejoin")
-    for member in agreed.members:
-        if member.name == view.me.name:
-            is_new = view.adding and member.learner and member.peer_url == view.me.peer_url
-            if not is_new:
-                return Remove(member)
-            if not view.may_fetch:
-                return Copy(member)
-            return Inherit(member) if view.fetched else Fetch()
-    if view.retired:
-        return Leave()
-    if view.may_fetch and not view.fetched:
-        return Fetch()
+def _join(view: View, agreed: Roster) -> Step:
     for member in agreed.members:
         if member.learner:
-            joiners = [each for each in view.peers if each.peer_url == member.peer_url]
+            joiners = [each for each in view.peers if each.name == member.name]
             is_slow = any(each.is_much_slower_than(view.me) for each in joiners)
-            is_stuck = any(each.held and each.short_of_disk for each in joiners)
-            if is_slow or is_stuck or view.learner_absent_s >= PATIENCE_S:
-                return Remove(member)
+            is_over = view.learner_absent_s >= LEARNER_ABSENT_S or view.learner_s >= LEARNER_TURN_S
+            if is_slow or is_over:
+                return Dismiss(member)
             return Wait(f"nodes join one at a time, and {member.name} is first")
     return Join()
 
 
-def _without_majority(view: View, roster: Roster) -> Step:
-    me, voters = view.me, roster.voters
-    if _rank(me, voters) is None:
-        return Wait(
-            "this node has no data that it may vote with, and will fetch it from a majority of the "
-            "others. If a majority has lost its data, use `fabricsearch cluster restore`"
+def _without_majority(view: View, sight: Sight) -> Step:
+    me = view.me
+    if view.seeded and all(map(_is_new, sight.nodes.values())):
+        missing = ", ".join(name for name in view.planned if name not in sight.nodes)
+        return (
+            Wait(f"a new cluster needs all of its nodes: start {missing}") if missing else Found()
         )
-    names = {voter.name for voter in voters}
-    shown = [each for each in view.peers if each.name in names]
-    unseen = len(voters) - 1 - len(shown)
-    spare = len(voters) - roster.majority
-    if unseen > max(0, roster.majority - 2) or (unseen and view.waited_s < PATIENCE_S):
-        return Wait(
-            f"this node cannot prove that its disk is current, and waits to compare logs with "
-            f"{_silent(view, roster)}. If that cannot be, and this disk was never replaced or "
-            f"rolled back, run `fabricsearch cluster trust {me.name}`"
-        )
-    if sum(_stays_out_below(each, me, voters) for each in shown) + unseen >= spare:
+    if me.stopped and sight.has_forked(me):
+        return _FORKED
+    if sight.needs_gathering:
+        return _gather(view, sight) if me.stopped else Pause()
+    if me.paused:
         return Start()
-    return Wait("nodes with newer logs start first, and this one will then catch up from them")
+    return Wait(_why_held(me, sight) if me.held else _why_leaderless(sight))
 
 
-def _rank(node: Report, voters: Sequence[Member]) -> tuple[LogEnd, str] | None:
-    """A held node's place among the others. None if it has no voter's log, and so cannot start."""
-    is_voter = any(voter.peer_url == node.peer_url for voter in voters)
-    return (node.log, node.name) if is_voter and node.log else None
+def _is_new(node: Report) -> bool:
+    return not node.roster.position and (node.log is None or node.log.term <= _FOUNDING_TERM)
 
 
-def _stays_out_below(peer: Report, me: Report, voters: Sequence[Member]) -> bool:
-    theirs, mine = _rank(peer, voters), _rank(me, voters)
-    if not peer.held:
-        return all(voter.peer_url != peer.peer_url for voter in voters)
-    return theirs is None or (mine is not None and theirs < mine)
+def _gather(view: View, sight: Sight) -> Step:
+    """Members stay stopped until a majority may start, so no log changes while it is taken."""
+    me, newest = view.me, sight.newest
+    if sight.running:
+        return Wait(f"the logs are compared once {', '.join(sight.running)} has stopped")
+    if newest is None or sight.ahead:
+        return Wait(_lacking(sight, sight.ahead))
+    if strangers := _strangers(view, sight):
+        return Wait(_why_unproven(me, strangers))
+    if sight.needs_era:
+        term = next_era_term(sight.floor.term)
+        logs = [each for each in sight.nodes.values() if each.log and each.whole]
+        unfenced = [each for each in logs if each.term < term and not sight.has_forked(each)]
+        is_early = sight.unseen and not sight.is_trusted and view.waited_s < PATIENCE_S
+        if is_early and len(unfenced) == len(logs):
+            return Wait(f"waiting a little for {', '.join(sight.unseen)}, to compare all logs")
+        if unfenced:
+            names = ", ".join(each.name for each in unfenced)
+            return Fence(term) if me in unfenced else Wait(f"{names} has yet to raise its term")
+    member = sight.member(me.name)
+    if me.paused or member is None or newest.address is None:
+        return Wait(f"the other nodes are fetching the newest log, from {newest.name}")
+    if me.whole and me.log == sight.floor and me.peer_url == member.peer_url:
+        return Vouch(member)
+    if me.short_of_disk:
+        return _FULL
+    return Inherit(member, sight.floor) if view.fetched else Fetch(newest.address)
 
 
-def _silent(view: View, roster: Roster) -> str:
-    heard = {each.name for each in (view.me, *view.peers)}
-    return ", ".join(sorted(voter.name for voter in roster.voters if voter.name not in heard))
+def _strangers(view: View, sight: Sight) -> list[str]:
+    """A lone node's disk may be from before it grew. Then only its folder names the others."""
+    if len(sight.voters) > 1 or sight.is_trusted:
+        return []
+    known = {*sight.nodes, *view.me.roster.retired}
+    return [name for name in view.planned if name not in known]
+
+
+def _why_held(me: Report, sight: Sight) -> str:
+    if me.is_old and len(sight.voters) == 1:
+        return _lacking(sight, [me.name])
+    if me.log is None or not me.whole or not sight.unseen:
+        return (
+            "this node has no data that it may vote with, and will fetch it from the others "
+            f"({_why_leaderless(sight)}). {_RESTORE}"
+        )
+    return _why_unproven(me, sight.unseen)
+
+
+def _why_unproven(me: Report, silent: Sequence[str]) -> str:
+    return (
+        f"this node cannot prove that its disk is current, and waits to compare logs with "
+        f"{', '.join(silent)}. If that cannot be, and this disk was never replaced or "
+        f"rolled back, run `fabricsearch cluster trust {me.name}`"
+    )
+
+
+def _why_leaderless(sight: Sight) -> str:
+    return (
+        "no majority of the nodes is working"
+        + (f"; no answer from {', '.join(sight.unseen)}" if sight.unseen else "")
+        + (f"; no current data on {', '.join(sight.lost)}" if sight.lost else "")
+    )
+
+
+def _lacking(sight: Sight, names: Sequence[str]) -> str:
+    return (
+        f"the disk of {', '.join(names or sight.lost)} is old or damaged: it lacks data that it "
+        "had saved. Put the current disk back, or start the other nodes. If that cannot be, use "
+        "`fabricsearch cluster restore`, on a backup or on `cluster backup --from-disk`"
+    )

@@ -1,33 +1,36 @@
-"""A node's data folder, and the proof that it is the one that its member last wrote to."""
+"""A node's data folder: its member's log and store, and the draft that may take their place."""
 
 import contextlib
+import logging
 import os
 import shutil
+import struct
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.decide import Roster
-from fabricsearch.service.node.etcd_log import (
-    LogEnd,
-    read_log_end,
-    segments,
-    store_file,
-    write_empty_log,
-)
-from fabricsearch.service.system.files import pretty_json, sync, write_private
+from fabricsearch.service.node import bolt
+from fabricsearch.service.node.address import Member
+from fabricsearch.service.node.etcd_log import segments, store_file
+from fabricsearch.service.node.proof import MARKS_VARIABLE as MARKS_VARIABLE  # noqa: PLC0414
+from fabricsearch.service.node.proof import Proof, identity
+from fabricsearch.service.node.raft_log import RaftLog, raise_term, read_log
+from fabricsearch.service.node.report import Roster
+from fabricsearch.service.node.site import Site
+from fabricsearch.service.system.files import atomic_path, pretty_json, sync, write_private
 
-MARKS_VARIABLE = "FABRICSEARCH_MARKS"
-"""Names another memory-backed folder for marks. Emptying it has the effect of a reboot."""
 SHORT_BYTES = 256 * 2**20
 """With less free space than this, a disk counts as full. etcd ends if a write fails."""
 BALLAST_BYTES = 128 * 2**20
 _ARRIVING = "member/snap/tmp*"
 _READ_BYTES, _READERS = 8 * 2**20, 4
+log = logging.getLogger(__name__)
 
 
 class _Record(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,34 +41,24 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     roster: Roster
 
 
-class _Mark(msgspec.Struct, frozen=True):
-    """Kept in memory, so that it outlives a process but not a boot, and no disk rolls it back."""
-
-    boot: str
-    stamp: tuple[int, int]
-    """Inode and change time of a file that is made at each start. No copy has the same."""
-    segment: tuple[str, int] | None
-    """Name and inode of the log's newest file."""
-    position: int
-
-
 class Disk:
     """The folder that holds all that a node stores."""
 
-    def __init__(self, folder: Path, cluster: str, name: str, roster: Roster) -> None:
-        self.folder = folder
-        self.etcd = folder / "etcd"
-        self._aside = folder / "etcd.old"
-        self._unchecked = self.etcd / "unchecked"
+    def __init__(self, site: Site, roster: Roster) -> None:
+        """Raises InputError if the folder holds what is not this node's."""
+        self.folder = folder = site.data
+        self.etcd, self._draft, self._aside = (folder / f"etcd{x}" for x in ("", ".next", ".old"))
+        self._damaged = self.etcd / "damaged"
         self._ballast = folder / "ballast"
-        self._stamp = folder / "stamp"
-        self._record_path = folder / "member.json"
-        self._mark_path = _marks_folder() / f"{cluster}-{name}"
-        self._mark: _Mark | None = None
-        self._record = _Record(cluster=cluster, name=name, roster=roster)
-        self.log: LogEnd | None = None
-        self.proven = False
+        self._record_path, self._spare_path = folder / "member.json", site.folder / "members.json"
+        self._record = _Record(cluster=site.plan.cluster, name=site.name, roster=roster)
+        self._cluster_id = site.plan.etcd_cluster_id
+        self.proof = Proof(folder, self.etcd, f"{site.plan.cluster}-{site.name}")
+        self.log: RaftLog | None = None
+        """As last examined. It stays while the store is taken for a draft."""
+        self.whole = self.proven = False
         self._examined: list[tuple[int, int]] = []
+        self._take_over()
 
     @property
     def peer_url(self) -> str | None:
@@ -75,116 +68,101 @@ class Disk:
     def roster(self) -> Roster:
         return self._record.roster
 
-    def examine(self) -> None:
-        """Find where the log ends and whether it is proven current. The member must be stopped."""
+    def examine(self, *, seal: bool = False, thoroughly: bool = False) -> None:
+        """Read the log, and see whether it is proven current. The member must be stopped."""
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._record = self._read_record()
-        self.log = read_log_end(self.etcd) if self.peer_url else None
-        self._examined = self._log_files()
-        self._mark = None
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            self._mark = msgspec.json.decode(self._mark_path.read_bytes(), type=_Mark)
-        self.proven = bool(
-            self._mark and self.log and self.log.position >= self._mark.position and self.intact()
-        )
+        if self._aside.exists() and segments(self._draft) and not self.etcd.exists():
+            self._draft.rename(self.etcd)
+        self._note(read_log(self.etcd))
+        self.whole = self._is_whole(thoroughly)
+        self.proven = bool(self.log and self.whole and self.proof.holds_for(self.log.end))
+        if self.proven and self.log and seal:
+            self.proof.seal(self.log.end)
 
     def changed(self) -> bool:
         """Whether a stopped member's log was touched since it was examined."""
         return self._log_files() != self._examined
 
-    def intact(self) -> bool:
-        """Whether the boot and the files are the very ones that the mark names."""
-        mark = self._mark
-        try:
-            if mark is None or (mark.boot, mark.stamp) != (_boot(), _identity(self._stamp)):
-                return False
-            return not mark.segment or Path(mark.segment[0]).stat().st_ino == mark.segment[1]
-        except FileNotFoundError:
-            return False
-
     def vouch(self) -> None:
-        """Take the disk as current from now on. Copies made before this can never pass for it."""
-        with contextlib.suppress(OSError):  # A full disk keeps the old stamp, which stays true.
-            write_private(self._stamp, b"")
-        self._mark = _Mark(_boot(), _identity(self._stamp), None, 0)
-        self.advance(self.log.position if self.log else 0)
+        """Take the disk as current from now on."""
+        self.proof.renew(self.log.end.position if self.log else 0)
         self.proven = True
 
-    def advance(self, position: int) -> None:
-        """Note that the log has reached `position`."""
-        assert self._mark
-        newest = [(str(path), path.stat().st_ino) for path in segments(self.etcd)[-1:]]
-        self._mark = msgspec.structs.replace(
-            self._mark,
-            segment=newest[0] if newest else self._mark.segment,
-            position=max(position, self._mark.position),
-        )
-        write_private(self._mark_path, msgspec.json.encode(self._mark))
+    def doubt(self, *, damaged: bool = False) -> None:
+        """Forget the proof. A damaged store is never again started, given out or built on."""
+        self.proof.void()
+        self.proven = False
+        if damaged and self.etcd.exists():
+            self.whole = False
+            write_private(self._damaged, b"")
 
-    def doubt(self) -> None:
-        """Forget the proof."""
-        self._mark_path.unlink(missing_ok=True)
-        self._mark, self.proven = None, False
+    def fence(self, term: int) -> None:
+        assert self.log
+        raise_term(self.log, term)
+        self.examine()
 
-    def begin_life(self, peer_url: str) -> None:
-        """Set the old member's data aside, to make room for a new member's."""
-        self.doubt()
-        self.log = None
-        if self.etcd.exists():
-            self.drop_old_data()
-            self.etcd.rename(self._aside)
-            sync(self.folder)
-        self._save(msgspec.structs.replace(self._record, peer_url=peer_url))
+    def become(self, member: Member) -> None:
+        self._save(replace(self._record, peer_url=member.peer_url))
 
-    def begin_log(self, member_id: int, cluster_id: int) -> None:
-        """Give the new life the identity under which it was added."""
-        shutil.rmtree(self.etcd, ignore_errors=True)
-        write_empty_log(self.etcd, member_id, cluster_id)
-
-    def draft(self) -> Path:
-        """The folder that the new life is to begin on. It is the last life's, if that is left."""
-        for folder in reversed(store_file(self._aside).parents[:3]):
+    def draft(self, *, in_place: bool) -> Path:
+        """The folder to fetch into. It goes on from an earlier draft, or from the node's store."""
+        ours, new = store_file(self.etcd), store_file(self._draft)
+        for folder in reversed(new.parents[:3]):
             folder.mkdir(mode=0o700, exist_ok=True)
-        return self._aside
+        if self.whole and not new.exists():
+            if in_place:
+                self.whole = False
+                sync(ours.rename(new).parent)
+                sync(ours.parent)
+            else:
+                with atomic_path(new, private=True) as copy:
+                    shutil.copyfile(ours, copy)
+        return self._draft
 
-    def inherit(self) -> None:
-        """Begin on the draft."""
+    def read_draft(self) -> RaftLog | None:
+        return read_log(self._draft)
+
+    def inherit(self, member: Member, fetched: RaftLog) -> None:
+        """Put the draft in the place of the data, which is kept until the node serves."""
+        self.doubt()
+        self.become(member)
+        self.drop_old_data()
+        self.etcd.mkdir(mode=0o700, exist_ok=True)
+        self.etcd.rename(self._aside)
+        sync(self._draft.rename(self.etcd).parent)
+        assert fetched.tail
+        path, offset, running = fetched.tail
+        moved = self.etcd / path.relative_to(self._draft)
+        self._note(fetched._replace(tail=(moved, offset, running)))
+        self.whole = True
+        self.vouch()
+
+    def clear(self) -> None:
+        """Make room for a founder's first data."""
         shutil.rmtree(self.etcd, ignore_errors=True)
-        write_private(self._aside / self._unchecked.name, b"")
-        sync(self._aside.rename(self.etcd).parent)
-
-    def is_unchecked(self) -> bool:
-        """Whether the data was inherited, and has not been found equal to a voter's."""
-        return self._unchecked.exists()
-
-    def pass_check(self) -> None:
-        self._unchecked.unlink(missing_ok=True)
-
-    def has_snapshot(self) -> bool:
-        """etcd gives a copy its final name only after it has synced the snapshot to its log."""
-        folder = self.etcd / "member" / "snap"
-        return any(folder.glob("*.snap")) and not any(folder.glob("*.snap.db"))
 
     def is_receiving(self) -> bool:
         """Whether the leader's copy of the store is on its way in. etcd deletes a broken one."""
         return any(self.etcd.glob(_ARRIVING))
 
-    def drop_partial_copies(self) -> None:
-        """Those that a killed etcd has left."""
+    def drop_leftovers(self) -> None:
+        """The draft, and the partial copies that a killed etcd has left."""
+        self.drop_draft()
         for path in self.etcd.glob(_ARRIVING):
             path.unlink()
 
-    def drop_store(self) -> None:
-        """Make sure that no later life builds on this one's file."""
-        store_file(self.etcd).unlink(missing_ok=True)
+    def drop_draft(self) -> None:
+        shutil.rmtree(self._draft, ignore_errors=True)
 
     def drop_old_data(self) -> None:
         """Delete what was set aside."""
         shutil.rmtree(self._aside, ignore_errors=True)
 
     def remember(self, roster: Roster) -> None:
-        """Keep the latest members, to know whom to wait for after a restart."""
-        self._save(msgspec.structs.replace(self._record, roster=roster))
+        """Keep the latest members. The node's own folder has them too, should its data be lost."""
+        self._save(replace(self._record, roster=roster))
+        with contextlib.suppress(OSError):
+            write_private(self._spare_path, pretty_json(self._record))
 
     def is_short(self) -> bool:
         """Whether the disk is nearly full, not counting what the ballast gave back."""
@@ -202,24 +180,84 @@ class Disk:
             with self._ballast.open("wb") as file:
                 os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)
 
+    def _take_over(self) -> None:
+        found, spare = map(_read_record, (self._record_path, self._spare_path))
+        whose = self._record.cluster, self._record.name
+        if found and (found.cluster, found.name) != whose:
+            raise InputError(
+                f"{self.folder} holds the data of node {found.name} of cluster {found.cluster}, "
+                f"not of {self._record.name} of {self._record.cluster}: move it away"
+            )
+        if not self._record_path.exists():
+            for folder in (self.etcd, self._draft, self._aside, self.etcd.with_suffix(".new")):
+                self._check_is_ours(folder)
+        self._record = found or self._record
+        if spare and (spare.cluster, spare.name) == whose and spare.roster.supersedes(self.roster):
+            self._record = replace(self._record, roster=spare.roster)
+        if not found:
+            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._save(self._record)
+        self.examine()
+
+    def _check_is_ours(self, folder: Path) -> None:
+        is_empty = not folder.exists() or (folder.is_dir() and not any(folder.iterdir()))
+        if not is_empty and not ((held := read_log(folder)) and self._is_ours(held)):
+            raise InputError(f"{folder} is not this node's: move it away, or name another --data")
+
+    def _is_ours(self, held: RaftLog) -> bool:
+        return held.cluster_id == self._cluster_id
+
+    def _note(self, held: RaftLog | None) -> None:
+        if held and not self._is_ours(held):
+            raise InputError(f"{self.etcd} holds the data of another cluster: move it away")
+        self.log, self._examined = held, self._log_files()
+        members = [each for roster in held.rosters for each in roster.members] if held else []
+        for member in members:
+            if held and member.id == held.member_id:
+                self._record = replace(self._record, peer_url=member.peer_url)
+
+    def _is_whole(self, thoroughly: bool) -> bool:
+        """Whether etcd could start on it. Only a thorough look reads the store's whole tree."""
+        if not (self.log and self.log.tail) or self._damaged.exists():
+            return False
+        path = store_file(self.etcd)
+        try:
+            if self.log.snapshot:  # As etcd does, with a leader's copy that it has yet to take in.
+                received = path.with_name(f"{self.log.snapshot.end.position:016x}.snap.db")
+                if received.exists():
+                    sync(received.replace(path).parent)
+            with path.open("rb", buffering=0) as file:
+                read = partial(os.pread, file.fileno())
+                tree = bolt.Tree(read, bolt.newest_meta(read))
+                for table in tree.tables if thoroughly else ():
+                    all(tree.nodes(table))
+        except (OSError, ValueError, LookupError, struct.error) as error:
+            log.warning("the store cannot be used as it is: %s", error)
+            if thoroughly and path.exists():
+                with contextlib.suppress(OSError):
+                    write_private(self._damaged, b"")
+            return False
+        return True
+
     def _log_files(self) -> list[tuple[int, int]]:
-        return list(map(_identity, segments(self.etcd)))
+        try:
+            return list(map(identity, segments(self.etcd)))
+        except OSError:
+            return []
 
     def _save(self, record: _Record) -> None:
         write_private(self._record_path, pretty_json(record))
         self._record = record
 
-    def _read_record(self) -> _Record:
-        try:
-            found = msgspec.json.decode(self._record_path.read_bytes(), type=_Record)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return msgspec.structs.replace(self._record, peer_url=None)
-        if (found.cluster, found.name) != (self._record.cluster, self._record.name):
-            raise InputError(
-                f"{self.folder} holds the data of node {found.name} of cluster {found.cluster}, "
-                f"not of {self._record.name} of {self._record.cluster}: move it away"
-            )
-        return found
+
+def _read_record(path: Path) -> _Record | None:
+    """None if it is missing or garbled. The log and the other nodes can tell all that it does."""
+    try:
+        found = msgspec.json.decode(path.read_bytes(), type=_Record)
+        is_sound = all(member.address.port > 0 for member in found.roster.members)
+    except (OSError, ValueError, msgspec.DecodeError):
+        return None
+    return found if is_sound else None
 
 
 def read_ahead(path: Path, is_wanted: Callable[[], bool] = lambda: True) -> None:
@@ -233,22 +271,3 @@ def read_ahead(path: Path, is_wanted: Callable[[], bool] = lambda: True) -> None
 
     with ThreadPoolExecutor(_READERS) as readers:
         readers.map(read_share, range(_READERS))
-
-
-def _identity(path: Path) -> tuple[int, int]:
-    status = path.stat()
-    return status.st_ino, status.st_ctime_ns
-
-
-def _boot() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text()
-
-
-def _marks_folder() -> Path:
-    folder = Path(os.environ.get(MARKS_VARIABLE) or f"/dev/shm/fabricsearch-{os.getuid()}")
-    folder.mkdir(mode=0o700, exist_ok=True)
-    if folder.lstat().st_uid != os.getuid():
-        raise InputError(
-            f"{folder} belongs to another user: set {MARKS_VARIABLE} to a tmpfs folder"
-        )
-    return folder

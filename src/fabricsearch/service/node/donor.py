@@ -11,7 +11,7 @@ import struct
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
-from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 from aiohttp import web
@@ -20,9 +20,13 @@ from fabricsearch.service.node import bolt, etcd_log
 from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.bolt import HISTORY, Pair, Tree
 from fabricsearch.service.node.etcd_log import LogPlace, Snapshot, store_file
+from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_grpc import snapshot_of
+
+if TYPE_CHECKING:
+    from fabricsearch.service.node.member import MemberKeeper
 
 HOLD_S = 2.0
 """etcd cannot use freed pages again while a commit is held, so its file grows by this much load."""
@@ -49,10 +53,15 @@ class Contents(msgspec.Struct, frozen=True):
 
 
 class Donor:
-    """Reads the file of a running member, while a snapshot that nobody reads keeps it still."""
+    """Reads the file of a running member, while a snapshot that nobody reads keeps it still.
 
-    def __init__(self, site: Site, etcd_folder: Path, is_working: Callable[[], bool]) -> None:
-        self._site, self._folder, self._is_working = site, etcd_folder, is_working
+    In an outage it reads a stopped member's, and gives nothing if that has started meanwhile.
+    """
+
+    def __init__(self, site: Site, keeper: "MemberKeeper") -> None:
+        self._site, self._keeper, self._folder = site, keeper, keeper.disk.etcd
+        self._still: RaftLog | None = None
+        """The stopped member's log that the held tree goes with."""
         self._turn = asyncio.Lock()
         self._holding = contextlib.AsyncExitStack()
         self._tree: Tree | None = None
@@ -77,19 +86,28 @@ class Donor:
     async def _handle(
         self, answer: Callable[[bytes], Awaitable[object]], request: web.Request
     ) -> web.Response:
-        if not self._is_working():
+        still = self._keeper.still_log()
+        if not (still or self._keeper.report().led):
             raise web.HTTPServiceUnavailable
         try:
-            return web.Response(body=msgspec.msgpack.encode(await answer(await request.read())))
+            found = await answer(await request.read())
+            if self._keeper.still_log() is not still:
+                raise Unavailable("its member has started or stopped")
+            return web.Response(body=msgspec.msgpack.encode(found))
         except (Unavailable, OSError) as error:
             log.info("a joining node is put off: %s", error)
             raise web.HTTPServiceUnavailable from error
         except (ValueError, LookupError, struct.error) as error:
             log.warning("a joining node is refused: %s", error)
+            if still:
+                await self._keeper.examine_store()
             raise web.HTTPUnprocessableEntity from error
 
     async def _contents(self, _: bytes) -> Contents:
-        snapshot = await asyncio.to_thread(etcd_log.newest_snapshot, self._folder)
+        if still := self._keeper.still_log():
+            snapshot = still.snapshot
+        else:
+            snapshot = await asyncio.to_thread(etcd_log.newest_snapshot, self._folder)
         async with self._turn:
             return await asyncio.to_thread(_contents_of, await self._hold_anew(), snapshot)
 
@@ -97,7 +115,8 @@ class Donor:
         """Those that it has. Others were compacted, or have not arrived here yet."""
         keys = msgspec.msgpack.decode(body, type=list[bytes])
         async with self._turn:
-            found = await asyncio.to_thread(_values_in, self._tree, keys) if self._tree else []
+            tree = self._tree if self._still is self._keeper.still_log() else None
+            found = await asyncio.to_thread(_values_in, tree, keys) if tree else []
             if found and found[-1][0] == keys[-1]:
                 return found
             return await asyncio.to_thread(_values_in, await self._hold_anew(), keys)
@@ -108,6 +127,7 @@ class Donor:
 
     async def _hold_anew(self) -> Tree:
         await self._let_go()
+        self._still = self._keeper.still_log()
         self._tree = await self._holding.enter_async_context(self._held())
         self._held_at = time.monotonic()
         return self._tree
@@ -121,6 +141,10 @@ class Donor:
         site, path = self._site, store_file(self._folder)
         endpoint = site.nearest.url(ETCD, site.plan.tls)
         with path.open("rb", buffering=0) as file:
+            if self._still:
+                read = partial(os.pread, file.fileno())
+                yield await asyncio.to_thread(lambda: Tree(read, bolt.newest_meta(read)))
+                return
             async with snapshot_of(endpoint, site.tls, OPEN_S) as read_more:
                 data = bytearray(await read_more())
                 meta = bolt.newest_meta(lambda size, at: bytes(data[at : at + size]))

@@ -1,4 +1,4 @@
-"""etcd's write-ahead log: where a stopped member's ends, and what a new member begins on."""
+"""etcd's write-ahead log: its records, and the copy that a fetching member begins on."""
 
 import os
 from collections.abc import Iterable, Iterator
@@ -9,7 +9,7 @@ import google_crc32c
 
 from fabricsearch.service.system.files import sync, write_private
 
-_IDENTITY, _ENTRY, _CHECKSUM, _SNAPSHOT = 1, 2, 4, 5
+IDENTITY, ENTRY, STATE, _CHECKSUM, SNAPSHOT = range(1, 6)
 _DATA_TAG = bytes([3 << 3 | 2])
 _SEGMENT_BYTES = 64_000_000
 STRETCH_BYTES = 16 * 2**20
@@ -56,32 +56,16 @@ def segments(etcd_folder: Path) -> list[Path]:
     return sorted(etcd_folder.glob("member/wal/*.wal"))
 
 
-def read_log_end(etcd_folder: Path) -> LogEnd | None:
-    """Where the log ends, up to its first torn or garbled record. None if there is no log."""
-    ends: list[LogEnd] = []
-    for segment in reversed(segments(etcd_folder)):
-        last_entry = b""
-        for kind, data, _, _ in _records(segment.read_bytes()):
-            if kind == _ENTRY:
-                last_entry = data
-            elif kind == _SNAPSHOT:
-                numbers, _ = _leading_numbers(data)
-                ends.append(LogEnd(term=numbers[2], position=numbers[1]))
-        if last_entry:
-            numbers, _ = _leading_numbers(last_entry)
-            ends.append(LogEnd(term=numbers[2], position=numbers[3]))
-            break
-    return max(ends, default=None)
-
-
 def store_file(etcd_folder: Path) -> Path:
     return etcd_folder / "member" / "snap" / "db"
 
 
 def newest_snapshot(etcd_folder: Path) -> Snapshot | None:
-    path = max(etcd_folder.glob("member/snap/*.snap"), key=_position_in_name, default=None)
-    if path is None:
-        return None
+    path = max(etcd_folder.glob("member/snap/*.snap"), key=position_in, default=None)
+    return read_snapshot(path) if path else None
+
+
+def read_snapshot(path: Path) -> Snapshot:
     term, position = (int(part, 16) for part in path.stem.split("-"))
     return Snapshot(LogEnd(term, position), path.read_bytes())
 
@@ -92,7 +76,7 @@ def read_on(etcd_folder: Path, place: LogPlace) -> Stretch:
     Entries up to the snapshot are left out, as etcd leaves them out when it starts.
     """
     paths = segments(etcd_folder)
-    before = [path.name for path in paths if _position_in_name(path) <= place.after]
+    before = [path.name for path in paths if position_in(path) <= place.after]
     name = place.segment or max(before, default="")
     later = [path.name for path in paths if path.name > name]
     if name not in [path.name for path in paths]:
@@ -100,20 +84,20 @@ def read_on(etcd_folder: Path, place: LogPlace) -> Stretch:
     with (paths[0].parent / name).open("rb") as file:
         file.seek(place.offset)
         data = file.read(STRETCH_BYTES)
-    found = list(_records(data, place.checksum))
+    found = list(records(data, place.checksum))
     _, _, running, end = found[-1] if found else (0, b"", place.checksum, 0)
-    records = [
+    kept = [
         (kind, body)
         for kind, body, _, _ in found
-        if kind not in (_IDENTITY, _CHECKSUM)
-        and (kind != _ENTRY or _leading_numbers(body)[0][3] > place.after)
+        if kind not in (IDENTITY, _CHECKSUM)
+        and (kind != ENTRY or leading_numbers(body)[0][3] > place.after)
     ]
     if found and place.segment and not place.offset and found[0][2] != place.checksum:
         raise ValueError(f"{name} does not continue the log")
     if end > STRETCH_BYTES // 2 or not later:
         following = LogPlace(place.after, name, place.offset + end, running)
-        return Stretch(records, following, has_more=end > STRETCH_BYTES // 2)
-    return Stretch(records, LogPlace(place.after, later[0], 0, running), has_more=True)
+        return Stretch(kept, following, has_more=end > STRETCH_BYTES // 2)
+    return Stretch(kept, LogPlace(place.after, later[0], 0, running), has_more=True)
 
 
 class NewLog:
@@ -133,13 +117,13 @@ class NewLog:
             write_private(snapshots / name, snapshot.data)
         self._path.touch(0o600)
         self._running = 0
-        self.add([(_CHECKSUM, b""), (_IDENTITY, _numbers(member_id, cluster_id))])
+        self.add([(_CHECKSUM, b""), (IDENTITY, numbers(member_id, cluster_id))])
 
-    def add(self, records: Iterable[Record]) -> None:
+    def add(self, more: Iterable[Record]) -> None:
         with self._path.open("ab", buffering=2**20) as file:
-            for kind, data in records:
+            for kind, data in more:
                 self._running = google_crc32c.extend(self._running, data)
-                file.write(_frame(kind, self._running, data))
+                file.write(frame(kind, self._running, data))
 
     def finish(self) -> None:
         with self._path.open("r+b") as file:
@@ -148,30 +132,20 @@ class NewLog:
             sync(path)
 
 
-def write_empty_log(etcd_folder: Path, member_id: int, cluster_id: int) -> None:
-    """The log that etcd itself makes for a member that has been added, before it hears anything.
-
-    To make it, etcd takes the members from the first peer that answers, and ends if that one lags.
-    It then waits for each peer in turn. A member that has this log waits only for the leader.
-    """
-    log = NewLog(etcd_folder, member_id, cluster_id, None)
-    log.add([(_SNAPSHOT, _numbers(0, 0))])
-    log.finish()
-
-
-def _position_in_name(path: Path) -> int:
+def position_in(path: Path) -> int:
     """Of a snapshot, or of a segment's first entry."""
     return int(path.stem.partition("-")[2], 16)
 
 
-def _frame(kind: int, checksum: int, data: bytes) -> bytes:
-    record = _numbers(kind, checksum) + (_DATA_TAG + _as_varint(len(data)) + data if data else b"")
+def frame(kind: int, checksum: int, data: bytes) -> bytes:
+    """One record, as it is in a file."""
+    record = numbers(kind, checksum) + (_DATA_TAG + _as_varint(len(data)) + data if data else b"")
     padding = -len(record) % 8
     size = len(record) | ((0x80 | padding) << 56 if padding else 0)
     return size.to_bytes(8, "little") + record + bytes(padding)
 
 
-def _numbers(*values: int) -> bytes:
+def numbers(*values: int) -> bytes:
     """A protobuf message's integer fields, numbered from 1."""
     return b"".join(bytes([at << 3]) + _as_varint(value) for at, value in enumerate(values, 1))
 
@@ -181,13 +155,17 @@ def _as_varint(value: int) -> bytes:
     return bytes([*(0x80 | group for group in low), high])
 
 
-def _records(segment: bytes, running: int = 0) -> Iterator[tuple[int, bytes, int, int]]:
+def record_size(segment: bytes, offset: int) -> int:
+    return int.from_bytes(segment[offset : offset + 8], "little") & _SIZE_MASK
+
+
+def records(segment: bytes, running: int = 0) -> Iterator[tuple[int, bytes, int, int]]:
     """Each record's kind, data, checksum and end. A frame is its size, a record and padding."""
     offset = 0
-    while size := int.from_bytes(segment[offset : offset + 8], "little") & _SIZE_MASK:
+    while size := record_size(segment, offset):
         try:
-            numbers, data = _leading_numbers(segment[offset + 8 : offset + 8 + size])
-            kind, checksum = numbers[1], numbers[2]
+            fields, data = leading_numbers(segment[offset + 8 : offset + 8 + size])
+            kind, checksum = fields[1], fields[2]
         except LookupError:
             return
         running = checksum if kind == _CHECKSUM else google_crc32c.extend(running, data)
@@ -197,17 +175,17 @@ def _records(segment: bytes, running: int = 0) -> Iterator[tuple[int, bytes, int
         yield kind, data, checksum, offset
 
 
-def _leading_numbers(message: bytes) -> tuple[dict[int, int], bytes]:
+def leading_numbers(message: bytes) -> tuple[dict[int, int], bytes]:
     """A protobuf message's first integer fields by number, and the bytes field that follows."""
-    numbers: dict[int, int] = {}
+    fields: dict[int, int] = {}
     offset = 0
     while offset < len(message):
         tag = message[offset]
         value, offset = _varint(message, offset + 1)
         if tag & 7:
-            return numbers, message[offset : offset + value]
-        numbers[tag >> 3] = value
-    return numbers, b""
+            return fields, message[offset : offset + value]
+        fields[tag >> 3] = value
+    return fields, b""
 
 
 def _varint(message: bytes, start: int) -> tuple[int, int]:

@@ -6,8 +6,8 @@ import logging
 from collections.abc import Callable, Iterable
 
 from fabricsearch.service.node.address import Member
-from fabricsearch.service.node.decide import SLOW_SYNC_S, Report
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import SLOW_SYNC_S, Report
+from fabricsearch.service.node.remote import Agreement, Remote
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
 
@@ -21,7 +21,21 @@ def successor(me: Report, peers: Iterable[Report]) -> Member | None:
     quicker = [p for p in peers if p.led and p.peer_url in voters and me.is_much_slower_than(p)]
     if len(quicker) < me.roster.majority:
         return None
-    return me.roster.find(min(quicker, key=lambda peer: peer.sync_s).peer_url)
+    return me.roster.find(min(quicker, key=lambda peer: peer.sync_s).name)
+
+
+async def change_leader(remote: Remote, agreement: Agreement, peers: Iterable[Report]) -> None:
+    """Have another voter lead, which begins with no notion of where any member's log ends."""
+    leader_id, roster = (await remote.status(agreement.via)).leader, agreement.roster
+    ready = sorted(
+        (peer for peer in peers if peer.serving),
+        key=lambda peer: (peer.sync_s > SLOW_SYNC_S, peer.address != agreement.via),
+    )
+    heirs = (roster.find(peer.name) for peer in ready)
+    heir = next((each for each in heirs if each and each.id != leader_id), None)
+    leader = next((each for each in roster.voters if each.id == leader_id), None)
+    if leader and heir:
+        await remote.hand_lead_over(leader.address, heir)
 
 
 async def yield_while_slow(site: Site, remote: Remote, report: Callable[[], Report]) -> None:

@@ -5,40 +5,29 @@ Whatever syncs the disk runs in a thread, so that a node on a slow disk still an
 
 import asyncio
 import contextlib
-import errno
+import dataclasses
 import logging
 import secrets
 import subprocess
 import time
-from collections.abc import AsyncIterator, Awaitable, Sequence
+from collections.abc import Awaitable, Sequence
+
+from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import children, etcd_command
+from fabricsearch.service.node import children, decide, etcd_command
 from fabricsearch.service.node.address import Address, Member
 from fabricsearch.service.node.bundle import founders
-from fabricsearch.service.node.decide import (
-    Compare,
-    Copy,
-    Fetch,
-    Found,
-    Hold,
-    Inherit,
-    Join,
-    Leave,
-    Promote,
-    Remove,
-    Report,
-    Roster,
-    Start,
-    Step,
-    View,
-    Wait,
-    decide,
-)
+from fabricsearch.service.node.decide import Step, View
 from fabricsearch.service.node.disk import Disk, read_ahead
+from fabricsearch.service.node.eras import Numbering, era_of
 from fabricsearch.service.node.etcd_log import segments, store_file
-from fabricsearch.service.node.fetch import Fetcher
-from fabricsearch.service.node.remote import Agreement, Remote, Withheld
+from fabricsearch.service.node.ledger import Ledger
+from fabricsearch.service.node.presence import Presence
+from fabricsearch.service.node.raft_log import RaftLog, read_log
+from fabricsearch.service.node.recovery import Recovery
+from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.report import Report, Roster
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.sync_timer import SyncTimer
 from fabricsearch.service.system.files import sync
@@ -48,9 +37,9 @@ TICK_S = 0.2
 SERVING_TICK_S = 0.5
 MARK_S = 0.1
 MEMBERS_S = 1.0
+TRUST_S = 600.0
+"""Time enough to fetch a store. The operator's word is not kept for some later outage."""
 FAILURES_TO_REJOIN = 3
-FETCHES = 2
-"""So many may end in damaged data: one on the old file, and one on none."""
 COPIES_TO_REFUSE = 8
 """A store may take so long to open that the leader's log outruns every fetch."""
 log = logging.getLogger(__name__)
@@ -63,71 +52,108 @@ async def _change_members(call: Awaitable[None]) -> None:
 
 
 class MemberKeeper:
-    """Keeps the member running, and lets it vote only on a disk that it may vote with."""
+    """Keeps the member running, and lets it run only on a disk that it may vote with."""
 
     def __init__(self, site: Site, remote: Remote, lock: int) -> None:
         self._site, self._remote, self._lock = site, remote, lock
         self._founders = founders(site.plan.cluster, site.plan.nodes, site.plan.tls)
-        self.disk = Disk(site.data, site.plan.cluster, site.name, Roster(0, self._founders))
-        self.disk.examine()
-        self.has_served = asyncio.Event()
+        self.disk = Disk(site, Roster(0, self._founders))
+        self.presence = Presence(site, remote)
+        self._recovery = Recovery(site, remote, self.disk)
+        self.numbering: Numbering | None = None
+        """How the store's revisions count, once this node has served."""
         self.serving = False
         self._awaiting = "starting"
         self._etcd: subprocess.Popen[bytes] | None = None
-        self._failures = 0
-        self._led = self._adding = self._is_damaged = False
-        self._is_blank = False
-        """Whether the running member began with no snapshot, and has not caught up."""
-        self._fetcher: Fetcher | None = None
-        self._fetches_left, self._refusals_left = FETCHES, COPIES_TO_REFUSE
+        self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
+        self._led = self._is_touched = self._is_in_upkeep = False
         self._copying_since: float | None = None
         self._reading: asyncio.Task[None] | None = None
         self._timer = SyncTimer(site.data)
-        self._learner: tuple[Member | None, float] = None, 0.0
-        """The cluster's learner, and when it was first seen or last seen running."""
+        self._learner: Member | None = None
+        self._learner_since = self._learner_seen_at = self._trusted_until = 0.0
         self._stepped_at = time.monotonic()
-        self._heard_of: set[Address] = set()
+        self._view: View | None = None
+        """The last one."""
+        self._life = secrets.token_hex(4)
         self._turn = asyncio.Lock()
 
     def report(self) -> Report:
-        held = not self.disk.proven and self._etcd is None
-        return Report(
+        disk, stopped = self.disk, self._etcd is None and not self._is_in_upkeep
+        report = Report(
             cluster=self._site.plan.cluster,
             name=self._site.name,
-            roster=self.disk.roster,
-            peer_url=self.disk.peer_url,
-            held=held,
-            log=self.disk.log if held else None,
+            roster=disk.roster,
+            address=self._site.address,
+            run=self.presence.run_id,
+            sees=self.presence.sees,
+            peer_url=disk.peer_url,
+            held=stopped and not disk.proven,
+            paused=stopped and disk.proven,
+            reached=max(disk.proof.reached, disk.roster.position),
+            failing=self._failures >= FAILURES_TO_REJOIN,
+            trusted=time.monotonic() < self._trusted_until,
             serving=self.serving and self._led,
             led=self._led,
-            joining=self._adding,
+            joining=self._recovery.is_at_work,
             sync_s=self._timer.sync_s,
             awaiting=self._awaiting or ("" if self._led else "its member has no leader"),
-            short_of_disk=self.disk.is_short(),
+            short_of_disk=disk.is_short(),
         )
+        if not (stopped and (own := disk.log)):
+            return report
+        shown = {"term": own.term, "committed": own.committed, "rosters": own.rosters}
+        return replace(report, log=own.end, whole=disk.whole, **shown)
 
     def others(self) -> list[Address]:
         """Every other node that this one has heard of."""
-        listed = {member.address for member in self.disk.roster.members}
-        known = listed | self._heard_of | {*self._site.plan.nodes.values()}
-        return sorted(known - {self._site.address}, key=str)
+        site, roster = self._site, self.disk.roster
+        rosters = [roster, *(self.disk.log.rosters if self.disk.log and not self._etcd else ())]
+        listed = {member.address for each in rosters for member in each.members}
+        planned = {at for name, at in site.plan.nodes.items() if name not in roster.retired}
+        return sorted((listed | planned | self.presence.heard_of) - {site.address}, key=str)
 
-    def trust(self) -> None:
-        """The operator's word that a held disk is current."""
-        if self.report().log:
-            log.warning("starting on an unproven disk, as the operator asked")
-            self.disk.vouch()
+    def still_log(self) -> RaftLog | None:
+        """The log, while the member is stopped in an outage and its files may be given out."""
+        is_outage = self._view is not None and self._view.agreed is None
+        is_still = self.report().stopped and self.disk.whole
+        return self.disk.log if is_outage and is_still else None
+
+    def trust(self) -> str | None:
+        """The operator's word to go on with the newest log in sight. Returns why not, if not."""
+        if self.serving:
+            return None
+        if self._view is None:
+            return f"{self._site.name} has yet to hear from the other nodes"
+        if refusal := decide.refusal_of_trust(dataclasses.replace(self._view, me=self.report())):
+            return refusal
+        log.warning("going on without the nodes out of sight, as the operator asked")
+        self._trusted_until = time.monotonic() + TRUST_S
+        return None
+
+    async def give_up_store(self, reason: str) -> None:
+        """Stop the member, and fetch a whole new store from the others."""
+        async with self._turn:
+            log.error("this node's store is given up: %s", reason)
+            await self._hold(damaged=True)
+
+    async def examine_store(self) -> None:
+        """Look closely at a stopped member's store, which a peer could not be given."""
+        async with self._turn:
+            if not self._etcd:
+                await asyncio.to_thread(self.disk.examine, thoroughly=True)
 
     async def while_stopped(self, command: Sequence[str]) -> int:
         """Run a tool on the store's file, and return its status. The log stays proven."""
         async with self._turn:
             self._await("its member is stopped for upkeep")
-            await self._stop()
+            self._is_in_upkeep = True
             try:
+                await self._stop()
                 status = await children.run(command, self._lock)
                 await asyncio.to_thread(sync, self.disk.etcd / "member" / "snap")
             finally:
-                await asyncio.to_thread(self.disk.examine)
+                self._is_in_upkeep = False
             return status
 
     async def run(self) -> None:
@@ -135,19 +161,22 @@ class MemberKeeper:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch())
                 tasks.create_task(self._watch_copies())
+                tasks.create_task(self.presence.run(self.others))
                 tasks.create_task(self._timer.run(self._loads_the_disk))
                 await self._keep()
         finally:
-            self.disk.log = None  # Ends the reading ahead.
             await self._stop()
+            self.disk.log = None  # Ends the reading ahead.
 
     async def _keep(self) -> None:
         while True:
             try:
                 async with self._turn:
-                    if isinstance(await self._tick(), Remove | Hold | Fetch | Join | Compare):
-                        continue
+                    step = await self._tick()
+                if not isinstance(step, decide.Wait | decide.Start | decide.Found | None):
+                    continue
             except (Unavailable, OSError) as error:
+                self._recovery.is_at_work = False
                 self._await(f"trying again after: {error}")
             pause_s = SERVING_TICK_S if self.serving else TICK_S
             await asyncio.sleep(pause_s + TICK_S * min(self._failures, 10))
@@ -156,84 +185,105 @@ class MemberKeeper:
         await self._check_process()
         own = None
         if self._etcd and not self._copying_since:
-            own = await self._remote.agreement([self._site.nearest], self._site.name)
+            own = await self._remote.agreement([self._site.nearest])
             if segments(self.disk.etcd):
                 self._site.seed.unlink(missing_ok=True)
-        if own and own.roster.find(self.disk.peer_url) in own.roster.voters:
-            await self._serve(own.roster)
+        if own and any(voter.peer_url == self.disk.peer_url for voter in own.roster.voters):
+            await self._serve(own)
             return None
         self.serving = False
         view, agreement = await self._look()
-        await self._take(step := decide(view), agreement)
+        await self._take(step := decide.decide(view), view, agreement)
         return step
 
     async def _check_process(self) -> None:
-        if self._etcd and not self.disk.intact():
+        if not self._etcd:
+            if self.disk.changed():
+                await asyncio.to_thread(self.disk.examine)
+            return
+        if self._is_touched or not self.disk.proof.has_same_files():
             log.error("the data folder was changed under a running member")
-        elif self._etcd and self._has_copied():
-            log.info("the store is copied, and etcd restarts to catch up")
-        elif self._etcd and self._etcd.poll() is not None:
+        elif self._etcd.poll() is not None:
             log.warning("etcd ended with status %d", self._etcd.returncode)
             self._failures += 1
             self._awaiting = "its etcd member ended: the node's log says why"
-        elif self._etcd or not self.disk.changed():
+        else:
             return
         await self._stop()
-        await asyncio.to_thread(self.disk.examine)
 
-    async def _serve(self, roster: Roster) -> None:
-        self._stepped_at = time.monotonic()
-        if roster.supersedes(self.disk.roster):
+    async def _serve(self, own: Agreement) -> None:
+        self._stepped_at, era = time.monotonic(), era_of(own.term)
+        recorded = max((each.number for each in own.roster.eras), default=0)
+        if era > recorded:
+            own = await self._begin_era(own, recorded)
+        if own.roster.supersedes(self.disk.roster):
             await self._remote.settle(self._site.nearest)
-            await asyncio.to_thread(self.disk.remember, roster)
+            await asyncio.to_thread(self.disk.remember, own.roster)
+            self.presence.heard_of.clear()
+        self.numbering = Numbering(era, own.jumps)
         if not self.serving:
             log.info("this node has caught up, and votes")
-            self.serving, self._led, self._awaiting, self._failures = True, True, "", 0
-            self._is_blank = False
-            self._fetches_left, self._refusals_left = FETCHES, COPIES_TO_REFUSE
-            self._heard_of.clear()
-            self.has_served.set()
+            self.serving, self._led, self._awaiting, self._view = True, True, "", None
+            self._failures, self._refusals_left, self._trusted_until = 0, COPIES_TO_REFUSE, 0.0
             await asyncio.to_thread(self.disk.drop_old_data)
 
+    async def _begin_era(self, own: Agreement, recorded: int) -> Agreement:
+        """It began with the first entry of a term that is later than the eras on record."""
+        kept = own.roster.position
+        if own_log := await asyncio.to_thread(read_log, self.disk.etcd):
+            firsts = [at for term, at in own_log.terms.items() if era_of(term) > recorded]
+            if not own_log.snapshot or era_of(own_log.snapshot.end.term) <= recorded:
+                kept = min(firsts, default=kept + 1) - 1
+        await self._ledger(own.via).begin_era(era_of(own.term), kept)
+        return await self._remote.confirm(own.via)
+
+    def _ledger(self, via: Address) -> Ledger:
+        return Ledger(self._remote, self._site.plan.cluster, via)
+
     async def _look(self) -> tuple[View, Agreement | None]:
-        failing = self._failures >= FAILURES_TO_REJOIN
-        if self.disk.proven and not self._etcd and not failing:
-            return View(me=self.report()), None
-        fetched = bool(self._fetcher and self._fetcher.is_fresh())  # However long the survey takes.
-        peers, agreement = await self._remote.survey(self.others(), self._site.name)
+        fetched = self._recovery.is_fresh()  # However long the survey takes.
+        peers, agreement = await self._remote.survey(self.others())
         for peer in peers.values():
-            self._heard_of |= {member.address for member in peer.roster.members}
-        if agreement and not self._etcd:
-            peers |= await self._look_at_learner(agreement.roster)
-        view = View(
+            rosters = (peer.roster, *peer.rosters)
+            self.presence.heard_of |= {each.address for one in rosters for each in one.members}
+        agreed = await self._look_closer(agreement, peers) if agreement else None
+        now, before = time.monotonic(), self._view.peers if self._view else ()
+        if not agreed and {*(each.name for each in before)} != {*(p.name for p in peers.values())}:
+            self._stepped_at = now
+        if bool(agreed) != bool(self._view and self._view.agreed):
+            self._stepped_at = now
+        self._view = View(
             me=self.report(),
             peers=list(peers.values()),
-            agreed=agreement.roster if agreement else None,
-            running=self._etcd is not None,
+            agreed=agreed,
+            agreed_term=agreement.term if agreement else 0,
+            planned=list(self._site.plan.nodes),
+            at_home=self.presence.at_home or not self.others(),
             caught_up=bool(agreement) and await self._member_answers(),
-            seeded=self._site.seed.exists() and self.disk.log is None,
-            adding=self._adding,
-            may_fetch=self._fetches_left > 0,
+            seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
             fetched=fetched,
-            copying_s=time.monotonic() - self._copying_since if self._copying_since else 0.0,
-            unchecked=self.disk.is_unchecked(),
-            failing=failing,
-            retired=bool(agreement and agreement.retired),
-            waited_s=time.monotonic() - self._stepped_at,
-            learner_absent_s=time.monotonic() - self._learner[1],
+            copying_s=now - self._copying_since if self._copying_since else 0.0,
+            may_refuse_copy=self._refusals_left > 0,
+            waited_s=now - self._stepped_at,
+            learner_s=now - self._learner_since,
+            learner_absent_s=now - self._learner_seen_at,
         )
-        return view, agreement
+        return self._view, agreement
 
-    async def _look_at_learner(self, agreed: Roster) -> dict[Address, Report]:
+    async def _look_closer(self, agreement: Agreement, peers: dict[Address, Report]) -> Roster:
+        """A node that has no vote also needs to know whether it is retired, and who else joins."""
+        agreed, self._trusted_until = agreement.roster, 0.0
+        if agreed.find(self._site.name) in agreed.voters:
+            return agreed
         learner = next((member for member in agreed.members if member.learner), None)
-        if learner is None or learner.name == self._site.name:
-            return {}
-        found = await self._remote.reports([learner.address])
-        lives = [each.peer_url for each in found.values() if each.joining or not each.held]
-        runs = learner.peer_url in lives
-        if runs or learner != self._learner[0]:
-            self._learner = learner, time.monotonic()
-        return found
+        if learner != self._learner:
+            self._learner = learner
+            self._learner_since = self._learner_seen_at = time.monotonic()
+        if learner and learner.name != self._site.name:
+            peers |= await self._remote.reports([learner.address])
+            if (found := peers.get(learner.address)) and (found.joining or not found.held):
+                self._learner_seen_at = time.monotonic()
+        return replace(agreed, retired=await self._ledger(agreement.via).retired(agreed.retired))
 
     async def _member_answers(self) -> bool:
         """etcd serves only once it has applied an entry that it proposed after starting."""
@@ -243,49 +293,51 @@ class MemberKeeper:
                 return True
         return False
 
-    async def _take(self, step: Step, agreement: Agreement | None) -> None:
-        if not isinstance(step, Wait):
+    async def _take(self, step: Step, view: View, agreement: Agreement | None) -> None:
+        if not isinstance(step, decide.Wait):
             log.info("step: %s", step)
-        if not isinstance(step, Wait | Compare):
             self._stepped_at = time.monotonic()
         match step, agreement:
-            case Wait(reason), _:
+            case decide.Wait(reason), _:
+                self._recovery.is_at_work = False
                 self._await(reason)
                 self._read_ahead()
-            case Start(), _:
+            case decide.Start(), _:
                 await self._start()
-            case Fetch(), Agreement() as agreed:
-                await self._fetch(agreed)
-            case Copy(member), _:
-                cluster_id = self._site.plan.etcd_cluster_id
-                await asyncio.to_thread(self.disk.begin_log, member.id, cluster_id)
-                await self._start()
-            case Inherit(member), _:
-                await self._inherit(member)
-            case Compare(), Agreement() as agreed:
-                await self._compare(agreed)
-            case Found(), _:
+            case decide.Found(), _:
                 await self._found()
-            case Hold(damaged), _:
+            case decide.Pause(), _:
+                await self._stop()
+            case decide.Hold(damaged), _:
                 await self._hold(damaged=damaged)
-            case Leave(), _:
-                raise InputError(f"node {self._site.name} was removed from the cluster")
-            case Remove(member), Agreement(via=via):
-                await _change_members(self._remote.remove(via, member))
-            case Join(), Agreement(via=via):
-                await self._join(via)
-            case Promote(member), Agreement(via=via):
-                self._is_blank = False
+            case decide.Fence(term), _:
+                await asyncio.to_thread(self.disk.fence, term)
+            case decide.Vouch(), _:
+                await asyncio.to_thread(self.disk.vouch)
+            case decide.Fetch(donor), _:
+                self._await("fetching what it lacks from the other nodes")
+                await self._recovery.fetch(agreement, donor)
+            case decide.Inherit(member, floor), _:
+                was_outrun = self._refusals_left < COPIES_TO_REFUSE
+                await self._recovery.inherit(member, floor, agreement, view.peers, was_outrun)
+                if agreement and self.disk.proven:
+                    await self._start()
+            case decide.Leave(reason), _:
+                raise InputError(reason)
+            case decide.Join(), Agreement(via=via):
+                site = self._site  # After a lost answer etcd is asked for the same, and refuses.
+                me = Member.of(site.name, self._life, site.address, site.plan.tls)
+                await _change_members(self._remote.add_learner(via, me))
+            case decide.Promote(member), Agreement(via=via):
                 await _change_members(self._remote.promote(via, member))
+            case decide.Dismiss(member), Agreement(via=via):
+                await _change_members(self._remote.remove(via, member))
 
     async def _hold(self, *, damaged: bool) -> None:
         self._refusals_left -= bool(self._copying_since)
-        if self._refusals_left <= 0:
-            self._fetches_left = 0
         await self._stop()
-        self.disk.doubt()
-        self._is_damaged = damaged
-        await asyncio.to_thread(self.disk.examine)
+        self._failures = 0
+        await asyncio.to_thread(self.disk.doubt, damaged=damaged)
 
     def _read_ahead(self) -> None:
         """A held node is likely to start on its data, so it uses the wait."""
@@ -299,150 +351,78 @@ class MemberKeeper:
 
     def _loads_the_disk(self) -> bool:
         is_reading = self._reading is not None and not self._reading.done()
-        return is_reading or bool(self._fetcher) or (bool(self._etcd) and not self._votes())
-
-    async def _fetch(self, agreement: Agreement) -> None:
-        self._await("fetching what it lacks from the other nodes")
-        await self._begin_life()
-        if self._fetches_left > 0:
-            self._fetcher = self._fetcher or Fetcher(self._remote, self.disk.draft())
-            voters = [voter.address for voter in agreement.roster.voters]
-            async with self._drafting():
-                await self._fetcher.go_round(agreement.via, voters)
-
-    async def _inherit(self, member: Member) -> None:
-        assert self._fetcher
-        async with self._drafting():
-            await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
-            self._close_draft()
-            await asyncio.to_thread(self.disk.inherit)
-            await self._start()
-
-    @contextlib.asynccontextmanager
-    async def _drafting(self) -> AsyncIterator[None]:
-        """Deal with the failures that trying again would not mend."""
-        try:
-            yield
-        except Withheld as error:
-            log.warning("%s, so the leader is to send a copy", error)
-            self._fetches_left = 0
-        except OSError as error:
-            if error.errno in (errno.ENOSPC, errno.EDQUOT):
-                raise
-            log.error("the disk failed, so what was fetched is given up: %s", error)
-            self._close_draft()
-            self._fetches_left -= 1
-            await asyncio.to_thread(self.disk.drop_old_data)
-
-    def _close_draft(self) -> None:
-        if self._fetcher:
-            self._fetcher.close()
-            self._fetcher = None
-
-    async def _compare(self, agreement: Agreement) -> None:
-        """Either of two that differ may be the damaged one, so the other voters then decide."""
-        via = agreement.via
-        others = [voter.address for voter in agreement.roster.voters if voter.address != via]
-        if await self._remote.holds_the_same(self._site.nearest, via):
-            self.disk.pass_check()
-        elif await self._remote.is_upheld(self._site.nearest, others):
-            log.error("the data at %s may be damaged: other voters hold what this node does", via)
-            self.disk.pass_check()
-        else:
-            log.error("this node's data differs from that at %s, and is given up", via)
-            await self._hold(damaged=True)
+        is_catching_up = bool(self._etcd) and (bool(self._copying_since) or not self._votes())
+        return is_reading or self._recovery.is_at_work or is_catching_up
 
     async def _found(self) -> None:
-        me = next(member for member in self._founders if member.name == self._site.name)
-        await asyncio.to_thread(self.disk.begin_life, me.peer_url)
-        if self._site.seed.stat().st_size:
-            arguments = (self._site.seed, self.disk.etcd, me, self._founders, self._site.plan)
+        site = self._site
+        me = next(member for member in self._founders if member.name == site.name)
+        await asyncio.to_thread(site.plan.check_seed, site.seed)
+        await asyncio.to_thread(self.disk.clear)
+        await asyncio.to_thread(self.disk.become, me)
+        if site.seed.stat().st_size:
+            arguments = (site.seed, self.disk.etcd, me, self._founders, site.plan)
             await asyncio.to_thread(etcd_command.restore, *arguments)
         await self._start(self._founders)
 
-    async def _join(self, via: Address) -> None:
-        """After a lost answer it asks for the same life, which etcd adds only once."""
-        await self._begin_life()
-        await _change_members(self._remote.add_learner(via, self._me()))
-
-    async def _begin_life(self) -> None:
-        if self._adding and self.disk.peer_url:
-            return
-        site = self._site
-        me = Member.of(site.name, secrets.token_hex(4), site.address, site.plan.tls)
-        site.seed.unlink(missing_ok=True)
-        self.disk.log = None  # From now on the operator cannot vouch for it.
-        if self._is_damaged:
-            await asyncio.to_thread(self.disk.drop_store)
-            self._fetches_left -= 1
-        self._is_damaged, self._failures = False, 0
-        await asyncio.to_thread(self.disk.begin_life, me.peer_url)
-        self._adding = True
-
-    def _me(self) -> Member:
-        assert self.disk.peer_url
-        return Member(self.disk.peer_url)
-
     def _votes(self) -> bool:
-        """Whether this life has been seen as a voter."""
-        return self.disk.roster.find(self.disk.peer_url) in self.disk.roster.voters
+        """Whether this node has been seen as a voter."""
+        own = self.disk.log.rosters[:1] if self.disk.log else ()
+        voters = (voter for roster in (self.disk.roster, *own) for voter in roster.voters)
+        return any(voter.peer_url == self.disk.peer_url for voter in voters)
 
     async def _start(self, founders: Sequence[Member] = ()) -> None:
-        site, me = self._site, self._me()
+        site, default = self._site, self.disk.roster.find(self._site.name)
+        me = Member(self.disk.peer_url) if self.disk.peer_url else default
+        assert me
         command = [
             etcd_command.find_program("etcd"),
             *etcd_command.membership(self.disk.etcd, me, founders or [me], site.plan),
             *etcd_command.serving(me, site.listen, site.plan, site.tls, new=bool(founders)),
         ]
-        self._close_draft()
-        await asyncio.to_thread(self.disk.drop_partial_copies)
+        self._recovery.close()
+        await asyncio.to_thread(self.disk.drop_leftovers)
         await asyncio.to_thread(self.disk.vouch)
-        self._adding, self._is_blank = False, not (self._votes() or self._has_data())
         self._etcd = children.spawn(command, self._lock, environment=etcd_command.ENVIRONMENT)
 
     async def _stop(self) -> None:
+        """It counts as running until its log has been read again."""
         self.serving = False
         if self._etcd:
             await children.stop(self._etcd)
-            self._etcd, self._led, self._copying_since = None, False, None
+            self._led, self._is_touched, self._copying_since = False, False, None
+            await asyncio.to_thread(self.disk.examine, seal=True, thoroughly=self._failures > 0)
+            self._etcd = None
 
     async def _watch(self) -> None:
         """Keep the mark, and note whether there is a leader. A learner never misses its own.
 
         A member that is catching up answers nothing, but does go on to new log files.
         """
+        proof = self.disk.proof
         while True:
             await asyncio.sleep(MARK_S)
-            if asked := self._etcd:
-                status = None
+            if (asked := self._etcd) is None or asked.returncode is not None:
+                continue
+            with contextlib.suppress(OSError):
+                stamp, is_touched, status = proof.stamp(), proof.is_touched(), None
                 with contextlib.suppress(Unavailable):
                     status = await self._remote.status(self._site.nearest)
-                with contextlib.suppress(OSError):
-                    if self._etcd is asked:
-                        self._led = bool(status and status.leader) and self._votes()
-                        if status or (asked.poll() is None and self.disk.intact()):
-                            self.disk.advance(status.raft_index if status else 0)
+                if self._etcd is not asked or asked.poll() is not None:
+                    continue
+                self._led = bool(status and status.leader) and self._votes()
+                if proof.has_same_files():
+                    reached = (status.raft_index, status.raft_applied_index) if status else (0, 0)
+                    proof.advance(*reached)
+                    if is_touched and status:
+                        proof.accept_touch(stamp)
+                self._is_touched |= is_touched
 
     async def _watch_copies(self) -> None:
-        """Time a copy from the leader, and restart a blank member once it has one.
-
-        A member that began on an empty log knew no peers, so the leader has no stream to it.
-
-        Its messages then overtake each other, and for each refusal the leader queues its whole
-        backlog again: a minute's worth, under load. A restart drops that queue, and opens streams.
-        """
         while True:
             await asyncio.sleep(MARK_S)
             since = self._copying_since or time.monotonic()
             self._copying_since = since if self._etcd and self.disk.is_receiving() else None
-            if self._etcd and self._has_copied():
-                self._etcd.kill()
-
-    def _has_data(self) -> bool:
-        return self.disk.has_snapshot() or self.disk.is_unchecked()
-
-    def _has_copied(self) -> bool:
-        return self._is_blank and self.disk.has_snapshot()
 
     def _await(self, reason: str) -> None:
         if reason != self._awaiting:

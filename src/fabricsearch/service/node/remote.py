@@ -19,16 +19,19 @@ from fabricsearch.service.node.address import (
     server_offsets,
 )
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.decide import Report, Roster
-from fabricsearch.store.base import StoreFull, Unavailable
+from fabricsearch.service.node.eras import Era, in_order
+from fabricsearch.service.node.report import Report, Roster
+from fabricsearch.store.jumps import Jump
+from fabricsearch.campaign.errors import InputError
+from urllib.parse import urlencode
+from fabricsearch.store.base import StoreFull, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Answer, Gateway, Reply, Status
 
 ASK_S = 2.0
 CONFIRM_S = 3.0
 """A confirmation waits for the member's disk, which may be slow."""
 CHANGE_S = 3.0
-HASH_S = 15.0
-_AHEAD_PAUSE_S = 0.05
+RETIRED, ERAS = "~retired/", "~era/"
 
 
 Part = TypeVar("Part")
@@ -51,13 +54,29 @@ class _Members(Reply):
         return tuple(Member(each.peer_urls[0], each.id, each.learner) for each in self.members)
 
 
-class _Compared(Reply):
-    succeeded: bool = False
+class _Pair(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+    mod_revision: int = 0
 
 
-class _Hashed(msgspec.Struct):
-    hash: int = 0
-    compact_revision: int = 0
+class _Range(msgspec.Struct):
+    kvs: list[_Pair] = []
+
+
+class _Outcome(msgspec.Struct):
+    response_range: _Range
+
+
+class _Ranges(Reply):
+    responses: list[_Outcome]
+
+
+class EraRecord(msgspec.Struct, frozen=True):
+    """Its own revision is the first that counts on from `to`."""
+
+    kept: int
+    to: int
 
 
 class Agreement(NamedTuple):
@@ -65,8 +84,9 @@ class Agreement(NamedTuple):
 
     via: Address
     roster: Roster
-    retired: bool
-    """Whether the operator has removed the node that asked."""
+    term: int
+    jumps: tuple[Jump, ...]
+    """The plan's, and those in the store."""
 
 
 class Remote:
@@ -79,22 +99,29 @@ class Remote:
     async def aclose(self) -> None:
         await self._gateway.close()
 
-    async def reports(self, addresses: Iterable[Address]) -> dict[Address, Report]:
-        """What each supervisor that answers says, if it belongs to this cluster."""
+    async def reports(
+        self, addresses: Iterable[Address], caller: Address | None = None
+    ) -> dict[Address, Report]:
+        """What each supervisor that answers says, if it is of this cluster and belongs there."""
         found: dict[Address, Report] = {}
+        path = f"report?{urlencode({'caller': str(caller)})}" if caller else "report"
 
         async def ask(address: Address) -> None:
             with contextlib.suppress(Unavailable):
-                found[address] = await self.supervisor(address, "GET", "report")
+                report = await self.supervisor(address, "GET", path)
+                if report.address in (None, address):
+                    found[address] = report
 
         await asyncio.gather(*map(ask, addresses))
         return found
 
     async def supervisor(self, address: Address, method: str, path: str) -> Report:
-        """One call to a supervisor. Each answers with its report."""
+        """One call to a supervisor. Each answers with its report, or refuses and says why."""
         url = f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
         try:
             async with asyncio.timeout(ASK_S), self._gateway.session.request(method, url) as reply:
+                if reply.status == HTTPStatus.CONFLICT:
+                    raise InputError(await reply.text())
                 return msgspec.json.decode(await reply.read(), type=Report)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(f"no node of this cluster answers at {address}") from error
@@ -136,71 +163,48 @@ class Remote:
     async def status(self, via: Address) -> Status:
         return await self.etcd(via, "maintenance/status", {}, Status, ASK_S)
 
-    async def confirm(self, via: Address, name: str) -> Agreement:
-        """The members, after `via` has applied a new entry, which shows it to be caught up.
+    async def confirm(self, via: Address) -> Agreement:
+        """The cluster, after `via` has applied a new entry, which shows it to be caught up.
 
         A deletion sends the question through the log. A plain read can be stale after a pause.
         """
-        is_retired = {"key": self._retired(name), "target": "VERSION", "result": "GREATER"}
-        request = {"compare": [is_retired], "failure": [{"request_delete_range": {"key": b"~"}}]}
-        found = await self.etcd(via, "kv/txn", request, _Compared, CONFIRM_S)
-        position = (await self.status(via)).raft_applied_index
+        cluster = self._plan.cluster
+        spans = [prefix(start.encode()) for start in (f"{RETIRED}{cluster}/", ERAS)]
+        ranges = [{"request_range": {"key": each.start, "range_end": each.end}} for each in spans]
+        request = {"success": ranges, "failure": [{"request_delete_range": {"key": b"~"}}]}
+        found = await self.etcd(via, "kv/txn", request, _Ranges, CONFIRM_S)
+        status = await self.status(via)
         members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
-        return Agreement(via, Roster(position, members.listed()), found.succeeded)
+        retired, recorded = (each.response_range.kvs for each in found.responses)
+        eras, jumps = [], [*self._plan.jumps]
+        try:
+            for key, value, revision in map(msgspec.structs.astuple, recorded):
+                era = msgspec.json.decode(value, type=EraRecord)
+                _, owner, number = key.decode().split("/")
+                eras += [Era(int(number), era.kept)] * (owner == cluster)
+                jumps.append(Jump(revision - 1, era.to))
+            names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
+        except (ValueError, msgspec.DecodeError) as error:
+            raise Unavailable(f"the store at {via} is damaged: {error}") from error
+        roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
+        return Agreement(via, roster, status.header.raft_term, in_order(jumps))
 
-    async def agreement(self, addresses: Iterable[Address], name: str = "") -> Agreement | None:
+    async def agreement(self, addresses: Iterable[Address]) -> Agreement | None:
         """The first confirmation through any of `addresses`."""
-        return await _first(self.confirm(via, name) for via in addresses)
+        return await _first(map(self.confirm, addresses))
 
     async def survey(
-        self, addresses: Iterable[Address], name: str
+        self, addresses: Iterable[Address]
     ) -> tuple[dict[Address, Report], Agreement | None]:
         """Reports, and the first confirmation through a working node. That waits for no other."""
         found: dict[Address, Report] = {}
 
         async def ask(address: Address) -> Agreement | None:
-            report = found[address] = await self.supervisor(address, "GET", "report")
-            return await self.confirm(address, name) if report.serving or report.led else None
+            found.update(await self.reports([address]))
+            is_working = address in found and (found[address].serving or found[address].led)
+            return await self.confirm(address) if is_working else None
 
         return found, await _first(map(ask, addresses))
-
-    async def holds_the_same(self, learner: Address, voter: Address) -> bool:
-        """Whether two members have the same keys and values, as of the voter's newest revision.
-
-        The hash would not show a later one, which only the learner has.
-        """
-        reached = (await self.status(learner)).header.revision
-        await self.settle(voter)
-        if (revision := (await self.status(voter)).header.revision) < reached:
-            return False
-        try:
-            async with asyncio.timeout(HASH_S):
-                while (await self.status(learner)).header.revision < revision:
-                    await asyncio.sleep(_AHEAD_PAUSE_S)
-                hashes = (self._hash(via, revision) for via in (learner, voter))
-                ours, theirs = await asyncio.gather(*hashes)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise Unavailable(f"the data could not be compared with that at {voter}") from error
-        if ours.compact_revision != theirs.compact_revision:
-            raise Unavailable("the store was compacted while its data was compared")
-        return ours.hash == theirs.hash
-
-    async def is_upheld(self, learner: Address, voters: Iterable[Address]) -> bool:
-        """Whether some hold the same as the learner, and none differs. They hash in turn."""
-        agreeing = 0
-        for voter in voters:
-            with contextlib.suppress(Unavailable):
-                if not await self.holds_the_same(learner, voter):
-                    return False
-                agreeing += 1
-        return agreeing > 0
-
-    async def _hash(self, via: Address, revision: int) -> _Hashed:
-        """A learner gives this to peers only."""
-        url = f"{via.url(PEER, self._plan.tls)}/members/hashkv"
-        request = {"revision": revision}
-        async with self._gateway.session.get(url, json=request, raise_for_status=True) as reply:
-            return msgspec.json.decode(await reply.read(), type=_Hashed)
 
     async def add_learner(self, via: Address, member: Member) -> None:
         request = {"peerURLs": [member.peer_url], "isLearner": True}
@@ -227,17 +231,16 @@ class Remote:
         await self._alarm(via, "ACTIVATE", member_id)
 
     async def clear_alarm(self, via: Address, member_id: int) -> None:
-        """etcd 3.4 saves its place in the log only with a write, so one follows.
-
-        Until then, a restart applies the writes that the alarm had refused.
-        """
         await self._alarm(via, "DEACTIVATE", member_id)
+        await self.note_place(via)
+
+    async def note_place(self, via: Address) -> None:
+        """etcd 3.4 saves its place in the log only with a write.
+
+        Until then, a start on its file applies the writes that a cleared alarm had refused.
+        """
         with contextlib.suppress(StoreFull):  # Another member's alarm stands.
             await self.etcd(via, "kv/put", {"key": b"~cleared"}, Reply, CHANGE_S)
-
-    async def retire(self, via: Address, name: str) -> None:
-        """Record that a node must not join again."""
-        await self.etcd(via, "kv/put", {"key": self._retired(name)}, Reply, CHANGE_S)
 
     async def _alarm(
         self, via: Address, action: Literal["ACTIVATE", "DEACTIVATE"], member_id: int
@@ -246,12 +249,9 @@ class Remote:
         await self._maintain(via, "alarm", request, CHANGE_S)
 
     async def _maintain(self, via: Address, path: str, request: object, timeout_s: float) -> None:
-        """A call whose answer names no cluster, so it is for a node's own member only."""
+        """A call whose answer names no cluster, so it is only for a member that has just answered."""
         url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/{path}"
         await self._gateway.post(url, request, timeout_s)
-
-    def _retired(self, name: str) -> bytes:
-        return f"~retired/{self._plan.cluster}/{name}".encode()
 
 
 async def _first(calls: Iterable[Coroutine[None, None, Agreement | None]]) -> Agreement | None:

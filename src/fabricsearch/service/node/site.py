@@ -1,5 +1,6 @@
 """One node on its machine: its folders, its addresses and its servers' configuration."""
 
+import socket
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +11,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.node.address import Address, server_offsets
 from fabricsearch.service.node.bundle import DATA, SEED, NodeBundle, Plan
+from fabricsearch.service.node.eras import Numbering
 from fabricsearch.store.tls import Tls
 
 
@@ -33,6 +35,7 @@ class Site:
         )
         if not bundle.plan.tls and not bound.is_loopback:
             raise InputError(f"this cluster has no TLS, so it cannot listen on {bound.host}")
+        bound = _resolved(bound)
         data = (data or folder / DATA).resolve()
         return cls(
             name=bundle.name, plan=bundle.plan, folder=folder.resolve(), data=data, listen=bound
@@ -58,10 +61,14 @@ class Site:
     def tls(self) -> Tls | None:
         return self.plan.tls_files(self.folder)
 
-    def server_configs(self, others: Iterable[Address]) -> list[ServerConfig]:
+    @property
+    def servers(self) -> int:
+        return self.plan.servers
+
+    def server_configs(self, others: Iterable[Address], numbering: Numbering) -> list[ServerConfig]:
         plan = self.plan
         etcd = plan.etcd_config(self.folder, [self.nearest, *others])
-        etcd = msgspec.structs.replace(etcd, folder=str(self.data))
+        etcd = msgspec.structs.replace(etcd, folder=str(self.data), jumps=numbering.jumps, last_term=numbering.last_term)
         return [
             ServerConfig(
                 cluster=plan.cluster,
@@ -78,3 +85,13 @@ class Site:
             )
             for number, offset in enumerate(server_offsets(plan.servers), 1)
         ]
+
+
+def _resolved(listen: Address) -> Address:
+    """etcd binds only to a numeric address. A name's IPv4 one is taken, if it has one."""
+    try:
+        found = socket.getaddrinfo(listen.host, None, type=socket.SOCK_STREAM)
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"cannot listen on {listen.host}: {error}") from error
+    *_, place = min(found, key=lambda each: each[0] != socket.AF_INET)
+    return Address(str(place[0]), listen.port)

@@ -13,8 +13,9 @@ from aiohttp import web
 from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node import children, etcd_command
-from fabricsearch.service.node.address import SUPERVISOR
+from fabricsearch.service.node.address import SUPERVISOR, Address
 from fabricsearch.service.node.donor import Donor
+from fabricsearch.service.node.eras import Numbering
 from fabricsearch.service.node.leadership import yield_while_slow
 from fabricsearch.service.node.listening import listening
 from fabricsearch.service.node.member import MemberKeeper
@@ -26,6 +27,7 @@ from fabricsearch.service.node.upkeep import Upkeep
 
 SERVER_MODULE = "fabricsearch.service.server"
 STAND_IN_MODULE = "fabricsearch.service.node.stand_in"
+LOOK_S = 0.02
 LOCK_PATIENCE_S = 5.0
 """Time for a killed node's children to end."""
 
@@ -48,7 +50,7 @@ async def _supervise(site: Site, lock: int) -> None:
     async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:
         keeper = MemberKeeper(site, remote, lock)
         upkeep = Upkeep(site, remote, keeper)
-        donor = Donor(site, keeper.disk.etcd, lambda: keeper.report().led)
+        donor = Donor(site, keeper)
         async with _reporting(site, keeper, upkeep, donor), asyncio.TaskGroup() as tasks:
             tasks.create_task(donor.run())
             tasks.create_task(keeper.run())
@@ -57,22 +59,34 @@ async def _supervise(site: Site, lock: int) -> None:
             tasks.create_task(
                 OldLogs(keeper.disk.etcd).run(lambda: keeper.serving and not keeper.disk.is_short())
             )
-            told = [asyncio.Future[ServerConfig]() for _ in site.server_configs(())]
-            for awaited in told:
-                tasks.create_task(children.keep_running(SERVER_MODULE, awaited, lock))
-            await _stand_in_until(keeper.has_served, site, lock)
-            for awaited, config in zip(told, site.server_configs(keeper.others()), strict=True):
-                awaited.set_result(config)
+            while True:
+                await _keep_servers(site, keeper, lock)
 
 
-async def _stand_in_until(served: asyncio.Event, site: Site, lock: int) -> None:
-    """Returns once the servers' ports are free again."""
+async def _keep_servers(site: Site, keeper: MemberKeeper, lock: int) -> None:
+    """Run them from when the node serves until a new era changes how revisions count."""
+    told = [asyncio.Future[ServerConfig]() for _ in range(site.servers)]
+    async with asyncio.TaskGroup() as tasks:
+        servers = [tasks.create_task(children.keep_running(SERVER_MODULE, x, lock)) for x in told]
+        numbering = keeper.numbering or await _stand_in(site, keeper, lock)
+        for index, awaited in enumerate(told):
+            awaited.set_result(site.server_configs(keeper.others(), numbering)[index])
+        while keeper.numbering == numbering:
+            await asyncio.sleep(LOOK_S)
+        for server in servers:
+            server.cancel()
+
+
+async def _stand_in(site: Site, keeper: MemberKeeper, lock: int) -> Numbering:
+    """Returns once the node serves, and the servers' ports are free again."""
     told = asyncio.Future[StandInConfig]()
     told.set_result(StandInConfig(str(site.folder), str(site.listen)))
     async with asyncio.TaskGroup() as tasks:
         standing = tasks.create_task(children.keep_running(STAND_IN_MODULE, told, lock))
-        await served.wait()
+        while keeper.numbering is None:
+            await asyncio.sleep(LOOK_S)
         standing.cancel()
+    return keeper.numbering
 
 
 def _reporting(
@@ -80,11 +94,14 @@ def _reporting(
 ) -> contextlib.AbstractAsyncContextManager[None]:
     """Answers other nodes and the operator, who must both show a certificate."""
 
-    async def report(_: web.Request) -> web.Response:
+    async def report(request: web.Request) -> web.Response:
+        if caller := request.query.get("caller"):
+            keeper.presence.heard_of.add(Address.parse(caller))
         return web.json_response(body=msgspec.json.encode(upkeep.report()))
 
     async def trust(request: web.Request) -> web.Response:
-        keeper.trust()
+        if refusal := keeper.trust():
+            raise web.HTTPConflict(text=refusal)
         return await report(request)
 
     cluster = site.plan.cluster

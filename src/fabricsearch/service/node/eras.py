@@ -1,0 +1,63 @@
+"""Where a cluster went on from logs that were not proven to hold all that it had saved.
+
+Such a start first raises Raft's term into the next *era*, so that the history which follows shares
+no term with one that may have been lost. The store then records where the era began, with a jump,
+so that it shares no position either.
+"""
+
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from fabricsearch.store.jumps import CLOCK_BEGINS, Jump, with_jump
+
+TERMS = 2**32
+"""In each era."""
+_EARLIEST = CLOCK_BEGINS.replace(year=2024)
+
+
+class Era(NamedTuple):
+    """One after the first."""
+
+    number: int
+    kept: int
+    """The position in Raft's log up to which it shares the history before it."""
+
+
+class Numbering(NamedTuple):
+    """How the store's revisions count in one era. A server holds to one for as long as it runs."""
+
+    era: int
+    jumps: tuple[Jump, ...]
+
+    @property
+    def last_term(self) -> int:
+        return (self.era + 1) * TERMS - 1
+
+
+def era_of(term: int) -> int:
+    return term // TERMS
+
+
+def next_era_term(term: int) -> int:
+    """The first term of the era after that of `term`."""
+    return (era_of(term) + 1) * TERMS
+
+
+def has_forked(term: int, committed: int, eras: Iterable[Era]) -> bool:
+    """Whether a log whose last entry is of `term` has commits that a later era went on without."""
+    return any(era.number > era_of(term) and committed > era.kept for era in eras)
+
+
+def jump_target() -> int:
+    """Where positions go on from. A clock that was never set does not hold a node up."""
+    return with_jump((), 0, max(datetime.now(UTC), _EARLIEST))[-1].to
+
+
+def in_order(jumps: Iterable[Jump]) -> tuple[Jump, ...]:
+    """Those of restores and of eras together. Each goes forward, whatever the clocks said."""
+    ordered: list[Jump] = []
+    for last_kept, to in sorted(jumps):
+        reached = ordered[-1].to + last_kept - ordered[-1].last_kept if ordered else last_kept
+        ordered.append(Jump(last_kept, to if to > reached else to + reached))
+    return tuple(ordered)

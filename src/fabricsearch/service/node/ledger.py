@@ -1,0 +1,67 @@
+"""What the store keeps for its nodes: names that were given out or retired, and eras."""
+
+import contextlib
+from collections.abc import Iterable
+
+import msgspec
+
+from fabricsearch.service.node.address import Address
+from fabricsearch.service.node.eras import jump_target
+from fabricsearch.service.node.remote import CHANGE_S, ERAS, RETIRED, EraRecord, Remote
+from fabricsearch.store.base import StoreFull
+from fabricsearch.store.etcd_gateway import Reply
+
+_NAMED = "~named/"
+
+
+class _Roles(Reply):
+    roles: tuple[str, ...] = ()
+
+
+class Ledger:
+    """Nodes must be replaceable while the store is full, when etcd refuses every new key.
+
+    It still takes a new role, and only once. Roles have no other use here, as nobody logs in.
+    """
+
+    def __init__(self, remote: Remote, cluster: str, via: Address) -> None:
+        self._remote, self._cluster, self._via = remote, cluster, via
+
+    async def allot(self, name: str) -> None:
+        """Raises Unavailable if the name is taken."""
+        await self._add_role(_NAMED, name)
+
+    async def allotted(self) -> list[str]:
+        return await self._roles(_NAMED)
+
+    async def retire(self, name: str) -> None:
+        """Record that a node must not join again."""
+        try:
+            key = f"{RETIRED}{self._cluster}/{name}".encode()
+            await self._call("kv/put", {"key": key})
+        except StoreFull:
+            if name not in await self._roles(RETIRED):
+                await self._add_role(RETIRED, name)
+
+    async def retired(self, with_keys: Iterable[str]) -> tuple[str, ...]:
+        """All of them, given those that an agreement lists."""
+        return tuple(sorted({*with_keys, *await self._roles(RETIRED)}))
+
+    async def begin_era(self, number: int, kept: int) -> None:
+        """The first node to do so sets its jump. A full store gives out no position meanwhile."""
+        key = f"{ERAS}{self._cluster}/{number}".encode()
+        put = {"key": key, "value": msgspec.json.encode(EraRecord(kept, jump_target()))}
+        is_new = {"key": key, "target": "VERSION"}
+        with contextlib.suppress(StoreFull):
+            await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})
+
+    async def _add_role(self, kind: str, name: str) -> None:
+        await self._call("auth/role/add", {"name": f"{kind}{self._cluster}/{name}"})
+
+    async def _roles(self, kind: str) -> list[str]:
+        found = await self._remote.etcd(self._via, "auth/role/list", {}, _Roles, CHANGE_S)
+        start = f"{kind}{self._cluster}/"
+        return [role.removeprefix(start) for role in found.roles if role.startswith(start)]
+
+    async def _call(self, path: str, request: object) -> None:
+        await self._remote.etcd(self._via, path, request, Reply, CHANGE_S)

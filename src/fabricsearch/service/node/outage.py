@@ -1,0 +1,118 @@
+"""What the nodes in sight show, when no majority is at work. No I/O.
+
+A saved write is in the logs of a majority. So if fewer than a majority are out of sight or have a
+bad disk, the newest of the other logs has every saved write. One disk is taken to be bad even if
+none looks so, since an old one need not. That is three nodes of three, or four of five.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+from fabricsearch.service.node.address import Member
+from fabricsearch.service.node.eras import has_forked
+from fabricsearch.service.node.etcd_log import LogEnd
+from fabricsearch.service.node.report import Report, Roster
+
+
+class Sight:
+    """The reports of all nodes that answer, the asking one included."""
+
+    def __init__(self, nodes: Sequence[Report]) -> None:
+        self.nodes = {each.name: each for each in nodes}
+        self._eras = {era for each in nodes for era in each.roster.eras}
+
+    def has_forked(self, node: Report) -> bool:
+        return node.log is not None and has_forked(node.log.term, node.committed, self._eras)
+
+    @cached_property
+    def newest(self) -> Report | None:
+        """The stopped node whose data the others are to take."""
+        whole = (each for each in self.nodes.values() if each.log and each.whole)
+        donors = [each for each in whole if not self.has_forked(each)]
+        return max(donors, key=lambda each: (each.log, each.committed, each.name), default=None)
+
+    @property
+    def floor(self) -> LogEnd:
+        return self.newest.log if self.newest and self.newest.log else LogEnd(0, 0)
+
+    @cached_property
+    def rosters(self) -> tuple[Roster, ...]:
+        """Whose majorities may have saved a write. The newest log says, as it does to etcd."""
+        sound = [each for each in self.nodes.values() if not self.has_forked(each)]
+        remembered = (each.roster for each in sound or self.nodes.values())
+        latest = max(remembered, key=lambda roster: roster.position)
+        if self.newest and self.newest.rosters and self.floor.position >= latest.position:
+            return self.newest.rosters
+        return (latest,)
+
+    @property
+    def voters(self) -> list[str]:
+        return sorted({voter.name for roster in self.rosters for voter in roster.voters})
+
+    def member(self, name: str) -> Member | None:
+        return next(filter(None, (roster.find(name) for roster in self.rosters)), None)
+
+    @property
+    def unseen(self) -> list[str]:
+        return [name for name in self.voters if name not in self.nodes]
+
+    @property
+    def running(self) -> list[str]:
+        """Their logs may still grow, so they show none."""
+        return [name for name in self.voters if name in self.nodes and not self.nodes[name].stopped]
+
+    @property
+    def lost(self) -> list[str]:
+        """The voters in sight whose logs are no evidence of what they have confirmed."""
+        nodes = (self.nodes[name] for name in self.voters if name in self.nodes)
+        return [each.name for each in nodes if each.stopped and not self._is_evidence(each)]
+
+    @property
+    def ahead(self) -> list[str]:
+        """The nodes that have seen commits which the newest log lacks."""
+        nodes = (each for each in self.nodes.values() if not self.has_forked(each))
+        return [each.name for each in nodes if each.reached > self.floor.position]
+
+    @property
+    def is_conclusive(self) -> bool:
+        """Whether the newest log has every saved write. A lone node has only its own word."""
+        return all(
+            self._count(roster, self.unseen)
+            + max(self._count(roster, self.lost), len(roster.voters) > 1)
+            < roster.majority
+            for roster in self.rosters
+        )
+
+    @property
+    def has_majority(self) -> bool:
+        return self._are_majority(list(self.nodes))
+
+    @property
+    def is_trusted(self) -> bool:
+        return self.has_majority and any(each.trusted for each in self.nodes.values())
+
+    @property
+    def needs_gathering(self) -> bool:
+        """Whether members are to stay stopped, so that held nodes can take the newest log."""
+        able = [each.name for each in self.nodes.values() if not (each.held or each.failing)]
+        is_needed = not self._are_majority(able) and any(
+            self.nodes[name].held for name in self.voters if name in self.nodes
+        )
+        return is_needed and (self.is_conclusive or self.is_trusted)
+
+    @property
+    def needs_era(self) -> bool:
+        """Whether a longer history may exist, or a leader that knows nothing of this gathering."""
+        return bool(self.unseen) or not self.is_conclusive or len(self.voters) == 1
+
+    def _is_evidence(self, node: Report) -> bool:
+        if node.log is None or node.is_old or self.has_forked(node):
+            return False
+        return node.whole or bool(self.running) or node.log <= self.floor
+
+    def _are_majority(self, names: Sequence[str]) -> bool:
+        return all(self._count(roster, names) >= roster.majority for roster in self.rosters)
+
+    @staticmethod
+    def _count(roster: Roster, names: Sequence[str]) -> int:
+        return sum(voter.name in names for voter in roster.voters)

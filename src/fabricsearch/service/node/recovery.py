@@ -1,0 +1,100 @@
+"""Give a held node a peer's store and log, under the identity that it has in the cluster."""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import time
+from collections.abc import AsyncIterator, Sequence
+
+from fabricsearch.service.node.address import Address, Member
+from fabricsearch.service.node.disk import Disk
+from fabricsearch.service.node.etcd_log import LogEnd
+from fabricsearch.service.node.fetch import Fetcher
+from fabricsearch.service.node.leadership import change_leader
+from fabricsearch.service.node.remote import Agreement, Remote, Withheld
+from fabricsearch.service.node.report import Report
+from fabricsearch.service.node.site import Site
+from fabricsearch.store.base import Unavailable
+
+FAR_ENTRIES = 2000
+"""The leader keeps 5,000 entries at least, and goes on while the member opens its store."""
+SHUNNED_S = 10.0
+log = logging.getLogger(__name__)
+
+
+class Recovery:
+    """Works on the disk's draft. The member must be stopped."""
+
+    def __init__(self, site: Site, remote: Remote, disk: Disk) -> None:
+        self._site, self._remote, self._disk = site, remote, disk
+        self._fetcher: Fetcher | None = None
+        self._shunned_until: dict[Address, float] = {}
+        self.is_at_work = False
+
+    def is_fresh(self) -> bool:
+        return self._fetcher is not None and self._fetcher.is_fresh()
+
+    async def fetch(self, agreement: Agreement | None, donor: Address | None) -> None:
+        """One round, from the majority that has agreed, or else from `donor`."""
+        self.is_at_work, helpers = True, []
+        if agreement:
+            own = self._site.address
+            helpers = [each.address for each in agreement.roster.voters if each.address != own]
+            willing = [at for at in helpers if self._shunned_until.get(at, 0) < time.monotonic()]
+            donor = agreement.via if agreement.via in willing or not willing else willing[0]
+        assert donor
+        async with self._drafting():
+            if not self._fetcher:
+                if agreement:
+                    await self._remote.note_place(agreement.via)
+                folder = await asyncio.to_thread(self._disk.draft, in_place=bool(agreement))
+                self._fetcher = Fetcher(self._remote, folder)
+            try:
+                await self._fetcher.go_round(donor, helpers)
+            except Withheld as error:
+                self._shunned_until[donor] = time.monotonic() + SHUNNED_S
+                raise Withheld(f"{error}: it runs 0.3.0, or its data is damaged") from error
+
+    async def inherit(
+        self,
+        member: Member,
+        floor: LogEnd,
+        agreement: Agreement | None,
+        peers: Sequence[Report],
+        was_outrun: bool,
+    ) -> None:
+        """If it succeeds, the disk is proven."""
+        assert self._fetcher
+        had = self._disk.log.end.position if self._disk.log else 0
+        async with self._drafting():
+            await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
+            fetched = await asyncio.to_thread(self._disk.read_draft)
+            if not (fetched and fetched.tail and fetched.end >= floor):
+                raise Unavailable("the log that was fetched ends too soon")
+            self.close()
+            await asyncio.to_thread(self._disk.inherit, member, fetched)
+        is_far = was_outrun or (floor.position - had > FAR_ENTRIES and not member.learner)
+        if agreement and is_far and self._disk.proven:
+            # A leader goes by where it last saw a member's log, and would send the whole store.
+            with contextlib.suppress(Unavailable):
+                await change_leader(self._remote, agreement, peers)
+
+    def close(self) -> None:
+        self.is_at_work = False
+        if self._fetcher:
+            self._fetcher.close()
+            self._fetcher = None
+
+    @contextlib.asynccontextmanager
+    async def _drafting(self) -> AsyncIterator[None]:
+        """Deal with the failures that trying again would not mend."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                log.error("the disk failed, so what was fetched is given up: %s", error)
+                self.close()
+                await asyncio.to_thread(self._disk.drop_draft)
+                await asyncio.to_thread(self._disk.examine, thoroughly=True)
+            raise
