@@ -74,7 +74,7 @@ async def defragmenting_meets_a_snapshot(folder, as_nodes_do, attempt):
         async with cluster.remote() as remote:
             while process.poll() is None:
                 with contextlib.suppress(Unavailable):
-                    await remote.confirm(follower.address, "")
+                    await remote.confirm(follower.address)
                     async with cluster.store(follower) as store:
                         return len((await store.read(prefix(b"k/"))).spans[0]) != 9000
         return True

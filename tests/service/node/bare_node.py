@@ -13,8 +13,7 @@ SNAPSHOT_COUNT = 40
 
 
 class Serverless(Site):
-    def server_configs(self, others):
-        return []
+    servers = 0
 
 
 def main():

@@ -42,6 +42,9 @@ class Nodes:
     def plan(self):
         return Plan.load(self.folder)
 
+    def spare_address(self):
+        return free_addresses(1, 1, taken=self.plan.nodes.values())[0]
+
     def data(self, name):
         return self.folder / name / "data"
 

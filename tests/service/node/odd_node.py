@@ -6,6 +6,7 @@ import sys
 from itertools import count
 from pathlib import Path
 
+from fabricsearch.service.node import decide, member
 from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
@@ -14,6 +15,10 @@ from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.upkeep import Upkeep
 from fabricsearch.store.base import Unavailable
 from tests.service.node import bare_node
+
+
+def none():
+    pass
 
 
 def withholding():
@@ -32,17 +37,26 @@ def quiet():
 
 def outrun():
     """The leader's log never reaches back to what it has fetched."""
-    Disk.is_receiving = Disk.is_unchecked
+    agreement = Remote.agreement
+
+    def is_refusing():
+        return Path(f"{sys.argv[1]}.log").read_text().count("step: Hold") < member.COPIES_TO_REFUSE
+
+    async def later(remote, addresses):
+        return None if is_refusing() else await agreement(remote, addresses)
+
+    Disk.is_receiving, Remote.agreement = lambda _: is_refusing(), later
+    decide.LONGEST_COPY_S = 0.1
 
 
 def asking_n1():
-    """It has the members confirmed, and so its data listed and checked, by n1 and never by n2."""
+    """It has the members confirmed, and so its data listed, by n1 and never by n2."""
     confirm, n2 = Remote.confirm, Site.load(Path(sys.argv[1])).plan.nodes["n2"]
 
-    async def confirm_elsewhere(remote, via, name):
+    async def confirm_elsewhere(remote, via):
         if via == n2:
             raise Unavailable("n2 is the slower")
-        return await confirm(remote, via, name)
+        return await confirm(remote, via)
 
     Remote.confirm = confirm_elsewhere
 

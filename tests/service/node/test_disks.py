@@ -24,7 +24,7 @@ async def test_a_majority_of_plain_restarts_serves_without_the_rest(cluster):
     await nodes.check()
     nodes.start("n3")
     await nodes.check()
-    assert not any("Join" in nodes.log(name) for name in nodes.processes)
+    assert not any("step: Fetch" in nodes.log(name) for name in nodes.processes)
 
 
 async def test_an_empty_old_or_garbled_disk_is_replaced_while_the_others_serve(cluster):
@@ -48,7 +48,7 @@ async def test_an_empty_old_or_garbled_disk_is_replaced_while_the_others_serve(c
         harm()
         nodes.start(name)
         await nodes.check()
-        assert "Join" in nodes.log(name)
+        assert "step: Fetch" in nodes.log(name)
 
 
 @pytest.mark.parametrize("fault", ["kill", "cut_power"])
@@ -95,13 +95,13 @@ async def test_five_nodes_lose_power_and_two_come_back_on_old_disks(cluster):
     await nodes.check()
 
 
-@pytest.mark.parametrize("step", ["Remove", "Join", "Promote"])
+@pytest.mark.parametrize("step", ["step: Fetch", "step: Inherit", "and votes"])
 async def test_power_is_lost_everywhere_in_the_middle_of_rejoining(cluster, step):
     nodes = await cluster()
     nodes.cut_power("n3")
     await nodes.save()
     nodes.start("n3")
-    await eventually(lambda: f"step: {step}" in nodes.log("n3"))
+    await eventually(lambda: step in nodes.log("n3"))
     nodes.cut_power()
     nodes.start()
     await nodes.check()
@@ -135,7 +135,6 @@ async def test_a_running_node_mends_a_dead_member_and_a_wiped_folder(cluster):
     etcd.kill()
     await eventually(lambda: "step: Start" in nodes.log("n1").partition("etcd ended")[2])
     await nodes.check()
-    before = (await nodes.reaches("n2", lambda report: report.serving)).peer_url
     shutil.rmtree(nodes.data("n2"), ignore_errors=True)
-    await nodes.reaches("n2", lambda report: report.serving and report.peer_url != before)
+    await eventually(lambda: "step: Inherit" in nodes.log("n2"))
     await nodes.check()

@@ -1,6 +1,7 @@
 """A node that fetches what it lacks from its peers, and the cases in which it must not keep it."""
 
 import asyncio
+import base64
 import contextlib
 import re
 import shutil
@@ -8,9 +9,11 @@ import shutil
 import pytest
 
 from fabricsearch.service.node.etcd_command import save_snapshot
-from fabricsearch.service.node.etcd_log import LogPlace, NewLog, read_log_end, read_on, segments
+from fabricsearch.service.node.etcd_log import LogPlace, NewLog, read_on, segments
+from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
+from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.links import relayed
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
@@ -38,6 +41,24 @@ async def values_at(nodes, name, key):
         return [each.value for each in (await patiently(lambda: store.read(Span(key)))).spans[0]]
 
 
+class _Found(Reply):
+    kvs: tuple[dict[str, str], ...] = ()
+
+
+async def holds_itself(nodes, name, key, values):
+    """Wait until the node serves, and its own member has them."""
+    request = {"key": key, "serializable": True}
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+
+        async def holds():
+            at = nodes.plan.nodes[name]
+            found = await patiently(lambda: remote.etcd(at, "kv/range", request, _Found, 3))
+            return [base64.b64decode(each["value"]) for each in found.kvs] == values
+
+        await eventually(holds)
+    await nodes.serving(name)
+
+
 async def own_status(nodes, name):
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
         return await patiently(lambda: remote.status(nodes.plan.nodes[name]))
@@ -62,7 +83,7 @@ def change_the_price(nodes, name):
     path.write_bytes(path.read_bytes().replace(PRICE, PRICE.replace(b"5", b"6")))
 
 
-async def test_a_node_that_was_long_away_fetches_only_what_changed_and_is_a_new_member(cluster):
+async def test_a_node_that_was_long_away_fetches_only_what_changed_and_is_the_same_member(cluster):
     nodes = await cluster(tls=True)
     await put(nodes, 70, bytes(1_000_000))
     await nodes.check()
@@ -79,14 +100,14 @@ async def test_a_node_that_was_long_away_fetches_only_what_changed_and_is_a_new_
     assert await values_at(nodes, "n3", b"fill/9") == [PRICE * 40_000]
     assert await values_at(nodes, "n3", b"fill/69") == [bytes(1_000_000)]
     assert 9 <= fetched_mb(nodes, "n3") < 70
-    assert (await own_status(nodes, "n3")).header.member_id != before.header.member_id
-    assert "step: Copy" not in nodes.log("n3")
+    assert (await own_status(nodes, "n3")).header.member_id == before.header.member_id
+    assert "step: Hold" not in nodes.log("n3")
     nodes.kill()
     nodes.start("n2", "n3")
     await nodes.check()
 
 
-async def test_a_value_that_changed_on_disk_is_found_before_the_node_votes(cluster):
+async def test_a_value_that_changed_on_disk_is_never_served_and_is_mended(cluster):
     nodes = await cluster()
     await put(nodes, 1, PRICE)
     await nodes.save()
@@ -96,8 +117,7 @@ async def test_a_value_that_changed_on_disk_is_found_before_the_node_votes(clust
     nodes.start("n3")
     await nodes.check()
     assert await values_at(nodes, "n3", b"fill/0") == [PRICE]
-    steps = [nodes.log("n3").index(words) for words in ("data differs", "Promote")]
-    assert steps == sorted(steps)
+    await holds_itself(nodes, "n3", b"fill/0", [PRICE])
 
 
 async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):
@@ -118,7 +138,6 @@ async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):
     nodes.start(leader)
     await nodes.check()
     assert await values_at(nodes, leader, b"unsaved") == []
-    assert "step: Copy" not in nodes.log(leader)
 
 
 async def test_a_follower_gives_up_a_copy_that_lasts_and_the_leader_s_pages_are_free_again(cluster):
@@ -135,9 +154,10 @@ async def test_a_follower_gives_up_a_copy_that_lasts_and_the_leader_s_pages_are_
     async with relayed(nodes, "n5", pause_for):
         nodes.start("n5")
         await nodes.check()
-        assert re.findall("step: (Start|Remove|Promote)", nodes.log("n5"))[:2] == [
+        assert re.findall("step: (Start|Hold|Inherit)", nodes.log("n5"))[:3] == [
             "Start",
-            "Remove",
+            "Hold",
+            "Inherit",
         ]
         async with nodes.store() as store:
             await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"fill/")])))
@@ -197,7 +217,7 @@ async def test_a_log_is_read_on_across_its_files_and_never_past_damage(cluster, 
     assert len(segments(old)) > 1
     assert taken.startswith(segments(old)[0].read_bytes().rstrip(b"\0"))
     assert all(b"fill/%d\x12" % number in taken for number in range(70))
-    assert read_log_end(new) == read_log_end(old)
+    assert read_log(new).end == read_log(old).end
     with segments(old)[0].open("r+b") as file:
         file.seek(30_000_000)
         file.write(b"garbled")

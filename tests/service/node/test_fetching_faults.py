@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import signal
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +10,7 @@ from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, Stretch, newest_snapshot
 from fabricsearch.service.node.etcd_log import store_file as file_in
 from fabricsearch.service.node.fetch import Fetcher
+from fabricsearch.service.node.member import COPIES_TO_REFUSE
 from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable
 from tests.service.node.nodes import Nodes
@@ -18,14 +18,14 @@ from tests.service.node.test_fetching import (
     PRICE,
     change_the_price,
     flush,
+    holds_itself,
     own_status,
     put,
     store_file,
     values_at,
 )
-from tests.service.node.test_joining import members_of
 from tests.store.etcd_cluster import patiently
-from tests.waiting import eventually, pause
+from tests.waiting import eventually
 
 
 @pytest.fixture
@@ -57,7 +57,7 @@ async def refuse_a_write(nodes, remote):
     return via, member_id
 
 
-async def test_a_node_that_applied_more_than_the_voters_gets_no_vote(cluster, odd):
+async def test_a_node_that_fetches_after_an_alarm_does_not_apply_what_was_refused(cluster, odd):
     """etcd 3.4 saves the end of an alarm but not its place, and so applies what it had refused."""
     odd("quiet")
     nodes = await cluster()
@@ -68,6 +68,7 @@ async def test_a_node_that_applied_more_than_the_voters_gets_no_vote(cluster, od
     nodes.start("n3")
     await nodes.check()
     assert await values_at(nodes, "n3", b"refused") == []
+    await holds_itself(nodes, "n3", b"refused", [])
 
 
 async def test_a_node_that_is_killed_after_an_alarm_does_not_apply_what_was_refused(cluster, odd):
@@ -81,6 +82,7 @@ async def test_a_node_that_is_killed_after_an_alarm_does_not_apply_what_was_refu
     nodes.start("n3")
     await nodes.check()
     assert await values_at(nodes, "n3", b"refused") == []
+    await holds_itself(nodes, "n3", b"refused", [])
 
 
 async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, odd):
@@ -92,13 +94,13 @@ async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, o
     change_the_price(nodes, "n1")
     nodes.start("n1")
     await nodes.serving()
-    assert PRICE not in store_file(nodes, "n1").read_bytes()
     nodes.cut_power("n3")
     odd("asking_n1")
     nodes.start("n3")
     await nodes.check()
     assert await values_at(nodes, "n3", b"fill/0") == [PRICE]
-    assert f"the data at {nodes.plan.nodes['n1']} may be damaged" in nodes.log("n3")
+    for name in nodes.processes:
+        await holds_itself(nodes, name, b"fill/0", [PRICE])
 
 
 @pytest.mark.parametrize(
@@ -116,7 +118,6 @@ async def test_a_file_is_given_up_if_the_disk_may_not_hold_it(cluster, odd, oddi
         await nodes.check()
         assert store_file(nodes, "n3").samefile(f"/proc/self/fd/{first.fileno()}") == is_kept
     assert "[Errno" in nodes.log("n3")
-    assert "step: Copy" not in nodes.log("n3")
 
 
 async def test_a_node_that_is_always_outrun_takes_the_leader_s_copy_in_the_end(cluster, odd):
@@ -125,34 +126,22 @@ async def test_a_node_that_is_always_outrun_takes_the_leader_s_copy_in_the_end(c
     odd("outrun")
     nodes.start("n3")
     await nodes.check()
-    assert "step: Copy" in nodes.log("n3")
+    assert nodes.log("n3").count("step: Hold") == COPIES_TO_REFUSE
 
 
-async def test_a_node_gets_the_leader_s_copy_from_peers_that_give_no_data(cluster, odd):
-    """As those of 0.3.0 do not."""
+async def test_a_node_stays_out_until_one_of_its_peers_gives_data(cluster, odd):
+    """As those of 0.3.0 do not. On an empty log it would vote for any of them."""
+    odd("withholding")
     nodes = await cluster()
-    nodes.kill()
+    nodes.kill("n3")
     shutil.rmtree(nodes.data("n3"))
-    odd("withholding")
-    nodes.start()
+    nodes.start("n3")
     await nodes.save(100)
+    await nodes.reaches("n3", lambda report: report.held and "0.3.0" in report.awaiting)
+    nodes.kill("n2")
+    odd("none")
+    nodes.start("n2")
     await nodes.check()
-    assert nodes.log("n3").count("step: Copy") == 1
-
-
-@pytest.mark.parametrize("hung", ["node", "member"])
-async def test_a_node_gets_that_copy_while_the_first_of_its_peers_hangs(cluster, odd, hung):
-    odd("withholding")
-    nodes = await cluster(5)
-    nodes.cut_power("n5")
-    shutil.rmtree(nodes.data("n5"))
-    pause((nodes.processes["n1"] if hung == "node" else members_of(nodes, "n1")[0]).pid)
-    await nodes.save(100)
-    nodes.start("n5")
-    await nodes.serving("n5")
-    nodes.signal(signal.SIGCONT, "n1")
-    await nodes.check()
-    assert "step: Copy" in nodes.log("n5")
 
 
 async def test_a_node_of_another_cluster_is_given_no_data(cluster):

@@ -8,11 +8,11 @@ import signal
 import psutil
 import pytest
 
+from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.address import Member
-from fabricsearch.service.node.etcd_log import LogEnd, read_log_end, segments, write_empty_log
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Transaction
-from tests.store.etcd_cluster import EtcdCluster, patiently
+from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
 
@@ -22,17 +22,6 @@ def members_of(nodes, name):
         with contextlib.suppress(psutil.NoSuchProcess):
             found += [child] if "--data-dir" in " ".join(child.cmdline()) else []
     return found
-
-
-async def test_an_empty_log_is_the_one_that_etcd_begins_with(tmp_path):
-    with contextlib.closing(EtcdCluster(tmp_path / "one", tls=False)) as cluster:
-        async with contextlib.aclosing(Remote(cluster.plan, tmp_path / "one")) as remote:
-            header = (await patiently(lambda: remote.status(cluster.members[0].address))).header
-    write_empty_log(tmp_path / "etcd", header.member_id, header.cluster_id)
-    (ours,), (theirs,) = segments(tmp_path / "etcd"), segments(tmp_path / "one/n1/etcd")
-    assert ours.name == theirs.name
-    assert theirs.read_bytes().startswith(ours.read_bytes().rstrip(b"\0"))
-    assert read_log_end(tmp_path / "etcd") == LogEnd(0, 0)
 
 
 @pytest.mark.parametrize("hung", ["node", "member"])
@@ -53,10 +42,9 @@ async def test_a_node_joins_while_the_first_of_its_peers_hangs(cluster, hung, di
     nodes.signal(signal.SIGCONT, "n1")
     await nodes.check()
     assert len({*re.findall(r"Inherit.*n5\.(\w+)@", nodes.log("n5"))}) == 1
-    assert "step: Copy" not in nodes.log("n5")
 
 
-async def test_a_learner_that_is_killed_goes_on_under_the_same_identity(cluster):
+async def test_a_fetched_member_that_is_killed_goes_on_under_the_same_identity(cluster):
     nodes = await cluster()
     nodes.cut_power("n3")
     async with nodes.store() as store:
@@ -65,21 +53,20 @@ async def test_a_learner_that_is_killed_goes_on_under_the_same_identity(cluster)
             await patiently(lambda write=write: store.commit(write))
     shutil.rmtree(nodes.data("n3"))
     nodes.start("n3")
-    (learner,) = await eventually(lambda: members_of(nodes, "n3"))
-    learner.kill()
+    (member,) = await eventually(lambda: members_of(nodes, "n3"))
+    member.kill()
     await nodes.check()
     assert "etcd ended" in nodes.log("n3")
     assert nodes.log("n3").count("step: Inherit") == 1
 
 
 async def test_a_learner_whose_node_is_gone_gives_its_place_to_the_next(cluster):
-    nodes = await cluster(5)
-    nodes.cut_power("n4", "n5")
+    nodes = await cluster()
+    for _ in range(2):
+        await nodes.admin(Admin.add, nodes.spare_address())
+    gone = Member.of("n4", "gone", nodes.plan.nodes["n4"], tls=False)
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
-        via, roster, _ = await patiently(lambda: remote.confirm(nodes.plan.nodes["n1"], ""))
-        (old,) = (member for member in roster.members if member.name == "n4")
-        await remote.remove(via, old)
-        await remote.add_learner(via, Member.of("n4", "gone", old.address, tls=False))
+        await remote.add_learner(nodes.plan.nodes["n1"], gone)
     nodes.start("n5")
     await nodes.check()
     assert "n4 is first" in nodes.log("n5")
@@ -90,7 +77,7 @@ async def test_the_lead_can_be_handed_over(cluster):
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
 
         async def hand_over():
-            via, roster, _ = await remote.confirm(nodes.plan.nodes["n1"], "")
+            via, roster, *_ = await remote.confirm(nodes.plan.nodes["n1"])
             leader_id = (await remote.status(via)).leader
             leader, heir, _ = sorted(roster.members, key=lambda member: member.id != leader_id)
             await remote.hand_lead_over(leader.address, heir)

@@ -17,13 +17,9 @@ from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
 
-def spare_address(nodes):
-    return free_addresses(1, 1, taken=nodes.plan.nodes.values())[0]
-
-
 async def test_three_nodes_become_five_and_then_survive_losing_two(cluster):
     nodes = await cluster(tls=True)
-    nodes.start(*[await nodes.admin(Admin.add, spare_address(nodes)) for _ in range(2)])
+    nodes.start(*[await nodes.admin(Admin.add, nodes.spare_address()) for _ in range(2)])
     await nodes.check()
     nodes.kill("n1", "n2")
     await nodes.save()
@@ -45,7 +41,7 @@ async def test_a_replaced_node_cannot_come_back(cluster):
     nodes.kill("n2")
     with pytest.raises(Unavailable):
         await asyncio.to_thread(Admin(nodes.folder).remove, "n1")
-    assert await nodes.admin(Admin.replace, "n2", spare_address(nodes)) == "n4"
+    assert await nodes.admin(Admin.replace, "n2", nodes.spare_address()) == "n4"
     nodes.start("n4", "n2")
     removed = nodes.processes.pop("n2")
     await eventually(lambda: removed.poll() is not None)

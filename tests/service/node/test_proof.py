@@ -1,16 +1,20 @@
 """Reading a real etcd log, and what does and does not prove a disk current."""
 
 import contextlib
+import dataclasses
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import disk as disk_module
-from fabricsearch.service.node.decide import Roster
+from fabricsearch.service.node import proof
 from fabricsearch.service.node.disk import MARKS_VARIABLE, Disk
-from fabricsearch.service.node.etcd_log import LogEnd, read_log_end, segments
+from fabricsearch.service.node.etcd_log import LogEnd, segments
+from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import Roster
+from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Transaction
 from tests.store.etcd_cluster import EtcdCluster, patiently
 
@@ -36,9 +40,14 @@ def overwrite(path, marker, content):
 async def test_the_log_ends_where_etcd_says_even_just_after_a_new_file(tmp_path):
     folder, position = await written(tmp_path / "one", [bytes(1_000_000)] * 64)
     assert len(segments(folder)) == 2
-    assert read_log_end(folder) == LogEnd(2, position)
+    assert read_log(folder).end == LogEnd(2, position)
     shutil.rmtree(folder)
-    assert read_log_end(folder) is None
+    assert read_log(folder) is None
+
+
+def disk_in(folder, **changes):
+    site = Site.load(folder / "one/n1", folder / "data")
+    return Disk(dataclasses.replace(site, plan=replace(site.plan, **changes)), Roster(0, ()))
 
 
 @pytest.fixture
@@ -46,12 +55,10 @@ async def disk(tmp_path, monkeypatch):
     """A disk whose member was started, marked and killed."""
     monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "memory"))
     etcd, position = await written(tmp_path / "one", [b"first value", b"last value"])
-    disk = Disk(tmp_path / "data", "cluster", "n1", Roster(0, ()))
-    disk.examine()
-    disk.begin_life("http://n1.life@host:2")
+    disk = disk_in(tmp_path)
     etcd.rename(disk.etcd)
     disk.vouch()
-    disk.advance(position)
+    disk.proof.advance(position, position)
     disk.examine()
     assert disk.proven
     yield disk
@@ -59,7 +66,7 @@ async def disk(tmp_path, monkeypatch):
 
 
 def reboot(disk, monkeypatch):
-    monkeypatch.setattr(disk_module, "_boot", lambda: "another boot")
+    monkeypatch.setattr(proof, "_boot", lambda: "another boot")
 
 
 def lose_the_last_entry(disk, _):
@@ -91,13 +98,13 @@ def restore_the_folder_in_place(disk, _):
         restore_the_folder_in_place,
     ],
 )
-def test_any_doubt_voids_the_proof(disk, monkeypatch, harm):
+def test_any_doubt_voids_the_proof(disk, monkeypatch, harm, tmp_path):
     harm(disk, monkeypatch)
-    disk.examine()
+    disk = disk_in(tmp_path)
     assert disk.log
     assert not disk.proven
 
 
-def test_another_clusters_data_is_left_alone(disk):
+def test_another_clusters_data_is_left_alone(disk, tmp_path):
     with pytest.raises(InputError, match="move it away"):
-        Disk(disk.folder, "restored", "n1", Roster(0, ())).examine()
+        disk_in(tmp_path, cluster="restored")

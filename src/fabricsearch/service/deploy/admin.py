@@ -11,12 +11,12 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import layout
+from fabricsearch.service.node import children
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node import children
 from fabricsearch.service.node.ledger import Ledger
-from fabricsearch.service.node.report import majority_of
 from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.report import majority_of
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped
 

@@ -15,7 +15,14 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.node.address import Address, etcd_cluster_id, port_count
-from fabricsearch.service.node.bundle import SEED, NodeBundle, Plan, WorkerBundle, founders, sha256_of
+from fabricsearch.service.node.bundle import (
+    SEED,
+    NodeBundle,
+    Plan,
+    WorkerBundle,
+    founders,
+    sha256_of,
+)
 from fabricsearch.service.system.files import sync, write_private
 from fabricsearch.store.jumps import Jump
 

@@ -18,7 +18,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.etcd_log import segments, store_file
-from fabricsearch.service.node.proof import MARKS_VARIABLE as MARKS_VARIABLE  # noqa: PLC0414
+from fabricsearch.service.node.proof import MARKS_VARIABLE as MARKS_VARIABLE
 from fabricsearch.service.node.proof import Proof, identity
 from fabricsearch.service.node.raft_log import RaftLog, raise_term, read_log
 from fabricsearch.service.node.report import Roster

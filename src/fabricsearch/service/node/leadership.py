@@ -6,8 +6,8 @@ import logging
 from collections.abc import Callable, Iterable
 
 from fabricsearch.service.node.address import Member
-from fabricsearch.service.node.report import SLOW_SYNC_S, Report
 from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.report import SLOW_SYNC_S, Report
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
 

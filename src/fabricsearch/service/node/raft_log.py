@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -133,7 +134,7 @@ def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:
     if not may_be_torn or size >= _LARGEST_RECORD_BYTES:
         return False
     edges = [start, *range(start + -start % _SECTOR_BYTES, end, _SECTOR_BYTES), end]
-    sectors = (content[low:high] for low, high in zip(edges, edges[1:], strict=False) if low < high)
+    sectors = (content[low:high] for low, high in pairwise(edges) if low < high)
     return end > len(content) or any(not sector.strip(b"\0") for sector in sectors)
 
 

@@ -6,13 +6,14 @@ from collections.abc import Coroutine, Iterable
 from http import HTTPStatus
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.address import (
     ETCD,
-    PEER,
     SUPERVISOR,
     Address,
     Member,
@@ -21,11 +22,9 @@ from fabricsearch.service.node.address import (
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.eras import Era, in_order
 from fabricsearch.service.node.report import Report, Roster
-from fabricsearch.store.jumps import Jump
-from fabricsearch.campaign.errors import InputError
-from urllib.parse import urlencode
 from fabricsearch.store.base import StoreFull, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Answer, Gateway, Reply, Status
+from fabricsearch.store.jumps import Jump
 
 ASK_S = 2.0
 CONFIRM_S = 3.0
@@ -249,7 +248,7 @@ class Remote:
         await self._maintain(via, "alarm", request, CHANGE_S)
 
     async def _maintain(self, via: Address, path: str, request: object, timeout_s: float) -> None:
-        """A call whose answer names no cluster, so it is only for a member that has just answered."""
+        """A call whose answer names no cluster, so it is only for a member known to be ours."""
         url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/{path}"
         await self._gateway.post(url, request, timeout_s)
 

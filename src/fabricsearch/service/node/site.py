@@ -68,7 +68,9 @@ class Site:
     def server_configs(self, others: Iterable[Address], numbering: Numbering) -> list[ServerConfig]:
         plan = self.plan
         etcd = plan.etcd_config(self.folder, [self.nearest, *others])
-        etcd = msgspec.structs.replace(etcd, folder=str(self.data), jumps=numbering.jumps, last_term=numbering.last_term)
+        etcd = msgspec.structs.replace(
+            etcd, folder=str(self.data), jumps=numbering.jumps, last_term=numbering.last_term
+        )
         return [
             ServerConfig(
                 cluster=plan.cluster,

@@ -11,10 +11,10 @@ import msgspec
 
 from fabricsearch.service.node import etcd_command
 from fabricsearch.service.node.compaction import Compactor
-from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.disk import SHORT_BYTES
 from fabricsearch.service.node.member import MemberKeeper
 from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_gateway import Status
