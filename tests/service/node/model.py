@@ -213,7 +213,7 @@ class Model:
 
     def _report(self, name, node):
         shown = {}
-        if node.length and node.mode != RUNNING:
+        if node.length:
             certain, last = self.roster(node.committed), self.roster(node.length)
             shown = {
                 "log": LogEnd(TERM, node.length),

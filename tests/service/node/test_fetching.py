@@ -8,12 +8,13 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.node.etcd_command import save_snapshot
+from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.etcd_log import LogPlace, NewLog, read_on, segments
 from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Reply
+from fabricsearch.store.etcd_grpc import snapshot_of
 from tests.service.node.links import relayed
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
@@ -75,7 +76,8 @@ def store_file(nodes, name):
 async def flush(nodes, name):
     """Have the node commit to its file all that was saved, as it does for a snapshot."""
     await values_at(nodes, name, b"any")
-    await asyncio.to_thread(save_snapshot, nodes.plan.nodes[name], None, nodes.folder / "flushed")
+    async with snapshot_of(nodes.plan.nodes[name].url(ETCD, tls=False), None, 30) as read_more:
+        await read_more()
 
 
 def change_the_price(nodes, name):

@@ -57,7 +57,7 @@ def create(
 ) -> Plan:
     """Write a new cluster, with a new identity, that starts empty or from an etcd snapshot."""
     check_size(len(addresses))
-    _check_addresses(addresses, settings.servers, settings.tls)
+    _check_addresses(addresses, settings.servers, settings.tls and not settings.local)
     for name in (Plan.FILE, WORKER_FOLDER, "n[0-9]*", "ca.*", "node.*"):
         for found in folder.glob(name):
             raise InputError(f"{found} is in the way: a new cluster needs a folder of its own")
@@ -93,7 +93,7 @@ def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
     """The plan with one more node, and that node's name, which was never used before."""
     if len(plan.nodes) >= max(SIZES):
         raise InputError(f"a cluster has at most {max(SIZES)} nodes: remove or replace one")
-    _check_addresses([*plan.nodes.values(), address], plan.servers, plan.tls)
+    _check_addresses([*plan.nodes.values(), address], plan.servers, plan.servers_use_tls)
     name = f"n{plan.names_used + 1}"
     nodes = plan.nodes | {name: address}
     return msgspec.structs.replace(plan, nodes=nodes, names_used=plan.names_used + 1), name
@@ -159,9 +159,11 @@ def _publish(folder: Path, plan: Plan) -> None:
     urls = plan.server_urls()
     workers = folder / WORKER_FOLDER
     workers.mkdir(mode=0o700, exist_ok=True)
-    WorkerBundle(servers=tuple(urls), token=plan.worker_token, tls=plan.tls).save(workers)
+    WorkerBundle(servers=tuple(urls), token=plan.worker_token, tls=plan.servers_use_tls).save(
+        workers
+    )
     variables = {"SERVERS": ",".join(urls), "TOKEN": plan.admin_token}
-    if plan.tls:
+    if plan.servers_use_tls:
         shutil.copy(folder / "ca.pem", workers)
         variables["CA"] = str(folder.resolve() / "ca.pem")
     lines = [f"export FABRICSEARCH_{key}={shlex.quote(text)}\n" for key, text in variables.items()]

@@ -75,10 +75,19 @@ class Plan(_File, frozen=True, kw_only=True):
     def quota_bytes(self) -> int:
         return self.quota_mib * 2**20
 
+    @property
+    def servers_use_tls(self) -> bool:
+        """Those of `cluster up` listen on loopback and ask for tokens, so they do without."""
+        return self.tls and not self.local
+
     def server_urls(self) -> list[str]:
         """Each node's first server, then each node's second, and so on."""
         offsets = server_offsets(self.servers)
-        return [node.url(offset, self.tls) for offset in offsets for node in self.nodes.values()]
+        return [
+            node.url(offset, self.servers_use_tls)
+            for offset in offsets
+            for node in self.nodes.values()
+        ]
 
     def etcd_config(self, folder: Path, nodes: Iterable[Address] = ()) -> EtcdConfig:
         """How to reach `nodes`, or else all of them, with the certificates in `folder`."""

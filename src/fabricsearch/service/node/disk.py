@@ -79,8 +79,12 @@ class Disk:
         if self.proven and self.log and seal:
             self.proof.seal(self.log.end)
 
+    def peek(self) -> None:
+        """Read a running member's log, for who its voters are."""
+        self._note(read_log(self.etcd) or self.log)
+
     def changed(self) -> bool:
-        """Whether a stopped member's log was touched since it was examined."""
+        """Whether the log was touched since it was read."""
         return self._log_files() != self._examined
 
     def vouch(self) -> None:

@@ -8,6 +8,7 @@ import contextlib
 import dataclasses
 import logging
 import secrets
+import signal
 import subprocess
 import time
 from collections.abc import Awaitable, Sequence
@@ -40,6 +41,8 @@ MEMBERS_S = 1.0
 TRUST_S = 600.0
 """Time enough to fetch a store. The operator's word is not kept for some later outage."""
 FAILURES_TO_REJOIN = 3
+STEADY_S = 60.0
+"""A damaged store may let etcd serve for a moment, so its failures count for this long."""
 COPIES_TO_REFUSE = 8
 """A store may take so long to open that the leader's log outruns every fetch."""
 log = logging.getLogger(__name__)
@@ -67,11 +70,14 @@ class MemberKeeper:
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
         self._led = self._is_touched = self._is_in_upkeep = False
+        self._has_served = False
+        """Since its member last started."""
         self._copying_since: float | None = None
         self._reading: asyncio.Task[None] | None = None
         self._timer = SyncTimer(site.data)
         self._learner: Member | None = None
         self._learner_since = self._learner_seen_at = self._trusted_until = 0.0
+        self._serving_since = 0.0
         self._stepped_at = time.monotonic()
         self._view: View | None = None
         """The last one."""
@@ -100,7 +106,7 @@ class MemberKeeper:
             awaiting=self._awaiting or ("" if self._led else "its member has no leader"),
             short_of_disk=disk.is_short(),
         )
-        if not (stopped and (own := disk.log)):
+        if self.serving or not (own := disk.log):
             return report
         shown = {"term": own.term, "committed": own.committed, "rosters": own.rosters}
         return replace(report, log=own.end, whole=disk.whole, **shown)
@@ -108,7 +114,7 @@ class MemberKeeper:
     def others(self) -> list[Address]:
         """Every other node that this one has heard of."""
         site, roster = self._site, self.disk.roster
-        rosters = [roster, *(self.disk.log.rosters if self.disk.log and not self._etcd else ())]
+        rosters = [roster, *(self.disk.log.rosters if self.disk.log and not self.serving else ())]
         listed = {member.address for each in rosters for member in each.members}
         planned = {at for name, at in site.plan.nodes.items() if name not in roster.retired}
         return sorted((listed | planned | self.presence.heard_of) - {site.address}, key=str)
@@ -178,8 +184,8 @@ class MemberKeeper:
             except (Unavailable, OSError) as error:
                 self._recovery.is_at_work = False
                 self._await(f"trying again after: {error}")
-            pause_s = SERVING_TICK_S if self.serving else TICK_S
-            await asyncio.sleep(pause_s + TICK_S * min(self._failures, 10))
+            pause_s = TICK_S * (1 + min(self._failures, 10))
+            await asyncio.sleep(SERVING_TICK_S if self.serving else pause_s)
 
     async def _tick(self) -> Step | None:
         await self._check_process()
@@ -205,7 +211,8 @@ class MemberKeeper:
             log.error("the data folder was changed under a running member")
         elif self._etcd.poll() is not None:
             log.warning("etcd ended with status %d", self._etcd.returncode)
-            self._failures += 1
+            was_killed = self._etcd.returncode in (0, -signal.SIGKILL, -signal.SIGTERM)
+            self._failures = 1 if was_killed and self._has_served else self._failures + 1
             self._awaiting = "its etcd member ended: the node's log says why"
         else:
             return
@@ -224,8 +231,11 @@ class MemberKeeper:
         if not self.serving:
             log.info("this node has caught up, and votes")
             self.serving, self._led, self._awaiting, self._view = True, True, "", None
-            self._failures, self._refusals_left, self._trusted_until = 0, COPIES_TO_REFUSE, 0.0
+            self._refusals_left, self._trusted_until = COPIES_TO_REFUSE, 0.0
+            self._serving_since, self._has_served = time.monotonic(), True
             await asyncio.to_thread(self.disk.drop_old_data)
+        if time.monotonic() > self._serving_since + STEADY_S:
+            self._failures = 0
 
     async def _begin_era(self, own: Agreement, recorded: int) -> Agreement:
         """It began with the first entry of a term that is later than the eras on record."""
@@ -247,6 +257,8 @@ class MemberKeeper:
             rosters = (peer.roster, *peer.rosters)
             self.presence.heard_of |= {each.address for one in rosters for each in one.members}
         agreed = await self._look_closer(agreement, peers) if agreement else None
+        if self._etcd and not agreed and self.disk.changed():
+            await asyncio.to_thread(self.disk.peek)
         now, before = time.monotonic(), self._view.peers if self._view else ()
         if not agreed and {*(each.name for each in before)} != {*(p.name for p in peers.values())}:
             self._stepped_at = now
@@ -383,6 +395,7 @@ class MemberKeeper:
         self._recovery.close()
         await asyncio.to_thread(self.disk.drop_leftovers)
         await asyncio.to_thread(self.disk.vouch)
+        self._has_served = False
         self._etcd = children.spawn(command, self._lock, environment=etcd_command.ENVIRONMENT)
 
     async def _stop(self) -> None:

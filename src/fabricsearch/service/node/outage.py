@@ -26,10 +26,10 @@ class Sight:
 
     @cached_property
     def newest(self) -> Report | None:
-        """The stopped node whose data the others are to take."""
+        """The node whose data the others are to take."""
         whole = (each for each in self.nodes.values() if each.log and each.whole)
         donors = [each for each in whole if not self.has_forked(each)]
-        return max(donors, key=lambda each: (each.log, each.committed, each.name), default=None)
+        return max(donors, key=_rank, default=None)
 
     @property
     def floor(self) -> LogEnd:
@@ -58,8 +58,8 @@ class Sight:
 
     @property
     def running(self) -> list[str]:
-        """Their logs may still grow, so they show none."""
-        return [name for name in self.voters if name in self.nodes and not self.nodes[name].stopped]
+        """Their logs may still grow, or lack what they have just been sent."""
+        return [name for name, node in sorted(self.nodes.items()) if not node.stopped]
 
     @property
     def lost(self) -> list[str]:
@@ -85,7 +85,7 @@ class Sight:
 
     @property
     def has_majority(self) -> bool:
-        return self._are_majority(list(self.nodes))
+        return self._are_majority(list(self.nodes), self.rosters)
 
     @property
     def is_trusted(self) -> bool:
@@ -94,8 +94,10 @@ class Sight:
     @property
     def needs_gathering(self) -> bool:
         """Whether members are to stay stopped, so that held nodes can take the newest log."""
-        able = [each.name for each in self.nodes.values() if not (each.held or each.failing)]
-        is_needed = not self._are_majority(able) and any(
+        able = [each for each in self.nodes.values() if not (each.held or each.failing)]
+        best = max(able, key=_rank, default=None)
+        rosters = (*self.rosters, *(best.rosters if best else ()))  # It counts by its own log.
+        is_needed = not self._are_majority([each.name for each in able], rosters) and any(
             self.nodes[name].held for name in self.voters if name in self.nodes
         )
         return is_needed and (self.is_conclusive or self.is_trusted)
@@ -110,9 +112,14 @@ class Sight:
             return False
         return node.whole or bool(self.running) or node.log <= self.floor
 
-    def _are_majority(self, names: Sequence[str]) -> bool:
-        return all(self._count(roster, names) >= roster.majority for roster in self.rosters)
+    def _are_majority(self, names: Sequence[str], rosters: Sequence[Roster]) -> bool:
+        return all(self._count(roster, names) >= roster.majority for roster in rosters)
 
     @staticmethod
     def _count(roster: Roster, names: Sequence[str]) -> int:
         return sum(voter.name in names for voter in roster.voters)
+
+
+def _rank(node: Report) -> tuple[LogEnd, int, str]:
+    """No two are level, so all nodes that see the same choose the same."""
+    return node.log or LogEnd(0, 0), node.committed, node.name

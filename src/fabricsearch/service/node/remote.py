@@ -144,7 +144,7 @@ class Remote:
         """How many of a node's servers pass their health check."""
 
         async def is_up(offset: int) -> bool:
-            url = f"{address.url(offset, self._plan.tls)}/healthz"
+            url = f"{address.url(offset, self._plan.servers_use_tls)}/healthz"
             with contextlib.suppress(aiohttp.ClientError, OSError):
                 async with asyncio.timeout(CONFIRM_S), self._gateway.session.get(url) as reply:
                     return reply.ok

@@ -58,7 +58,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     paused: bool = False
     """Its member is stopped, but may start."""
     log: LogEnd | None = None
-    """Where a stopped member's log ends."""
+    """Where its log ends, unless it is working."""
     term: int = 0
     """The latest that this log has heard of."""
     rosters: tuple[Roster, ...] = ()
@@ -70,7 +70,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     reached: int = 0
     """A position that this node has seen committed, whether or not its log still has it."""
     failing: bool = False
-    """Its member keeps ending before it can serve."""
+    """Its member keeps ending."""
     trusted: bool = False
     """The operator has said that the nodes out of sight are not to be waited for."""
     serving: bool = False

@@ -33,7 +33,7 @@ class Site:
         bound = (
             Address.parse(listen, address.port) if listen else Address(default_host, address.port)
         )
-        if not bundle.plan.tls and not bound.is_loopback:
+        if not bundle.plan.servers_use_tls and not bound.is_loopback:
             raise InputError(f"this cluster has no TLS, so it cannot listen on {bound.host}")
         bound = _resolved(bound)
         data = (data or folder / DATA).resolve()
@@ -78,8 +78,8 @@ class Site:
                 node=self.name,
                 listen_host=self.listen.host,
                 listen_port=self.listen.port + offset,
-                url=self.address.url(offset, plan.tls),
-                tls=self.tls,
+                url=self.address.url(offset, plan.servers_use_tls),
+                tls=self.tls if plan.servers_use_tls else None,
                 etcd=etcd,
                 admin_token=plan.admin_token,
                 worker_token=plan.worker_token,

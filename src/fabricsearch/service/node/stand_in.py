@@ -41,7 +41,7 @@ async def _stand_in(site: Site) -> None:
         response.force_close()  # A connection that is kept would break when the servers start.
         return response
 
-    tls = site.tls.server_context() if site.tls else None
+    tls = site.tls.server_context() if site.tls and site.plan.servers_use_tls else None
     routes = [web.route("*", "/{path:.*}", refuse)]
     remote = Remote(site.plan, site.folder)
     async with listening(site.listen, server_offsets(site.plan.servers), routes, tls):

@@ -14,6 +14,7 @@ from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node import children, etcd_command
 from fabricsearch.service.node.address import SUPERVISOR, Address
+from fabricsearch.service.node.audit import Audit
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.eras import Numbering
 from fabricsearch.service.node.leadership import yield_while_slow
@@ -55,6 +56,8 @@ async def _supervise(site: Site, lock: int) -> None:
             tasks.create_task(donor.run())
             tasks.create_task(keeper.run())
             tasks.create_task(upkeep.run())
+            audit = Audit(site, remote, lambda: keeper.serving, keeper.give_up_store)
+            tasks.create_task(audit.run())
             tasks.create_task(yield_while_slow(site, remote, keeper.report))
             tasks.create_task(
                 OldLogs(keeper.disk.etcd).run(lambda: keeper.serving and not keeper.disk.is_short())

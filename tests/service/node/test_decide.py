@@ -1,0 +1,306 @@
+"""The rule for old and empty disks: by example, and in every state of a small model."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.service.node.address import Address
+from fabricsearch.service.node.decide import (
+    CATCHING_UP_S,
+    COPY_S,
+    LEARNER_ABSENT_S,
+    LEARNER_TURN_S,
+    LONGEST_COPY_S,
+    PATIENCE_S,
+    Dismiss,
+    Fence,
+    Fetch,
+    Found,
+    Hold,
+    Inherit,
+    Join,
+    Leave,
+    Pause,
+    Promote,
+    Start,
+    View,
+    Vouch,
+    Wait,
+    decide,
+    refusal_of_trust,
+)
+from fabricsearch.service.node.eras import TERMS, Era, in_order
+from fabricsearch.service.node.etcd_log import LogEnd
+from fabricsearch.service.node.leadership import successor
+from fabricsearch.service.node.outage import Sight
+from fabricsearch.service.node.report import Report, Roster
+from fabricsearch.store.jumps import Jump, jumped
+from tests.service.node.model import Broken, Model, member
+
+
+def roster(names, position=9, learner="", **fields):
+    learners = [replace(member(name), learner=True) for name in learner]
+    return Roster(position, (*map(member, names), *learners), **fields)
+
+
+THREE, FIVE = roster("abc"), roster("abcde")
+
+
+def empty(name, members=THREE, **fields):
+    known = {"roster": Roster(0, members.members), "address": member(name).address}
+    return Report(cluster="x", name=name, **known | fields)
+
+
+def held(name, position=10, members=THREE, **fields):
+    log = {"log": LogEnd(2, position), "term": 2, "committed": position, "rosters": (members,)}
+    return empty(name, **{"roster": members, "peer_url": member(name).peer_url} | log | fields)
+
+
+def paused(*arguments, **fields):
+    return held(*arguments, held=False, paused=True, **fields)
+
+
+def running(*arguments, **fields):
+    return held(*arguments, held=False, **fields)
+
+
+def serving(name, members=THREE, **fields):
+    return running(name, members=members, serving=True, led=True, **fields)
+
+
+def steps_of(*nodes, **fields):
+    return [decide(View(me=me, peers=[x for x in nodes if x is not me], **fields)) for me in nodes]
+
+
+def beside(agreed, me, *peers, **fields):
+    return decide(View(me=me, peers=peers, agreed=agreed, agreed_term=2, **fields))
+
+
+HISTORIES = {
+    "three": "abc abc abc abc",
+    "five": "abcde abcde",
+    "one grows to three": "a ab ab abc abc",
+    "three become two": "abc ab ab",
+    "three become four": "abc abcd abcd",
+    "one of three is replaced": "abc ab abd",
+    "five become four": "abcde abcd",
+    "four become five": "abcd abcde",
+}
+
+
+@pytest.mark.parametrize("history", HISTORIES.values(), ids=HISTORIES.keys())
+def test_no_outage_loses_a_saved_write_or_lasts_once_enough_nodes_are_back(history):
+    assert Model(history.split()).check() > 1000
+
+
+def counting_by_remembered_members(view):
+    me = replace(view.me, rosters=())
+    peers = [replace(each, rosters=()) for each in view.peers]
+    return decide(dataclasses.replace(view, me=me, peers=peers))
+
+
+def starting_on_its_own_log(view):
+    step = decide(view)
+    return Vouch(step.member) if isinstance(step, Inherit) and not view.agreed else step
+
+
+def content_with_a_bare_majority(view):
+    return decide(dataclasses.replace(view, me=replace(view.me, trusted=True)))
+
+
+def leaving_to_rejoin(view):
+    return Dismiss(member(view.me.name)) if view.agreed else decide(view)
+
+
+def counting_on_a_damaged_store(view):
+    peers = [replace(each, whole=True, held=each.held and each.whole) for each in view.peers]
+    return decide(dataclasses.replace(view, peers=peers))
+
+
+@pytest.mark.parametrize(
+    ("mistake", "history", "harm"),
+    [
+        (counting_by_remembered_members, "a ab ab", "a loss"),
+        (counting_by_remembered_members, "abc ab ab", "a hang"),
+        (starting_on_its_own_log, "abc abc", "a loss"),
+        (content_with_a_bare_majority, "abc abc", "a loss"),
+        (leaving_to_rejoin, "abc abc", "beside a majority"),
+        (counting_on_a_damaged_store, "abc abc", "a hang"),
+    ],
+)
+def test_the_model_catches_a_mistake(mistake, history, harm):
+    with pytest.raises(Broken, match=harm):
+        Model(history.split(), mistake).check()
+
+
+def test_a_proven_disk_starts_alone():
+    assert steps_of(paused("a")) == [Start()]
+
+
+def test_an_old_disk_and_a_lagging_member_wait_for_the_third():
+    waits, runs = steps_of(held("a"), paused("b"), waited_s=3600)
+    assert "compare logs with c." in waits.reason
+    assert runs == Start()
+
+
+def test_all_stop_and_take_the_newest_log():
+    assert steps_of(held("a"), held("b"), running("c", 12))[2] == Pause()
+    nodes = held("a", 12), held("b"), empty("c")
+    assert steps_of(*nodes) == [Vouch(member("a")), *[Fetch(member("a").address)] * 2]
+    assert steps_of(*nodes, fetched=True)[2] == Inherit(member("c"), LogEnd(2, 12))
+
+
+def test_a_longer_log_of_an_earlier_term_is_not_the_newest():
+    newer = held("b", log=LogEnd(3, 11))
+    assert Sight([held("a", log=LogEnd(2, 50)), newer, held("c")]).newest is newer
+
+
+def test_four_of_five_wait_a_little_and_then_shut_the_fifth_s_leadership_out():
+    four = [held(name, members=FIVE) for name in "abcd"]
+    assert all("a little for e" in step.reason for step in steps_of(*four))
+    assert steps_of(*four, waited_s=PATIENCE_S) == [Fence(TERMS)] * 4
+    fenced = [replace(each, term=TERMS) for each in four]
+    assert "d has yet to raise" in steps_of(*fenced[:3], four[3])[0].reason
+    assert steps_of(*fenced) == [Vouch(member(name)) for name in "abcd"]
+
+
+def test_nobody_starts_on_logs_that_lack_what_a_node_has_seen_committed():
+    nodes = held("a", 10, reached=15), held("b", 12), held("c", 12)
+    assert all("the disk of a is old" in step.reason for step in steps_of(*nodes))
+
+
+def test_a_lone_node_begins_an_era_unless_it_can_know_better():
+    lone = held("a", members=roster("a"))
+    assert steps_of(lone, planned="a") == [Fence(TERMS)]
+    assert "compare logs with b." in steps_of(lone, planned="ab")[0].reason
+    assert "is old" in steps_of(replace(lone, reached=11), planned="a")[0].reason
+
+
+@pytest.mark.parametrize(
+    ("nodes", "words"),
+    [
+        ([empty("a"), paused("b")], "no data to trust"),
+        ([held("a", reached=11), paused("b", 12)], "is old"),
+        ([held("a"), empty("b", reached=11)], "the disk of b is old"),
+        ([held("a")], "start b, c first"),
+    ],
+)
+def test_trust_is_refused_where_it_is_known_to_be_wrong(nodes, words):
+    assert words in refusal_of_trust(View(me=nodes[0], peers=nodes[1:]))
+
+
+def test_trust_takes_the_newest_log_in_sight_into_a_new_era():
+    nodes = held("a", trusted=True), paused("b", 12)
+    assert refusal_of_trust(View(me=nodes[0], peers=nodes[1:])) is None
+    assert steps_of(*nodes) == [Fence(TERMS)] * 2
+    assert steps_of(*(replace(each, term=TERMS) for each in nodes))[0] == Fetch(member("b").address)
+
+
+def test_a_new_cluster_needs_every_node_and_no_trace_of_an_earlier_run():
+    new, facts = [empty(name) for name in "abc"], {"seeded": True, "planned": "abc"}
+    assert steps_of(*new, **facts) == [Found()] * 3
+    assert "start c" in steps_of(*new[:2], **facts)[0].reason
+    for trace in (empty("c", roster=THREE), held("c", roster=new[0].roster)):
+        assert isinstance(steps_of(*new[:2], trace, **facts)[0], Wait)
+
+
+@pytest.mark.parametrize("me", [held("a", 5), empty("a")])
+def test_beside_a_majority_a_held_node_fetches_up_to_a_new_commit(me):
+    assert beside(THREE, me) == Fetch()
+    assert beside(THREE, me, fetched=True) == Inherit(member("a"), LogEnd(2, 9))
+
+
+@pytest.mark.parametrize("node", [held, paused])
+@pytest.mark.parametrize(
+    "agreed", [THREE, roster("b", 99), roster("abc", 99, eras=(Era(1, 9),))], ids=str
+)
+def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
+    assert "keeps that and stays out" in beside(agreed, node("a", 10)).reason
+
+
+def test_what_was_never_committed_is_no_fork():
+    me = paused("a", 10, committed=9)
+    assert beside(roster("abc", 99, eras=(Era(1, 9),)), me) == Start()
+
+
+def test_a_node_that_is_not_at_its_address_takes_no_step():
+    assert "right folder" in beside(THREE, empty("a"), at_home=False).reason
+    assert isinstance(beside(THREE, empty("a", address=Address("z", 1))), Leave)
+
+
+def test_an_added_node_joins_as_a_learner_once_it_has_fetched():
+    new, listed = empty("d"), roster("abc", learner="d")
+    assert [beside(THREE, new, fetched=x) for x in (False, True)] == [Fetch(), Join()]
+    learner = running("d")
+    assert isinstance(beside(listed, learner), Wait)
+    assert beside(listed, learner, caught_up=True) == Promote(listed.find("d"))
+    assert beside(listed, learner, copying_s=COPY_S) == Hold()
+    assert beside(listed, learner, waited_s=CATCHING_UP_S) == Hold(damaged=True)
+
+
+def test_a_learner_gives_way_if_it_is_gone_stuck_or_much_slower():
+    listed, me = roster("abc", learner="d"), empty("e")
+    assert "d is first" in beside(listed, me, running("d"), fetched=True).reason
+    for step in (
+        beside(listed, me, running("d", sync_s=1), fetched=True),
+        beside(listed, me, fetched=True, learner_absent_s=LEARNER_ABSENT_S),
+        beside(listed, me, running("d"), fetched=True, learner_s=LEARNER_TURN_S),
+    ):
+        assert step == Dismiss(listed.find("d"))
+
+
+def test_a_retired_node_gets_no_vote_and_a_full_one_waits():
+    listed = roster("abc", learner="d", retired=("d",))
+    assert beside(listed, running("d"), caught_up=True) == Dismiss(listed.find("d"))
+    assert isinstance(beside(roster("bc", retired=("a",)), held("a")), Leave)
+    assert "full" in beside(THREE, held("a", 5, short_of_disk=True)).reason
+
+
+@pytest.mark.parametrize(("members", "after_s"), [(THREE, LONGEST_COPY_S), (FIVE, COPY_S)])
+def test_a_voter_gives_a_copy_up_only_if_a_majority_serves_without_it(members, after_s):
+    me, *others = (serving(each.name, members) for each in members.members)
+    assert isinstance(beside(members, me, *others, copying_s=after_s - 1), Wait)
+    assert beside(members, me, *others, copying_s=after_s) == Hold()
+    assert isinstance(beside(members, me, *others[: members.majority - 1], copying_s=99), Wait)
+    assert isinstance(beside(members, me, *others, copying_s=99, may_refuse_copy=False), Wait)
+
+
+@pytest.mark.parametrize("sign", ["serving", "led"])
+def test_a_majority_that_is_slow_to_answer_is_still_a_majority(sign):
+    nodes = held("a"), running("b", **{sign: True}), held("c")
+    assert "slow to answer" in steps_of(*nodes)[0].reason
+
+
+def test_a_member_is_given_up_only_when_the_others_have_a_majority():
+    me = paused("a", 5, failing=True)
+    assert steps_of(me) == [Start()]
+    assert beside(THREE, me) == Hold(damaged=True)
+
+
+def test_a_member_that_keeps_ending_does_not_keep_a_held_one_out():
+    nodes = paused("a", failing=True), paused("b"), held("c")
+    assert steps_of(*nodes)[2] == Vouch(member("c"))
+
+
+@pytest.mark.parametrize(
+    ("syncs_s", "expected"),
+    [
+        ([0.4, 0.003, 0.002, 0.004, 0.3], "c"),
+        ([0.4, 0.003, 0.002, 0.3, 0.3], None),
+        ([0.04, 0.001, 0.001, 0.001, 0.001], None),
+        ([0.4, 0.2, 0.2, 0.2, 0.2], None),
+    ],
+)
+def test_a_slow_leader_yields_only_if_a_majority_is_much_quicker(syncs_s, expected):
+    me, *peers = (
+        serving(name, FIVE, sync_s=sync_s) for name, sync_s in zip("abcde", syncs_s, strict=True)
+    )
+    assert successor(me, peers) == (expected and member(expected))
+
+
+def test_positions_go_forward_over_jumps_whose_clocks_went_back():
+    jumps = in_order([Jump(9, 5000), Jump(3, 7000), Jump(6, 100)])
+    positions = [jumped(jumps, revision) for revision in range(1, 15)]
+    assert positions == sorted(set(positions))
+    assert positions[:4] == [1, 2, 3, 7001]
