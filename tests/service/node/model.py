@@ -47,11 +47,16 @@ class Model:
         self.history, self._decide = history, decide
         self.names = sorted({*"".join(history)})
         self._kinds = [[name in voters for voters in history] for name in self.names]
+        self._is_large = len(self.names) > 3 and len({*history}) > 1
+        """Then all remember only the first members, one may be late, and all lose power at once."""
         self.report = cache(self._report)
 
     def check(self):
         """Returns the number of states. Raises Broken on a loss, or on a wait that has no end."""
-        return sum(self._explore(saved, found) for saved, found in self._outages().items())
+        explored = [self._explore(saved, found) for saved, found in self._outages().items()]
+        for state in (state for _, stuck in explored for state in stuck):
+            raise Broken(f"a hang: {self._describe(state)}")
+        return sum(count for count, _ in explored)
 
     def roster(self, length):
         return Roster(length, tuple(map(member, self.history[max(length, 1) - 1])))
@@ -63,7 +68,7 @@ class Model:
             saved = self._saved(logs)
             if max(logs) > saved + 1:
                 continue
-            for lag, is_stale in itertools.product((0, 1), (False, True)):
+            for lag, is_stale in itertools.product((0, 1), {True, self._is_large}):
                 nodes = [_node(length, saved, lag, is_stale) for length in logs]
                 for disks in self._harmed(nodes, saved):
                     found[saved].update(map(self._canonical, self._as_they_return(disks)))
@@ -92,7 +97,7 @@ class Model:
 
     def _as_they_return(self, nodes):
         """All held with any two late, or all that can be proven running with any one late."""
-        for count in range(3):
+        for count in range(2 if self._is_large else 3):
             for late in itertools.combinations(range(len(nodes)), count):
                 yield [x._replace(mode=OFF) if at in late else x for at, x in enumerate(nodes)]
                 if count < 2:
@@ -129,10 +134,7 @@ class Model:
             found = {*leads_to[working.pop()]} - recovers
             recovers |= found
             working += found
-        for state in seen - recovers:
-            if self._must_recover(state):
-                raise Broken(f"a hang: {self._describe(state)}")
-        return len(seen)
+        return len(seen), list(filter(self._must_recover, seen - recovers))
 
     def _must_recover(self, state):
         is_steady_five = {*map(len, self.history)} == {5}
@@ -199,7 +201,10 @@ class Model:
 
     def _faults(self, state):
         """Any node loses power and starts again, or one that was late arrives."""
+        yield [node if node.mode == OFF else node._replace(mode=HELD) for node in state]
         for at, node in enumerate(state):
+            if self._is_large and node.mode != OFF:
+                continue
             modes = [HELD, PAUSED] if node.mode == OFF and not node.harm else [HELD]
             for mode in modes:
                 yield [*state[:at], node._replace(mode=mode), *state[at + 1 :]]

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
@@ -77,6 +78,9 @@ class Nodes:
         for name in names:
             pause(self.processes[name].pid)
 
+    def resume(self, *names):
+        self.signal(signal.SIGCONT, *names)
+
     def kill(self, *names):
         names = names or [*self.processes]
         self.signal(signal.SIGKILL, *names)
@@ -90,6 +94,12 @@ class Nodes:
         for name in names:
             shutil.rmtree(self.folder / f"{name}.memory", ignore_errors=True)
 
+    def snapshot(self, name):
+        """Copy a running node's disk, as of one instant."""
+        self.pause(name)
+        self.copy_disk(name)
+        self.signal(signal.SIGCONT, name)
+
     def copy_disk(self, name):
         skipped = shutil.ignore_patterns("ballast", "*.tmp")
         shutil.copytree(self.data(name), self.folder / f"{name}.copy", ignore=skipped)
@@ -97,6 +107,41 @@ class Nodes:
     def roll_back(self, name):
         """Write the copy over the very same files."""
         shutil.copytree(self.folder / f"{name}.copy", self.data(name), dirs_exist_ok=True)
+
+    def swap_disk(self, name):
+        """Put the copy in the place of the data, with no trace of anything later."""
+        shutil.rmtree(self.data(name))
+        shutil.copytree(self.folder / f"{name}.copy", self.data(name))
+        (self.folder / name / "members.json").unlink(missing_ok=True)
+
+    async def waits(self, name, words):
+        return await self.reaches(name, lambda report: report.stopped and words in report.awaiting)
+
+    async def ends(self, name):
+        """Wait until the node stops by itself, and return its log."""
+        process = self.processes.pop(name)
+        await eventually(lambda: process.poll() is not None)
+        return self.log(name)
+
+    async def agreement(self):
+        async with contextlib.aclosing(Remote(self.plan, self.folder)) as remote:
+            addresses = [self.plan.nodes[name] for name in self.processes]
+            return await eventually(lambda: remote.agreement(addresses))
+
+    async def trust(self, name):
+        """The node refuses until it has heard from a majority."""
+
+        async def is_accepted():
+            with contextlib.suppress(InputError):
+                await self.admin(Admin.trust, name)
+                return True
+
+        await eventually(is_accepted)
+
+    async def grow(self, count):
+        for _ in range(count):
+            self.start(await self.admin(Admin.add, self.spare_address()))
+        await self.serving()
 
     async def report(self, name):
         address = self.plan.nodes[name]

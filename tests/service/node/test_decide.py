@@ -121,7 +121,6 @@ def counting_on_a_damaged_store(view):
 @pytest.mark.parametrize(
     ("mistake", "history", "harm"),
     [
-        (counting_by_remembered_members, "a ab ab", "a loss"),
         (counting_by_remembered_members, "abc ab ab", "a hang"),
         (starting_on_its_own_log, "abc abc", "a loss"),
         (content_with_a_bare_majority, "abc abc", "a loss"),

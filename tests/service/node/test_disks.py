@@ -34,9 +34,7 @@ async def test_an_empty_old_or_garbled_disk_is_replaced_while_the_others_serve(c
         with path.open("r+b") as file:
             file.write(b"\xff" * 20_000)
 
-    nodes.pause("n2")
-    nodes.copy_disk("n2")
-    nodes.signal(signal.SIGCONT, "n2")
+    nodes.snapshot("n2")
     for name, harm in [
         ("n1", lambda: shutil.rmtree(nodes.data("n1"))),
         ("n2", lambda: nodes.roll_back("n2")),
@@ -57,9 +55,7 @@ async def test_a_bad_disk_and_a_lagging_member_do_not_elect_a_leader(cluster, fa
     """Plain etcd loses the second writes here: only n1 still has them, and it is down."""
     nodes = await cluster()
     stop = getattr(nodes, fault)
-    nodes.pause("n2")
-    nodes.copy_disk("n2")
-    nodes.signal(signal.SIGCONT, "n2")
+    nodes.snapshot("n2")
     stop("n3")
     await nodes.save(100)
     stop("n1", "n2")
@@ -80,9 +76,7 @@ async def test_a_bad_disk_and_a_lagging_member_do_not_elect_a_leader(cluster, fa
 async def test_five_nodes_lose_power_and_two_come_back_on_old_disks(cluster):
     nodes = await cluster(5)
     for name in ("n4", "n5"):
-        nodes.pause(name)
-        nodes.copy_disk(name)
-        nodes.signal(signal.SIGCONT, name)
+        nodes.snapshot(name)
     nodes.cut_power("n2", "n3")
     await nodes.save()
     nodes.cut_power()

@@ -77,7 +77,7 @@ class Admin:
             layout.with_node(self.plan, address)
             self._run(self._allot)
             plan, name = layout.with_node(self.plan, address)
-            self._adopt(plan)
+            self._adopt(plan, name)
         return name
 
     def remove(self, name: str) -> None:
@@ -99,7 +99,7 @@ class Admin:
             self._run(lambda remote: self._remove(remote, name, rest, size))
             self._run(self._allot)
             plan, new_name = layout.with_node(layout.without_node(self.plan, name), address)
-            self._adopt(plan)
+            self._adopt(plan, new_name)
         return new_name
 
     @contextlib.contextmanager
@@ -133,8 +133,8 @@ class Admin:
         await Ledger(remote, self.plan.cluster, via).allot(f"n{used + 1}")
         self.plan = msgspec.structs.replace(self.plan, names_used=used)
 
-    def _adopt(self, plan: Plan) -> None:
-        layout.update(self.folder, plan)
+    def _adopt(self, plan: Plan, added: str = "") -> None:
+        layout.update(self.folder, plan, added)
         self.plan = plan
 
     def _run(self, work: Callable[[Remote], Awaitable[Value]]) -> Value:

@@ -112,10 +112,11 @@ def check_name(plan: Plan, name: str) -> None:
         raise InputError(f"there is no node {name!r}: the nodes are {', '.join(plan.nodes)}")
 
 
-def update(folder: Path, plan: Plan) -> None:
+def update(folder: Path, plan: Plan, added: str = "") -> None:
     """Write a changed plan. A new node's folder has no seed, so that node can only join."""
     for name in plan.nodes:
-        _write_node(folder, plan, name)
+        if name == added or (folder / name).exists():
+            _write_node(folder, plan, name)
     _publish(folder, plan)
 
 

@@ -65,11 +65,11 @@ class Plan(_File, frozen=True, kw_only=True):
     seed_sha256: str = ""
     """Of what the first nodes start from. A plan of 0.4.0 has none."""
 
-    def check_seed(self, seed: Path) -> None:
-        """Refuse one that would give its node another store than the others'."""
-        is_right = not self.seed_sha256 or self.seed_sha256 == sha256_of(seed)
-        if not is_right or (self.jumps and not seed.stat().st_size):
-            raise InputError(f"{seed} is not whole: copy it from the operator's folder again")
+    def is_seed(self, seed: Path) -> bool:
+        """Any other would give its node another store than the others'."""
+        if self.seed_sha256:
+            return self.seed_sha256 == sha256_of(seed)
+        return not self.jumps or seed.stat().st_size > 0
 
     @property
     def quota_bytes(self) -> int:

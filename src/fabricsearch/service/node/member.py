@@ -369,7 +369,8 @@ class MemberKeeper:
     async def _found(self) -> None:
         site = self._site
         me = next(member for member in self._founders if member.name == site.name)
-        await asyncio.to_thread(site.plan.check_seed, site.seed)
+        if not await asyncio.to_thread(site.plan.is_seed, site.seed):
+            raise Unavailable(f"{site.seed} is not whole: copy it from the operator's folder again")
         await asyncio.to_thread(self.disk.clear)
         await asyncio.to_thread(self.disk.become, me)
         if site.seed.stat().st_size:

@@ -1,0 +1,184 @@
+"""Only the operator changes who the nodes are, and a node runs once, in its own place."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import socket
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.deploy import backup, layout
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.disk import Disk
+from fabricsearch.service.node.ledger import Ledger
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import Roster
+from fabricsearch.service.node.site import Site
+from fabricsearch.store.base import StoreFull, Transaction, Unavailable
+from tests.service.node.nodes import Nodes
+from tests.store.etcd_cluster import patiently
+from tests.waiting import eventually
+
+
+async def names(nodes):
+    return sorted(member.name for member in (await nodes.agreement()).roster.members)
+
+
+async def test_a_second_replacement_waits_for_the_first(cluster):
+    nodes = await cluster()
+    await nodes.admin(Admin.replace, "n2", nodes.spare_address())
+    assert "was removed" in await nodes.ends("n2")
+    with pytest.raises(InputError, match="too few nodes"):
+        await nodes.admin(Admin.replace, "n3", nodes.spare_address())
+    assert await names(nodes) == ["n1", "n3"]
+
+
+async def test_an_emptied_node_finds_peers_that_its_folder_never_named(cluster):
+    nodes = await cluster()
+    first = (nodes.folder / "n1/node.json").read_bytes()
+    for name in ("n2", "n3"):
+        nodes.kill(name)
+        nodes.start(await nodes.admin(Admin.replace, name, nodes.spare_address()))
+        await nodes.serving()
+    nodes.cut_power("n1")
+    shutil.rmtree(nodes.data("n1"))
+    (nodes.folder / "n1/members.json").unlink()
+    (nodes.folder / "n1/node.json").write_bytes(first)
+    nodes.start("n1")
+    await nodes.check()
+
+
+async def test_no_name_is_given_twice_from_one_folder_or_from_an_old_copy(cluster, tmp_path):
+    nodes = await cluster(1, tls=True)
+    safe = shutil.copytree(nodes.folder, tmp_path / "safe", ignore=shutil.ignore_patterns("data"))
+    *first, last = free_addresses(3, 1, taken=nodes.plan.nodes.values())
+    added = await asyncio.gather(*(nodes.admin(Admin.add, address) for address in first))
+    assert sorted(added) == ["n2", "n3"] == [*nodes.plan.nodes][1:]
+    nodes.start("n2")
+    await nodes.serving("n2")
+    status = await asyncio.to_thread(Admin(safe).status)
+    assert [node.name for node in status.nodes] == ["n1", "n2"]
+    assert await patiently(lambda: asyncio.to_thread(Admin(safe).add, last)) == "n4"
+    (nodes.folder / "ca.key").unlink()
+    with pytest.raises(InputError, match=r"ca\.key is missing"):
+        await nodes.admin(Admin.replace, "n2", last)
+    assert await names(nodes) == ["n1", "n2"]
+
+
+async def test_a_node_that_is_retired_as_it_joins_gets_no_vote(cluster):
+    nodes = await cluster()
+    nodes.start(await nodes.admin(Admin.add, nodes.spare_address()))
+    await eventually(lambda: "step: Inherit" in nodes.log("n4"))
+    nodes.pause("n4")
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        ledger = Ledger(remote, nodes.plan.cluster, nodes.plan.nodes["n1"])
+        await patiently(lambda: ledger.retire("n4"))
+    if "step: Promote" in nodes.log("n4"):  # Then it is the command that finds it among the voters.
+        await nodes.admin(Admin.remove, "n4")
+    nodes.resume("n4")
+    assert "was removed" in await nodes.ends("n4")
+    assert await names(nodes) == ["n1", "n2", "n3"]
+
+
+async def test_a_lost_node_is_replaced_while_the_store_is_full(cluster):
+    nodes = await cluster(quota_mib=8)
+    nodes.kill("n3")
+    async with nodes.store() as store:
+
+        async def is_full():
+            try:
+                await store.commit(Transaction(puts=[(b"big/" + os.urandom(8), bytes(500_000))]))
+            except Unavailable as error:
+                return isinstance(error, StoreFull)
+
+        await eventually(is_full)
+    nodes.start(await nodes.admin(Admin.replace, "n3", nodes.spare_address()), "n3")
+    assert "was removed" in await nodes.ends("n3")
+    await nodes.check()
+
+
+@pytest.mark.parametrize("original", ["runs", "is down"])
+async def test_a_node_s_folder_on_another_machine_does_no_harm(cluster, tmp_path, original):
+    nodes = await cluster()
+    twin = Nodes(tmp_path / "twin")
+    shutil.copytree(nodes.folder / "n1", twin.folder / "n1", ignore=shutil.ignore_patterns("data"))
+    twin.listen["n1"] = str(nodes.spare_address())
+    if original == "is down":
+        nodes.kill("n1")
+    try:
+        twin.start("n1")
+        if original == "is down":
+            await eventually(lambda: "the right folder" in twin.log("n1"))
+            nodes.start("n1")
+        assert "another process is node n1" in await twin.ends("n1")
+    finally:
+        twin.kill()
+    assert "step: Inherit" not in twin.log("n1")
+    await nodes.check()
+
+
+@pytest.fixture
+async def restored(cluster, tmp_path):
+    old = await cluster(1)
+    await old.back_up(tmp_path / "backup")
+    old.kill()
+    new, settings = Nodes(tmp_path / "new"), layout.Settings(tls=False, servers=1)
+    backup.restore(tmp_path / "backup", new.folder, free_addresses(3, 1), settings)
+    new.saved = old.saved
+    yield new
+    new.kill()
+    shutil.rmtree(new.folder)
+
+
+async def test_a_node_whose_seed_was_cut_short_fetches_the_store_instead(restored):
+    (restored.folder / "n3/seed").write_bytes(b"")
+    restored.start()
+    await restored.check()
+    assert "step: Inherit" in restored.log("n3")
+
+
+async def test_the_operator_s_seeds_go_once_a_command_has_seen_the_cluster(restored, tmp_path):
+    operator = shutil.copytree(restored.folder, tmp_path / "operator")
+    restored.start()
+    await restored.serving()
+    await patiently(lambda: asyncio.to_thread(Admin(operator).agreement))
+    assert not [*operator.glob("*/seed")]
+
+
+async def test_seeds_do_not_form_a_cluster_again_on_machines_that_have_served(restored):
+    seed = (restored.folder / "n1/seed").read_bytes()
+    restored.start()
+    await restored.serving()
+    restored.cut_power()
+    for name in restored.plan.nodes:
+        shutil.rmtree(restored.data(name))
+        (restored.folder / name / "seed").write_bytes(seed)
+    restored.start()
+    await restored.waits("n1", "no current data on n1, n2, n3")
+
+
+@pytest.mark.parametrize("name", ["etcd", "etcd.old", "etcd.new", "etcd.next"])
+def test_a_folder_that_is_not_the_node_s_is_left_alone(tmp_path, name):
+    nodes = Nodes.create(tmp_path / "cluster", 1)
+    theirs = tmp_path / "lib" / name / "default/member/snap/db"
+    theirs.parent.mkdir(parents=True)
+    theirs.write_bytes(b"another service's")
+    with pytest.raises(InputError, match="is not this node's"):
+        Disk(Site.load(nodes.folder / "n1", tmp_path / "lib"), Roster(0, ()))
+    assert [path for path in (tmp_path / "lib").rglob("*") if path.is_file()] == [theirs]
+
+
+def test_a_name_to_listen_on_becomes_the_address_that_etcd_needs(tmp_path, monkeypatch):
+    def resolve(host, *_, **__):
+        if host != "node.example":
+            raise socket.gaierror("unknown")
+        return [(socket.AF_INET6, 0, 0, "", ("::1", 0)), (socket.AF_INET, 0, 0, "", ("127.0.0.9", 0))]
+
+    nodes = Nodes.create(tmp_path / "cluster", 1, tls=True)
+    monkeypatch.setattr(socket, "getaddrinfo", resolve)
+    assert str(Site.load(nodes.folder / "n1", listen="node.example:7").listen) == "127.0.0.9:7"
+    with pytest.raises(InputError, match=r"cannot listen on other\.example"):
+        Site.load(nodes.folder / "n1", listen="other.example")
