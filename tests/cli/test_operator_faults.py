@@ -52,7 +52,6 @@ def test_audit_does_not_pass_a_damaged_archive(command, archive, tmp_path, name)
     assert command("audit", damaged).status != 0
 
 
-@pytest.mark.xfail(strict=True, reason="etcd inherits the broken pipe, and dies at every start")
 def test_a_node_serves_though_nothing_reads_its_log(command, folder):
     (address,) = local.free_addresses(1, 1)
     assert command("cluster", "init", "--data", folder, "--servers", 1, address).status == 0

@@ -80,9 +80,9 @@ def beside(agreed, me, *peers, **fields):
 HISTORIES = {
     "three": "abc abc abc abc",
     "five": "abcde abcde",
-    "one grows to three": "a ab ab abc abc",
+    "one grows to three": "a ab abc abc",
     "three become two": "abc ab ab",
-    "three become four": "abc abcd abcd",
+    "three become four": "abc abcd",
     "one of three is replaced": "abc ab abd",
     "five become four": "abcde abcd",
     "four become five": "abcd abcde",
@@ -274,7 +274,8 @@ def test_a_majority_that_is_slow_to_answer_is_still_a_majority(sign):
 def test_a_member_is_given_up_only_when_the_others_have_a_majority():
     me = paused("a", 5, failing=True)
     assert steps_of(me) == [Start()]
-    assert beside(THREE, me) == Hold(damaged=True)
+    assert beside(THREE, me) == Hold()
+    assert beside(THREE, me, has_refetched=True) == Hold(damaged=True)
 
 
 def test_a_member_that_keeps_ending_does_not_keep_a_held_one_out():

@@ -1,7 +1,6 @@
 """Real nodes that come back with a current, old, empty or garbled disk."""
 
 import shutil
-import signal
 
 import aiohttp
 import psutil

@@ -123,7 +123,8 @@ async def test_a_node_s_folder_on_another_machine_does_no_harm(cluster, tmp_path
 @pytest.fixture
 async def restored(cluster, tmp_path):
     old = await cluster(1)
-    await old.back_up(tmp_path / "backup")
+    with (tmp_path / "backup").open("wb") as file:
+        await old.admin(backup.back_up, file)
     old.kill()
     new, settings = Nodes(tmp_path / "new"), layout.Settings(tls=False, servers=1)
     backup.restore(tmp_path / "backup", new.folder, free_addresses(3, 1), settings)
@@ -175,7 +176,10 @@ def test_a_name_to_listen_on_becomes_the_address_that_etcd_needs(tmp_path, monke
     def resolve(host, *_, **__):
         if host != "node.example":
             raise socket.gaierror("unknown")
-        return [(socket.AF_INET6, 0, 0, "", ("::1", 0)), (socket.AF_INET, 0, 0, "", ("127.0.0.9", 0))]
+        return [
+            (socket.AF_INET6, 0, 0, "", ("::1", 0)),
+            (socket.AF_INET, 0, 0, "", ("127.0.0.9", 0)),
+        ]
 
     nodes = Nodes.create(tmp_path / "cluster", 1, tls=True)
     monkeypatch.setattr(socket, "getaddrinfo", resolve)

@@ -84,7 +84,7 @@ async def test_a_disk_from_before_the_cluster_grew_does_not_start_alone(cluster)
     await nodes.check()
 
 
-async def test_nodes_keep_their_data_if_the_first_one_founds_the_cluster_again(cluster, tmp_path):
+async def test_nodes_keep_their_data_if_the_first_one_founds_the_cluster_again(cluster):
     nodes = await cluster(1)
     first = (nodes.folder / "n1/node.json").read_bytes()
     await nodes.grow(2)
@@ -97,11 +97,8 @@ async def test_nodes_keep_their_data_if_the_first_one_founds_the_cluster_again(c
     nodes.start("n1")
     await eventually(lambda: "and votes" in nodes.log("n1"))
     nodes.start("n2", "n3")
-    for name in ("n2", "n3"):
-        await nodes.waits(name, "keeps that and stays out")
-    nodes.cut_power("n1")
+    assert "the cluster has grown" in await nodes.ends("n1")
     shutil.rmtree(nodes.data("n1"))
-    (nodes.folder / "n1/members.json").unlink()
     nodes.start("n1")
     await nodes.check()
 
@@ -174,7 +171,7 @@ async def test_trust_of_an_old_disk_reuses_no_position_and_deletes_no_copy(clust
     nodes.snapshot("n2")
     kept = dict(nodes.saved)
     await nodes.save()
-    lost, nodes.saved = max(nodes.saved.values()), kept
+    lost, nodes.saved = max(nodes.saved.values()), dict(kept)
     nodes.kill("n1")
     nodes.cut_power("n2")
     nodes.swap_disk("n2")
@@ -215,7 +212,7 @@ async def test_a_lone_node_refuses_a_disk_that_it_knows_is_old_and_else_jumps(cl
     nodes.snapshot("n1")
     kept = dict(nodes.saved)
     await nodes.save()
-    lost, nodes.saved = max(nodes.saved.values()), kept
+    lost, nodes.saved = max(nodes.saved.values()), dict(kept)
     reached = (await own_status(nodes, "n1")).raft_applied_index
     await nodes.reaches("n1", lambda report: report.reached >= reached)
     nodes.kill()

@@ -6,6 +6,7 @@ import fcntl
 import logging
 import os
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
@@ -46,11 +47,31 @@ def spawn(
     lock: int,
     *,
     stdin: int = subprocess.DEVNULL,
+    stderr: int | None = None,
     environment: Mapping[str, str] | None = None,
 ) -> subprocess.Popen[bytes]:
     """Start a child that the kernel kills when this thread ends. Call it on the main thread."""
     tie = partial(die_with, os.getpid())
-    return subprocess.Popen(command, stdin=stdin, env=environment, pass_fds=[lock], preexec_fn=tie)
+    return subprocess.Popen(
+        command, stdin=stdin, stderr=stderr, env=environment, pass_fds=[lock], preexec_fn=tie
+    )
+
+
+def spawn_relayed(
+    command: Sequence[str], lock: int, environment: Mapping[str, str]
+) -> subprocess.Popen[bytes]:
+    """The same, with its errors passed on by a thread. etcd dies if nobody reads them."""
+    child = spawn(command, lock, stderr=subprocess.PIPE, environment=environment)
+
+    def relay() -> None:
+        assert child.stderr
+        with child.stderr:
+            for line in child.stderr:
+                with contextlib.suppress(OSError):
+                    os.write(2, line)
+
+    threading.Thread(target=relay, daemon=True).start()
+    return child
 
 
 async def stop(child: subprocess.Popen[bytes]) -> None:

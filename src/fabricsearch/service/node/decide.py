@@ -59,6 +59,8 @@ class View:
     copying_s: float = 0.0
     """For how long the leader has been sending its member a copy of the store."""
     may_refuse_copy: bool = True
+    has_refetched: bool = False
+    """Its member kept ending, and has been given a new log and what its store lacked."""
     waited_s: float = 0.0
     """Since it last served, took a step other than a wait, or heard from other nodes than now."""
     learner_s: float = 0.0
@@ -202,6 +204,15 @@ def refusal_of_trust(view: View) -> str | None:
     return None
 
 
+def is_offshoot(agreed: Roster, peer: Report) -> bool:
+    """Whether the working nodes are a minority of the voters by the log of one that they deny."""
+    if not peer.rosters or agreed.find(peer.name) or peer.name in agreed.retired:
+        return False
+    theirs = peer.rosters[0]
+    shared = sum(theirs.find(voter.name) in theirs.voters for voter in agreed.voters)
+    return theirs.find(peer.name) in theirs.voters and shared < theirs.majority
+
+
 def _with_majority(view: View, agreed: Roster) -> Step:
     me, member = view.me, agreed.find(view.me.name)
     if me.name in agreed.retired and (member is None or member.learner):
@@ -214,7 +225,11 @@ def _with_majority(view: View, agreed: Roster) -> Step:
         return _FORKED
     if me.paused:
         is_member = member is not None and member.peer_url == me.peer_url
-        return Start() if is_member and not me.failing else Hold(damaged=is_member)
+        return (
+            Start()
+            if is_member and not me.failing
+            else Hold(damaged=is_member and view.has_refetched)
+        )
     if me.short_of_disk:
         return _FULL
     if not view.fetched:

@@ -69,7 +69,7 @@ class MemberKeeper:
         self._awaiting = "starting"
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
-        self._led = self._is_touched = self._is_in_upkeep = False
+        self._led = self._is_touched = self._is_in_upkeep = self._has_refetched = False
         self._has_served = False
         """Since its member last started."""
         self._copying_since: float | None = None
@@ -92,7 +92,7 @@ class MemberKeeper:
             roster=disk.roster,
             address=self._site.address,
             run=self.presence.run_id,
-            sees=self.presence.sees,
+            sees=tuple(peer.run for peer in self.presence.peers),
             peer_url=disk.peer_url,
             held=stopped and not disk.proven,
             paused=stopped and disk.proven,
@@ -235,7 +235,19 @@ class MemberKeeper:
             self._serving_since, self._has_served = time.monotonic(), True
             await asyncio.to_thread(self.disk.drop_old_data)
         if time.monotonic() > self._serving_since + STEADY_S:
-            self._failures = 0
+            self._failures, self._has_refetched = 0, False
+        await self._check_is_no_offshoot(own)
+
+    async def _check_is_no_offshoot(self, own: Agreement) -> None:
+        for peer in self.presence.peers:
+            if not decide.is_offshoot(own.roster, peer):
+                continue
+            if peer.name not in await self._ledger(own.via).retired(own.roster.retired):
+                raise InputError(
+                    f"the cluster has grown since this node's disk or seed was made: {peer.name} "
+                    "holds its later history. Move this node's data folder away, and start it "
+                    f"again. To go on from this disk instead, stop {peer.name} for good"
+                )
 
     async def _begin_era(self, own: Agreement, recorded: int) -> Agreement:
         """It began with the first entry of a term that is later than the eras on record."""
@@ -275,6 +287,7 @@ class MemberKeeper:
             seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
             fetched=fetched,
             copying_s=now - self._copying_since if self._copying_since else 0.0,
+            has_refetched=self._has_refetched,
             may_refuse_copy=self._refusals_left > 0,
             waited_s=now - self._stepped_at,
             learner_s=now - self._learner_since,
@@ -348,7 +361,7 @@ class MemberKeeper:
     async def _hold(self, *, damaged: bool) -> None:
         self._refusals_left -= bool(self._copying_since)
         await self._stop()
-        self._failures = 0
+        self._failures, self._has_refetched = 0, self.report().failing
         await asyncio.to_thread(self.disk.doubt, damaged=damaged)
 
     def _read_ahead(self) -> None:
@@ -397,7 +410,7 @@ class MemberKeeper:
         await asyncio.to_thread(self.disk.drop_leftovers)
         await asyncio.to_thread(self.disk.vouch)
         self._has_served = False
-        self._etcd = children.spawn(command, self._lock, environment=etcd_command.ENVIRONMENT)
+        self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
 
     async def _stop(self) -> None:
         """It counts as running until its log has been read again."""

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.site import Site
 
 ROUND_S = 1.0
@@ -18,7 +19,8 @@ class Presence:
     def __init__(self, site: Site, remote: Remote) -> None:
         self._site, self._remote = site, remote
         self.run_id = secrets.token_hex(8)
-        self.sees: tuple[str, ...] = ()
+        self.peers: list[Report] = []
+        """From those that answered in the last round."""
         self.heard_of: set[Address] = set()
         """Nodes that have called, or that others have named."""
         self.at_home = False
@@ -40,6 +42,5 @@ class Presence:
             self.at_home = True
 
     async def _call(self, others: Iterable[Address]) -> None:
-        reports = (await self._remote.reports(others, caller=self._site.address)).values()
-        self.sees = tuple(report.run for report in reports)
-        self.at_home |= any(self.run_id in report.sees for report in reports)
+        self.peers = [*(await self._remote.reports(others, caller=self._site.address)).values()]
+        self.at_home |= any(self.run_id in report.sees for report in self.peers)
