@@ -1,4 +1,4 @@
-# What goes wrong
+# An audit passes a damaged archive
 
 Kind: wrong answer. Status: open.
 

@@ -1,4 +1,4 @@
-# What goes wrong
+# A node whose log nobody reads deletes its store and stays down
 
 Kind: hang. Status: open.
 

@@ -1,4 +1,4 @@
-# What goes wrong
+# A backup from a disk calls a sound log damaged
 
 Kind: broken promise. Status: open.
 

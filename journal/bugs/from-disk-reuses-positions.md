@@ -1,4 +1,4 @@
-# What goes wrong
+# A backup of a deposed leader's disk gives positions again
 
 Kind: wrong answer. Status: open.
 

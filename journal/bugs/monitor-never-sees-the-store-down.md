@@ -1,4 +1,4 @@
-# What goes wrong
+# A monitor never sees that the store is down
 
 Kind: broken promise. Status: open.
 

@@ -1,4 +1,4 @@
-# What goes wrong
+# No worker starts where no kernel cache can be written
 
 Kind: crash. Status: open.
 
