@@ -1,4 +1,4 @@
-# What goes wrong
+# A filter with a decimal comma is read as a thousand times its figure
 
 Kind: wrong answer. Status: fixed.
 

@@ -1,4 +1,4 @@
-# What goes wrong
+# Exports cable some GPUs' ports into the wrong plane
 
 Kind: wrong answer. Status: fixed.
 

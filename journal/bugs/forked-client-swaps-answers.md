@@ -1,4 +1,4 @@
-# What goes wrong
+# Forked processes that share a client get each other's answers
 
 Kind: wrong answer. Status: open.
 

@@ -1,4 +1,4 @@
-# What goes wrong
+# An export to standard output replaces the file behind it
 
 Kind: loss. Status: open.
 

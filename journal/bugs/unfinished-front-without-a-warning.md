@@ -1,4 +1,4 @@
-# What goes wrong
+# An unfinished front has no warning in CSV or JSON
 
 Kind: broken promise. Status: open.
 
