@@ -125,7 +125,7 @@ class Nodes:
 
     async def agreement(self):
         async with contextlib.aclosing(Remote(self.plan, self.folder)) as remote:
-            addresses = [self.plan.nodes[name] for name in self.processes]
+            addresses = self.plan.nodes.values()
             return await eventually(lambda: remote.agreement(addresses))
 
     async def trust(self, name):

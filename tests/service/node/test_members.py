@@ -27,12 +27,28 @@ async def names(nodes):
     return sorted(member.name for member in (await nodes.agreement()).roster.members)
 
 
-async def test_a_second_replacement_waits_for_the_first(cluster):
+async def test_working_nodes_keep_their_votes_until_those_that_replace_them_vote(cluster):
     nodes = await cluster()
+    for name in ("n2", "n3"):
+        await nodes.admin(Admin.replace, name, nodes.spare_address())
+    assert await names(nodes) == ["n1", "n2", "n3"]
+    assert [*nodes.plan.nodes] == ["n1", "n4", "n5"]
+    with pytest.raises(InputError, match="n4 is to take the place of n2"):
+        await nodes.admin(Admin.replace, "n2", nodes.spare_address())
+    nodes.start("n4", "n5")
+    for name in ("n2", "n3"):
+        assert "was removed" in await nodes.ends(name)
+    assert await names(nodes) == ["n1", "n4", "n5"]
+    await nodes.check()
+
+
+async def test_no_removal_leaves_a_smaller_majority_than_that_of_the_planned_nodes(cluster):
+    nodes = await cluster()
+    nodes.kill("n2")
     await nodes.admin(Admin.replace, "n2", nodes.spare_address())
-    assert "was removed" in await nodes.ends("n2")
-    with pytest.raises(InputError, match="too few nodes"):
-        await nodes.admin(Admin.replace, "n3", nodes.spare_address())
+    for change in ((Admin.replace, "n3", nodes.plan.nodes["n3"]), (Admin.remove, "n3")):
+        with pytest.raises(InputError, match="too few nodes"):
+            await nodes.admin(*change)
     assert await names(nodes) == ["n1", "n3"]
 
 

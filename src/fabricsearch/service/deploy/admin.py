@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,7 +16,7 @@ from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.remote import Agreement, Remote
-from fabricsearch.service.node.report import majority_of
+from fabricsearch.service.node.removal import remove_node
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped
 
@@ -90,15 +90,19 @@ class Admin:
             self._adopt(plan)
 
     def replace(self, name: str, address: Address) -> str:
-        """`remove` and then `add`, with the majority of the full number throughout."""
+        """`add`, and `remove`. A node that works keeps its vote until the new one has its own."""
         with self._changing(name):
+            self._run(lambda remote: self._check_no_successor(remote, name))
             rest, size = layout.without_node(self.plan, name), len(self.plan.nodes)
             layout.with_node(rest, address)
             if not rest.nodes:
                 raise InputError(f"{name} is the only node: add the new one, and then remove it")
-            self._run(lambda remote: self._remove(remote, name, rest, size))
+            if not (stays := self._run(lambda remote: self._can_stay(remote, name, address))):
+                self._run(lambda remote: self._remove(remote, name, rest, size))
             self._run(self._allot)
             plan, new_name = layout.with_node(layout.without_node(self.plan, name), address)
+            if stays:
+                self._run(lambda remote: self._note_successor(remote, name, new_name))
             self._adopt(plan, new_name)
         return new_name
 
@@ -116,8 +120,10 @@ class Admin:
         via, roster, *_ = await self._agreement(remote, self.plan)
         ledger = Ledger(remote, self.plan.cluster, via)
         retired = await ledger.retired(roster.retired)
-        listed = {member.name: member.address for member in roster.members}
-        planned = self.plan.nodes.items()
+        replaced = {old for old, new in await ledger.successions() if new not in retired}
+        staying = (each for each in roster.members if each.name not in replaced - {leaving})
+        listed = {member.name: member.address for member in staying}
+        planned = [node for node in self.plan.nodes.items() if node[0] not in replaced - {leaving}]
         nodes = {name: at for name, at in planned if name not in retired or name == leaving}
         names = [*retired, *listed, *await ledger.allotted()]
         return msgspec.structs.replace(
@@ -158,29 +164,29 @@ class Admin:
         raise Unavailable("no majority of the nodes is working: see `fabricsearch cluster status`")
 
     async def _remove(self, remote: Remote, name: str, rest: Plan, size: int) -> None:
-        """`size` is the number of nodes that the operator means to have afterwards."""
-        via, roster, *_ = await self._agreement(remote, rest)
-        if roster.find(name) in roster.voters:
-            left = [voter.address for voter in roster.voters if voter.name != name]
-            await self._check_enough(remote, name, left, size)
-        await Ledger(remote, self.plan.cluster, via).retire(name)
-        while member := (await remote.confirm(via)).roster.find(name):  # It may just have joined.
-            await remote.remove(via, member)
+        await remove_node(
+            remote, self.plan.cluster, await self._agreement(remote, rest), name, size
+        )
 
-    async def _check_enough(
-        self, remote: Remote, name: str, left: Sequence[Address], size: int
-    ) -> None:
-        """A majority of the other voters must hold all that is saved, and be one of `size`."""
-        if majority_of(len(left)) < majority_of(size):
-            raise InputError(
-                f"without {name}, too few nodes would be working: start or remove the nodes that "
-                "were added, and wait until `fabricsearch cluster status` shows them serving"
-            )
-        working = await asyncio.gather(*(remote.agreement([address]) for address in left))
-        if len([*filter(None, working)]) < majority_of(len(left)):
-            raise Unavailable(
-                f"without {name}, too few nodes would be working: mend the others first"
-            )
+    async def _can_stay(self, remote: Remote, name: str, successor: Address) -> bool:
+        """Whether a node that is to be replaced votes, and is not in its successor's way."""
+        address = self.plan.nodes[name]
+        own = (
+            None
+            if successor.overlaps(address, self.plan.servers)
+            else await remote.agreement([address])
+        )
+        return own is not None and own.roster.find(name) in own.roster.voters
+
+    async def _check_no_successor(self, remote: Remote, name: str) -> None:
+        via = (await self._agreement(remote, self.plan)).via
+        for old, new in await Ledger(remote, self.plan.cluster, via).successions():
+            if old == name and new in self.plan.nodes:
+                raise InputError(f"{new} is to take the place of {name}: start it, or remove it")
+
+    async def _note_successor(self, remote: Remote, name: str, successor: str) -> None:
+        via = (await self._agreement(remote, self.plan)).via
+        await Ledger(remote, self.plan.cluster, via).note_successor(name, successor)
 
     async def _status(self, remote: Remote) -> ClusterStatus:
         async def look_at(nodes: dict[str, Address]) -> list[NodeStatus]:

@@ -142,7 +142,7 @@ def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> N
         if address.host in ("0.0.0.0", "::"):
             raise InputError(f"{address}: give the address at which other machines reach the node")
         for other in addresses[:index]:
-            if other.host == address.host and abs(other.port - address.port) < ports:
+            if address.overlaps(other, servers):
                 raise InputError(f"{other} and {address} overlap: each node uses {ports} ports")
 
 

@@ -43,6 +43,10 @@ class Address(msgspec.Struct, frozen=True):
         except ValueError:
             return self.host == "localhost"
 
+    def overlaps(self, other: "Address", servers: int) -> bool:
+        """Whether two nodes would want the same port."""
+        return self.host == other.host and abs(self.port - other.port) < port_count(servers)
+
     def authority(self, offset: int) -> str:
         host = f"[{self.host}]" if ":" in self.host else self.host
         return f"{host}:{self.port + offset}"

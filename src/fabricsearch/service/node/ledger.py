@@ -1,4 +1,4 @@
-"""What the store keeps for its nodes: names that were given out or retired, and eras."""
+"""What the store keeps for its nodes: names that were given out, replaced or retired, and eras."""
 
 import contextlib
 from collections.abc import Iterable
@@ -11,7 +11,7 @@ from fabricsearch.service.node.remote import CHANGE_S, ERAS, RETIRED, EraRecord,
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
 
-_NAMED = "~named/"
+_NAMED, _SUCCEEDED = "~named/", "~succeeded/"
 
 
 class _Roles(Reply):
@@ -33,6 +33,15 @@ class Ledger:
 
     async def allotted(self) -> list[str]:
         return await self._roles(_NAMED)
+
+    async def note_successor(self, name: str, successor: str) -> None:
+        """Record that a node is to be removed once another votes."""
+        if (name, successor) not in await self.successions():
+            await self._add_role(_SUCCEEDED, f"{name}/{successor}")
+
+    async def successions(self) -> list[tuple[str, str]]:
+        parts = (role.partition("/") for role in await self._roles(_SUCCEEDED))
+        return [(name, successor) for name, _, successor in parts]
 
     async def retire(self, name: str) -> None:
         """Record that a node must not join again."""

@@ -22,6 +22,7 @@ from fabricsearch.service.node.listening import listening
 from fabricsearch.service.node.member import MemberKeeper
 from fabricsearch.service.node.old_logs import OldLogs
 from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.removal import succeed
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.stand_in import StandInConfig
 from fabricsearch.service.node.upkeep import Upkeep
@@ -58,6 +59,7 @@ async def _supervise(site: Site, lock: int) -> None:
             tasks.create_task(upkeep.run())
             audit = Audit(site, remote, lambda: keeper.serving, keeper.give_up_store)
             tasks.create_task(audit.run())
+            tasks.create_task(succeed(site, remote, lambda: keeper.serving))
             tasks.create_task(yield_while_slow(site, remote, keeper.report))
             tasks.create_task(
                 OldLogs(keeper.disk.etcd).run(lambda: keeper.serving and not keeper.disk.is_short())
