@@ -173,11 +173,13 @@ def test_spare_gpus_stop_no_job():
 
 def test_a_second_port_saves_nothing_where_the_first_one_s_switch_is_needed():
     campaign = overview([], rates=RATES).campaign
-    assert downtime(homed(1, 2, gpus_cut_off=64), campaign).stops == 64 * 5 + 2 * 3
+    assert (
+        downtime(homed(1, 2, gpus_cut_off=64, lifelines=(64, 0)), campaign).stops == 64 * 5 + 2 * 3
+    )
 
 
 def test_a_leaf_s_only_uplink_stops_a_job():
-    tree = homed(1, 1, switches=11)
+    tree = homed(1, 1, switches=11, lifelines=(64, 10))
     assert downtime(tree, overview([], rates=RATES).campaign).stops == (64 + 10) * 5 + 11 * 3
 
 

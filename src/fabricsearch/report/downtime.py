@@ -10,7 +10,7 @@ from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.needs import Needs
 from fabricsearch.simulate.result import Result
-from fabricsearch.simulate.survival import survives_dead_port, survives_dead_switch
+from fabricsearch.simulate.survival import relays, survives_dead_port, survives_dead_switch
 
 COPPER_REACH_M = 7
 """A cable that reaches further has a transceiver at each end."""
@@ -33,7 +33,7 @@ class Downtime(NamedTuple):
 
 class _Links(NamedTuple):
     only: int
-    """Those that are a GPU's only one."""
+    """Those that are a GPU's only one. They stand in for `lifelines`, if none were saved."""
     to_gpus: int
     in_all: int
     copper: int
@@ -50,10 +50,11 @@ def downtime(result: Result, campaign: Campaign) -> Downtime:
     gpu_links = failing(links.to_gpus, links.copper)
     trunks = failing(links.in_all, links.copper) - gpu_links
     switches = (result.switches or 0) * rates.switch_per_year
-    fatal_links = gpu_links * _fatal_gpu_links(links, cut_off, campaign) / max(1, links.to_gpus)
-    # With fewer links than switches, no link between them has a way around it.
-    is_tree = links.in_all - links.to_gpus < (result.switches or 0)
-    fatal_trunks = trunks if cut_off and is_tree else 0
+    to_gpus, between = result.lifelines or (0 if relays(campaign) else links.only, 0)
+    if not survives_dead_port(1, campaign):
+        to_gpus = links.to_gpus
+    fatal_links = gpu_links * to_gpus / max(1, links.to_gpus)
+    fatal_trunks = trunks * between / max(1, links.in_all - links.to_gpus)
     fatal_switches = 0 if survives_dead_switch(cut_off, campaign) else switches
     worst = (result.failure_slowdown or 1) - 1
     # Where a switch can cut GPUs off, the saved slowdown is not that of a leaf.
@@ -72,17 +73,6 @@ def downtime(result: Result, campaign: Campaign) -> Downtime:
     one_job = _mean_share(campaign, lambda workload: workload.gpus / workload.copies)
     slowdowns = sum(count for count, _ in slowing)
     return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * one_job)
-
-
-def _fatal_gpu_links(links: _Links, gpus_cut_off: int, campaign: Campaign) -> int:
-    """If a switch cuts off GPUs that have other ports, those ports cannot stand in for its own."""
-    if survives_dead_port(0, campaign):
-        return 0
-    if not survives_dead_port(1, campaign):
-        return links.to_gpus
-    if gpus_cut_off > links.only * campaign.cluster.gpus_per_server:
-        return min(campaign.cluster.gpus, links.to_gpus)
-    return links.only
 
 
 def _mean_share(campaign: Campaign, gpus_of: Callable[[Workload], float]) -> float:

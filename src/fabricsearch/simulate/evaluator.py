@@ -10,6 +10,7 @@ from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.lifelines import lifelines
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
@@ -28,6 +29,7 @@ from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.stress import StressTest
+from fabricsearch.simulate.survival import relays
 from fabricsearch.simulate.suspects import suspects
 
 
@@ -153,6 +155,7 @@ class Evaluator:
             cost=bill.cost,
             failure_slowdown=slowdown,
             gpus_cut_off=cut_off,
+            lifelines=lifelines(candidate.wiring.compact, reach, relays(campaign)),
             workloads={w.name: s for w, s in zip(campaign.workloads, scores, strict=True)},
             switches=bill.switches,
             links=bill.links,

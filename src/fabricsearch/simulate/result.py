@@ -62,6 +62,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     cost: int | float | None = None
     failure_slowdown: float | None = None
     gpus_cut_off: int | None = None
+    lifelines: tuple[int, int] | None = None
+    """The links to GPUs, and between switches, of which the loss of any one cuts GPUs off."""
     workloads: dict[str, WorkloadScore] = {}
     switches: int | None = None
     links: int | None = None
