@@ -11,12 +11,16 @@ from pathlib import Path
 from statistics import geometric_mean, median
 
 import msgspec
+import numpy as np
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.genome import Attached
+from fabricsearch.fabric.reach import connectivity
 from fabricsearch.search.front import front_of
+from fabricsearch.simulate.damage import with_links_down
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.stress import StressTest
 
 FAMILIES = ("zcube", "hpn", "rail-only", "rail-optimized")
 
@@ -42,9 +46,16 @@ class Comparer:
 
     def stressed_s(self, result: Result) -> tuple[float, float]:
         """The screened step under fresh scattered placements alone, and with most links down."""
-        stress = self._evaluator.stress(self._evaluator.prepare(result.design))
-        damaged_s = [math.inf if s is None else s for s in stress.links_down[-1].step_times_s]
-        return geometric_mean(stress.scattered_s[1:]), median(damaged_s)
+        evaluator, candidate = self._evaluator, self._evaluator.prepare(result.design)
+        wiring, campaign = candidate.wiring, evaluator.campaign
+        random, test = np.random.default_rng(int(wiring.key, 16)), StressTest(evaluator.placed)
+        # Each GPU keeps a link, or at this size every draw would stop the job.
+        spare_last = campaign.cluster.nic_failover == "port"
+        shares = [0.01] * 3 + [0.05] * 3
+        drawn = [with_links_down(wiring.graph, share, random, spare_last) for share in shares]
+        forwarding = connectivity(wiring.compact, campaign).forwarding
+        damaged_s = [test.step_s(graph, forwarding) or math.inf for graph in drawn[-3:]]
+        return geometric_mean(evaluator.stress(candidate).scattered_s[1:]), median(damaged_s)
 
     def rerouted(self, result: Result) -> Result:
         """The fine result under the other routing mode."""

@@ -4,10 +4,6 @@ import pytest
 
 from tests.cli.support import service_in, small
 
-SILENT = pytest.mark.xfail(
-    strict=True, reason="with --csv or --json, nothing says that the re-check is unfinished"
-)
-
 
 @pytest.fixture(scope="module")
 def cancelled(tmp_path_factory):
@@ -19,14 +15,7 @@ def cancelled(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    "words",
-    [
-        "front",
-        "shortlist",
-        pytest.param("front --csv", marks=SILENT),
-        pytest.param("front --json", marks=SILENT),
-        pytest.param("shortlist --json", marks=SILENT),
-    ],
+    "words", ["front", "shortlist", "front --csv", "front --json", "shortlist --json"]
 )
 def test_an_unfinished_recheck_is_warned_of(command, monkeypatch, cancelled, words):
     service, campaign = cancelled

@@ -42,7 +42,9 @@ def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
 
 def cautions(overview: Overview) -> list[str]:
     """Why not to order any pick yet."""
-    return outdated_notes(overview.front.simulator) or [trust_sentence(overview.status)]
+    status = overview.status
+    notes = outdated_notes(overview.front.simulator) or [trust_sentence(status)]
+    return [*notes, status.message] if status.message and not status.active else notes
 
 
 def risk(ranking: Ranking, point: Point) -> str:

@@ -155,10 +155,14 @@ class Campaigns(Readers):
         raise Conflict(f"campaign {campaign} takes no more results")
 
     async def extend(self, team: str | None, campaign: str, budget: int) -> Status:
-        """Set a larger total budget, and search on. A cancelled or failed campaign resumes."""
+        """Set a larger total budget, and search on.
+
+        A cancelled or failed campaign resumes, and may be finished on as little as it has spent.
+        """
         if budget > MAX_EVALUATIONS:
             raise InputError(f"a campaign's budget is at most {MAX_EVALUATIONS:,} evaluations")
         simulators = (await self.header(team, campaign)).simulators
+        spent = (await self.status(team, campaign)).spent
 
         def extended(control: Control) -> Control | None:
             if budget == control.budget and control.state in ("running", "done"):
@@ -167,8 +171,10 @@ class Campaigns(Readers):
                 raise Archived(campaign)
             if not self._context.versions.can_search(simulators):
                 raise Conflict(self._context.versions.refusal(campaign, simulators))
-            if budget < control.budget:
+            if budget < control.budget and control.state in ("running", "done"):
                 raise Conflict(f"campaign {campaign} already has a budget of {control.budget:,}")
+            if budget < min(spent, control.budget):
+                raise Conflict(f"campaign {campaign} has already spent {spent:,} evaluations")
             version = control.version + 1
             return Control(version=version, state="running", budget=budget, summary=control.summary)
 

@@ -58,10 +58,7 @@ class StressTest:
         def damaged_s(damaged: Graph) -> float | None:
             if not self._outlives_dead_ports(wiring.graph, damaged):
                 return None
-            routable = is_routable(damaged, cluster.gpus_per_server, forwarding)
-            if not routable or stranded(damaged, cluster, forwarding, packed):
-                return None
-            return self.mean_s(self.screen(damaged, forwarding), packed)
+            return self.step_s(damaged, forwarding)
 
         return Stress(
             step_time_s=ours.step_time_s,
@@ -78,6 +75,14 @@ class StressTest:
             links_down=draws(with_links_down),
             trunks_down=draws(with_trunks_down) if has_trunks else [],
         )
+
+    def step_s(self, graph: Graph, forwarding: bool) -> float | None:
+        """Of any graph, on packed servers. None if a job has no route on it."""
+        cluster, packed = self._campaign.cluster, self._placed.packed
+        routable = is_routable(graph, cluster.gpus_per_server, forwarding)
+        if not routable or stranded(graph, cluster, forwarding, packed):
+            return None
+        return self.mean_s(self.screen(graph, forwarding), packed)
 
     def screen(self, graph: Graph, forwarding: bool) -> Screen:
         """Of any graph. Its work is not divided, since no other machine has that graph."""

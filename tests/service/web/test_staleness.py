@@ -11,6 +11,7 @@ from tests.service.web.test_verdicts import browser as browser
 from tests.service.web.test_verdicts import cable_list, finished
 from tests.service.web.test_verdicts import page as page
 from tests.service.web.test_verdicts import service as service
+from tests.waiting import until
 
 pytestmark = needs_chromium
 
@@ -95,6 +96,21 @@ def test_only_what_works_is_offered(page, service, tmp_path):
     campaign.archive(tmp_path / "archive.zip")
     expect(page.locator("#archived")).to_be_visible()
     assert page.locator("#extend").is_hidden() and page.locator("#score").is_hidden()
+
+
+def test_a_cancelled_campaign_can_be_finished_on_what_it_has_screened(page, service):
+    campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=10**6)))
+    until(lambda: campaign.status().spent > 1)
+    spent = campaign.cancel().spent
+    page.evaluate("hash => { location.hash = hash }", f"#/campaigns/{campaign.id}")
+    for budget, place, words in [
+        (1, "#extend .notice", f"already spent {spent:,}"),
+        (spent, "#progress-line", f"done: {spent:,} of {spent:,}"),
+    ]:
+        page.get_by_label("New total").fill(str(budget))
+        page.get_by_role("button", name="Extend").click()
+        expect(page.locator(place)).to_contain_text(words)
+    assert campaign.front().members
 
 
 def test_an_export_takes_the_site_s_names(page, service):

@@ -57,9 +57,11 @@ def front(
     if csv and json:
         raise InputError("Give --csv or --json, not both.")
     campaign = open_source(source)
-    warnings = [] if json or csv else unfinished_notes(campaign.status(), stage)
+    warnings = unfinished_notes(campaign.status(), stage)
     whole = campaign.front(stage, upto)
     _note_if_outdated(whole.simulator)
+    for warning in warnings if json or csv else ():
+        note(warning)
     kept = Filters(max_cost, max_step_time, min_resilience, max_watts).apply(whole)
     if json:
         print_json(kept)
@@ -89,6 +91,7 @@ def shortlist(
 ) -> None:
     """Recommend a wiring, beside a few unlike finalists."""
     from fabricsearch.report.filters import UNFILTERED, Filters
+    from fabricsearch.report.progress import unfinished_notes
     from fabricsearch.report.shortlist import shortlist as finalists
     from fabricsearch.report.terminal import shortlist_view
 
@@ -101,6 +104,8 @@ def shortlist(
         overview = overview.at_gpu_price(gpu_price)
     if json:
         _note_if_outdated(overview.front.simulator)
+        for warning in unfinished_notes(overview.status, stage):
+            note(warning)
         print_json(finalists(overview.ranking, filters))
         return
     show(shortlist_view(overview, filters, _firmness(overview, filters) if firmness else None))
