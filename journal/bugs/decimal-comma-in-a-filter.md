@@ -8,6 +8,7 @@ Found by the tester of clients. On a campaign of `examples/256.yaml`, `shortlist
 of 0.875 s, and `0.650` left none. `0,65` was refused, but a figure with three decimals was not.
 
 The cause was `_AMOUNT` in `cli/commands/read.py`, which took any comma before three digits for one between thousands, even
-after a lone 0. The commands now use `figure` in `report/filters.py`, which refuses that, at no cost. `1,250` is still 1250, also as a step time.
+after a lone 0. The commands now use `figure` in `report/filters.py`, which refuses that, at no cost. It also refuses
+any comma in a step time or a resilience, and a lone comma before `M`, as in `1,650M`. The pages do the same.
 
 The test is `tests/cli/test_typed_amounts.py`.

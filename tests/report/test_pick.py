@@ -1,6 +1,7 @@
 """The recommendation, against sums worked by hand and against trying every wiring."""
 
 import dataclasses
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -194,6 +195,13 @@ def test_prices_in_millions_keep_their_figures():
     section = pick_section(overview([result(1, 0.6704, 1.0, 0.5)], gpu_price=0.035))
     assert section.table.rows[0][3] == "0.6704"
     assert "(2.910, at 0.03500 a GPU)" in section.sentences[0]
+
+
+def test_a_search_that_left_wirings_out_is_not_called_complete():
+    left_out = SimpleNamespace(left_out=[object()])
+    status = samples.status(stopped_because="exhausted", search=left_out, message="Which ones.")
+    seen = dataclasses.replace(overview([result(1, 100, 1.0, 0.5)]), status=status)
+    assert words(seen).endswith("a better one may be missing. Which ones.")
 
 
 def test_no_score_depends_on_the_price_or_the_rates():

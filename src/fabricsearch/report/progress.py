@@ -128,6 +128,8 @@ def trust_sentence(status: Status) -> str:
     """Whether the search may yet find a better wiring, in brief."""
     if status.state != "done":
         return "Do not trust this yet: the search has not finished."
+    if _is_incomplete(status):
+        return "Some wirings could not be scored, so a better one may be missing."
     if status.stopped_because == "exhausted":
         return f"The search found no more wirings to try. {_EXHAUSTED}"
     return {
@@ -137,14 +139,19 @@ def trust_sentence(status: Status) -> str:
     }[status.search.verdict if status.search else "too_short"]
 
 
+def _is_incomplete(status: Status) -> bool:
+    return bool(status.search and status.search.left_out)
+
+
 def trust_section(status: Status) -> Section:
     """Whether to trust the front or search longer, and the families that were tried."""
     title = "Trust it, or search longer?"
     trust = status.search
     if trust is None or not trust.evaluations:
         return Section(title, status_notes(status))
+    is_complete = status.stopped_because == "exhausted" and not _is_incomplete(status)
     sentences = [
-        _EXHAUSTED if status.stopped_because == "exhausted" else trust.advice(),
+        _EXHAUSTED if is_complete else trust.advice(),
         f"{trust.new_members:,} of the {text.count(trust.front_size, 'wiring')} on the screen's "
         f"front came in the last quarter. The first three quarters already matched "
         f"{trust.matched_share:.1%} of that front within 1% of cost and 0.5% of step time, and "
