@@ -1,6 +1,6 @@
 # An audit passes a damaged archive
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 `audit` exits 0 for an archive whose input, marked results, names or cable lists are damaged. So whoever audits a
 copy before deleting the campaign, or the original, keeps a file from which no report or export can be made.
@@ -14,3 +14,6 @@ The cause is that `audit` in `cli/client/audit.py` reads only the status, the fr
 the same audit before the service drops anything.
 
 The test is in `tests/cli/test_operator_faults.py`.
+
+The fix: an audit of files also checks every member of a zip, reads the input, the marked results and the names, and hashes the cable
+lists. It costs one more pass over an archive.

@@ -39,7 +39,6 @@ def archive(tmp_path_factory):
     return home / "a.zip"
 
 
-@pytest.mark.xfail(strict=True, reason="audit reads only the status, the fronts and the results")
 @pytest.mark.parametrize("name", ["campaign.json", "marked.json"])
 def test_audit_does_not_pass_a_damaged_archive(command, archive, tmp_path, name):
     assert command("audit", archive).status == 0

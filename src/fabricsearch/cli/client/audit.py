@@ -8,6 +8,7 @@ from itertools import pairwise
 import numpy as np
 from msgspec import Struct
 
+from fabricsearch.cli.client.saved import Saved
 from fabricsearch.cli.client.source import Source
 from fabricsearch.report.records import Front, Status
 from fabricsearch.simulate.result import STAGES, Result, Stage
@@ -37,6 +38,8 @@ def audit(source: Source) -> Audit:
     status = source.status()
     fronts = {stage: source.front(stage) for stage in STAGES}
     results = list(source.results())
+    if isinstance(source, Saved):
+        source.check_the_rest(results)
     problems = list(_log_problems(status, results))
     stages = {}
     for stage, front in fronts.items():

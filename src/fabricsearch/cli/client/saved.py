@@ -1,10 +1,11 @@
 """A campaign's records as files: the folder of a run, or an archive, which is the same, zipped."""
 
 import contextlib
+import hashlib
 import re
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, TypeVar
@@ -31,6 +32,7 @@ RESULTS = "results.jsonl"
 MARKED = "marked.json"
 PROPOSALS = "proposals.json"
 FRONTS: dict[Stage, str] = {"fine": "front.json", "screen": "front-screen.json"}
+_ZIP_ERRORS = zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeDecodeError
 
 
 class Saved(Source):
@@ -46,7 +48,7 @@ class Saved(Source):
         self._has_given_records = False
         try:
             self._root = self._path if self._path.is_dir() else zipfile.Path(self._path)
-        except zipfile.BadZipFile:
+        except _ZIP_ERRORS:
             raise InputError(f"{path} is neither the folder of a run nor an archive.") from None
 
     def input(self) -> "Campaign":
@@ -103,6 +105,22 @@ class Saved(Source):
     def cable_list(self, sha256: str) -> str:
         return self._read(_cable_file(sha256)).decode()
 
+    def check_the_rest(self, results: Iterable[Result]) -> None:
+        """Raise InputError unless all beside the status, fronts and results can be read."""
+        if not self._path.is_dir():
+            try:
+                with zipfile.ZipFile(self._path) as archive:
+                    if name := archive.testzip():
+                        raise self._damaged(name, "it fails its checksum")
+            except (*_ZIP_ERRORS, OSError, ValueError) as error:
+                raise self._damaged("", error) from None
+        self.input()
+        self.marked()
+        self.proposals()
+        for sha256 in filter(None, {_long_list_of(result) for result in results}):
+            if hashlib.sha256(self._read(_cable_file(sha256))).hexdigest() != sha256:
+                raise self._damaged(_cable_file(sha256), "it does not have that hash")
+
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[IO[bytes]]:
         file, is_record = self._root / name, name not in (INPUT, STATUS)
@@ -115,7 +133,7 @@ class Saved(Source):
                 if is_record:
                     self._check_whole()
                 yield opened
-        except (zipfile.BadZipFile, zlib.error, EOFError) as error:
+        except _ZIP_ERRORS as error:
             raise self._damaged(name, error) from None
 
     def _check_whole(self) -> None:
@@ -166,12 +184,17 @@ def write_records(source: Source, create: Create) -> int:
         for result in source.results():
             file.write(msgspec.json.encode(result) + b"\n")
             last_position = result.position
-            if isinstance(result.design, CableList) and not result.design.csv:
-                cable_lists.add(result.design.sha256)
-    for sha256 in sorted(cable_lists):
+            cable_lists.add(_long_list_of(result))
+    for sha256 in sorted(filter(None, cable_lists)):
         with create(_cable_file(sha256)) as file:
             file.write(source.cable_list(sha256).encode())
     return last_position
+
+
+def _long_list_of(result: Result) -> str | None:
+    """The hash of its cable list, if that is a file of its own."""
+    design = result.design
+    return design.sha256 if isinstance(design, CableList) and not design.csv else None
 
 
 def _cable_file(sha256: str) -> str:
