@@ -3,8 +3,6 @@
 import subprocess
 import sys
 
-import pytest
-
 from tests.cli.support import small, write_campaign
 
 EARLIER = "the bills of earlier quotes\n"
@@ -21,9 +19,6 @@ def test_a_pipe_gets_the_export(tmp_path):
     assert export_bill(tmp_path, subprocess.PIPE).startswith("kind,name,")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the link is followed, and the file behind standard output is replaced"
-)
 def test_a_file_that_is_appended_to_keeps_its_contents(tmp_path):
     bills = tmp_path / "bills.csv"
     bills.write_text(EARLIER)

@@ -1,6 +1,7 @@
 """Where a command may write: never over its input, an archive, a backup or a run's own files."""
 
 import contextlib
+import shutil
 import zipfile
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -8,17 +9,15 @@ from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.local.folder import REPORT, belongs_to_run
-from fabricsearch.service.system.files import atomic_path
-
-_MAPPINGS = ".mapping.yaml", ".mapping.yml"
-"""A vendor's file is read with the mapping beside it."""
+from fabricsearch.fabric.resolve import mappings_of
+from fabricsearch.service.system.files import atomic_path, nameless
 
 
 def check_destination(path: Path, inputs: Iterable[str | Path] = ()) -> None:
     """Refuse one of the command's inputs or of a run's files, by whatever link it is named."""
     named = [Path(each) for each in inputs if Path(each).is_file()]
-    mappings = (each.with_suffix(suffix) for each in named for suffix in _MAPPINGS)
-    if path.is_file() and any(map(path.samefile, [*named, *filter(Path.is_file, mappings)])):
+    read = [*named, *(mapping for each in named for mapping in mappings_of(each))]
+    if path.is_file() and any(map(path.samefile, read)):
         raise InputError(f"{path} is this command's input. Name another file.")
     if belongs_to_run(path):
         raise InputError(f"{path} belongs to the run in its folder. Name another file.")
@@ -36,8 +35,28 @@ def output_path(path: Path, private: bool = False) -> Iterator[Path]:
 
     The kind is judged at the last moment, as another command may have taken the name meanwhile.
     """
-    with atomic_path(path, private, partial(_check_same_kind, path)) as unfinished:
+    if (descriptor := _redirection_behind(path)) is None:
+        with atomic_path(path, private, partial(_check_same_kind, path)) as unfinished:
+            yield unfinished
+        return
+    with nameless() as (file, unfinished), open(descriptor, "wb", closefd=False) as stream:
         yield unfinished
+        file.seek(0)
+        shutil.copyfileobj(file, stream)
+
+
+def _redirection_behind(path: Path) -> int | None:
+    """For a name such as /dev/stdout, if the shell has sent that to a file.
+
+    Opening the name would empty that file, and replacing it would leave the shell with the old one.
+    """
+    if not path.is_file():
+        return None
+    while path.parent.resolve() != Path("/dev/fd").resolve():
+        if not path.is_symlink():
+            return None
+        path = path.parent / path.readlink()
+    return int(path.name)
 
 
 def _check_same_kind(path: Path, new: Path) -> None:

@@ -60,9 +60,14 @@ def design_from_json(value: object, campaign: Campaign) -> Design:
     return as_cable_list(design, campaign) if isinstance(design, Upload) else design
 
 
-def _mapping_beside(path: Path) -> str:
+def mappings_of(path: Path) -> list[Path]:
+    """The files beside a vendor's that would be read with it."""
     names = (f"{stem}.mapping.{end}" for stem in (path.stem, path.name) for end in ("yaml", "yml"))
-    found = [each for name in dict.fromkeys(names) if (each := path.with_name(name)).is_file()]
+    return [each for name in dict.fromkeys(names) if (each := path.with_name(name)).is_file()]
+
+
+def _mapping_beside(path: Path) -> str:
+    found = mappings_of(path)
     if found[1:]:
         raise InputError(f"{found[0]} and {found[1]} are both mappings of {path}; keep one")
     return text_of(_read(found[0]), str(found[0])) if found else ""

@@ -4,6 +4,7 @@ import contextlib
 import glob
 import os
 import secrets
+import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO
@@ -40,6 +41,13 @@ def atomic_path(
     finally:
         partial.unlink(missing_ok=True)
     sync(path.parent)
+
+
+@contextlib.contextmanager
+def nameless(folder: Path | None = None) -> Iterator[tuple[IO[bytes], Path]]:
+    """A file that nothing can leave behind, and a path by which this process may open it."""
+    with tempfile.TemporaryFile(dir=folder) as file:
+        yield file, Path(f"/dev/fd/{file.fileno()}")
 
 
 def _take_if_free(path: Path, file: Path) -> bool:
