@@ -2,7 +2,14 @@
 
 import json
 import shutil
+import ssl
+from itertools import product
 
+import httpx
+import pytest
+
+from fabricsearch.service.node.address import ETCD, PEER, SUPERVISOR
+from fabricsearch.service.node.bundle import Plan
 from tests.cli.test_cluster import folder as folder
 from tests.cli.test_cluster import group
 
@@ -21,6 +28,16 @@ def test_a_copy_neither_passes_for_the_original_nor_stops_it(command, folder, tm
     refusal = command("cluster", "down", "--data", copy)
     assert refusal.status == 1 and "not stopped" in refusal.err
     assert group(node["pid"])
+
+
+def test_only_the_servers_answer_a_caller_with_no_certificate(command, folder):
+    [url] = up(command, folder).json["servers"]
+    assert httpx.get(f"{url}/healthz", timeout=60, trust_env=False).is_success
+    [address] = Plan.load(folder).nodes.values()
+    trusting = ssl.create_default_context(cafile=folder / "ca.pem")
+    for offset, tls in product((ETCD, PEER, SUPERVISOR), (False, True)):
+        with pytest.raises(httpx.TransportError):
+            httpx.get(f"{address.url(offset, tls)}/version", verify=trusting, trust_env=False)
 
 
 def test_a_renamed_folder_s_processes_are_stopped(command, folder):

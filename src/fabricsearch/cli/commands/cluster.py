@@ -52,7 +52,7 @@ def up(
     from fabricsearch.service.deploy import layout, local
 
     settings = layout.Settings(
-        tls=False, local=True, servers=servers, partitions=partitions, quota_mib=quota_mib
+        local=True, servers=servers, partitions=partitions, quota_mib=quota_mib
     )
     with _failing_if_unavailable():
         running = local.up(data, local.prepare(data, nodes, port, settings), workers, timeout)
@@ -181,9 +181,7 @@ def restore(
     from fabricsearch.service.deploy import backup, layout, local
     from fabricsearch.service.node.address import Address
 
-    settings = layout.Settings(
-        tls=bool(hosts), local=not hosts, servers=servers, quota_mib=quota_mib
-    )
+    settings = layout.Settings(local=not hosts, servers=servers, quota_mib=quota_mib)
     addresses = (
         list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
     )
