@@ -25,4 +25,4 @@ writes under an alarm. A test puts an early file back under a log of 120 random 
 
 Our first advice was to restore the disk with the highest position. That is wrong: a leader that was cut off has a longer log
 of writes that nobody saved. Backups are ordered by term first, as Raft orders logs. If only that leader's disk is left, its
-backup holds results that were never acknowledged, at positions that the lost nodes gave to others.
+backup holds results that were never acknowledged, which [may need new positions](bugs/from-disk-reuses-positions.md).

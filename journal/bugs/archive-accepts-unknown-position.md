@@ -1,8 +1,6 @@
-# What goes wrong
+# `POST …/archive` dropped the results for a position that this cluster never gave out
 
 Kind: loss. Status: fixed.
-
-`POST …/archive` dropped the results for a position that this cluster never gave out.
 
 Found by the tester of the operator's tools. With a position from a second restore of one backup, the caller's copy lacked 289 of
 491.

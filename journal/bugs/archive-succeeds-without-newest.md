@@ -1,8 +1,6 @@
-# What goes wrong
+# `archive` reported success though its file lacked the newest results
 
 Kind: loss. Status: fixed.
-
-`archive` reported success though its file lacked the newest results.
 
 Found by the tester of the operator's tools. A colleague archived the campaign first, and the file had 268 of 271.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# A backup took one node's damaged record unchecked, and replaced a good backup
 
 Kind: loss. Status: fixed.
-
-A backup took one node's damaged record unchecked, and replaced a good backup.
 
 Found by the tester of the operator's tools. The restored campaign answered 500, though two nodes held it whole.
 

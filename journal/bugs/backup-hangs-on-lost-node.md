@@ -1,8 +1,6 @@
-# What goes wrong
+# `cluster backup` waited for ever if the node that it copied from was lost
 
 Kind: hang. Status: fixed.
-
-`cluster backup` waited for ever if the node that it copied from was lost.
 
 Found by the tester of the operator's tools. It was still waiting, silently, after 90 s.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# In a store that refuses all writes and has no spare key left, a deletion's space comes free only with the next deletion
 
 Kind: broken promise. Status: open.
-
-In a store that refuses all writes and has no spare key left, a deletion's space comes free only with the next deletion.
 
 Found by the project's own journal. etcd 3.4 must not be compacted at its newest revision, and only a deletion makes a newer one,
 so `service/node/compaction.py` keeps 128 keys to delete.

@@ -1,8 +1,6 @@
-# What goes wrong
+# A killed run's results were in a file that the docs did not name
 
 Kind: broken promise. Status: fixed.
-
-A killed run's results were in a file that the docs did not name.
 
 Found by the tester of clients. A copy of the named files was refused as damaged.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# `cluster down` on a renamed folder exited 0 and stopped nothing
 
 Kind: broken promise. Status: fixed.
-
-`cluster down` on a renamed folder exited 0 and stopped nothing.
 
 Found by the tester of the operator's tools. Both process groups ran on.
 

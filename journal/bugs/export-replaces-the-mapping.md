@@ -1,8 +1,6 @@
-# What goes wrong
+# `export` replaced the mapping file that it had just read
 
 Kind: broken promise. Status: fixed.
-
-`export` replaced the mapping file that it had just read.
 
 Found by the tester of clients. A hand-written mapping became a bill of materials.
 

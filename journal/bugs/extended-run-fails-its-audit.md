@@ -1,8 +1,6 @@
-# What goes wrong
+# While a run was extended, `audit` failed it and `results` silently gave only the old ones
 
 Kind: wrong answer. Status: fixed.
-
-While a run was extended, `audit` failed it and `results` silently gave only the old ones.
 
 Found by the tester of clients. The status counted 717 results, and `results` printed 251.
 

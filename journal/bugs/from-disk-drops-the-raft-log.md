@@ -1,8 +1,6 @@
-# What goes wrong
+# `cluster backup --from-disk` left out acknowledged results that the same disk held
 
 Kind: loss. Status: fixed.
-
-`cluster backup --from-disk` left out acknowledged results that the same disk held.
 
 Found by the project's own journal. After three nodes were killed at once, a restore of the leader's disk lacked 1 to 5 results
 that a client had read.

@@ -1,8 +1,6 @@
-# What goes wrong
+# `--from-disk` on a running node replaced a good backup with one that could not be restored
 
 Kind: loss. Status: fixed.
-
-`--from-disk` on a running node replaced a good backup with one that could not be restored.
 
 Found by the tester of the operator's tools. Both it and `restore` exited 0, and the restored node then ended on the snapshot's
 hash.

@@ -12,3 +12,10 @@ One restored from another node's disk matched result for result.
 `_Replay` in `service/deploy/salvage.py` applies the whole log, and the restore's jump begins only after the last of it.
 
 The test is in `tests/service/node/test_backups_of_disks.py`.
+
+It is mended for a leader that lives long enough to step down, which takes about 2 s. Its node then notes how far it had committed
+(`service/node/deposed.py`), and a restore keeps the later writes but gives them new positions. That costs four status calls a second.
+
+It is open for a leader that dies sooner, and for a follower of five that was cut off with its leader. The log's own commit mark cannot
+decide it: the mark is written with the next entry, so after a plain crash it lags results that were acknowledged, which must keep their positions.
+The two histories leave the same bytes on this disk. Any other node's disk of a later term tells them apart, and is what the docs say to restore.

@@ -1,8 +1,6 @@
-# What goes wrong
+# `--from-disk` took another cluster's store, and labelled it as this one's
 
 Kind: loss. Status: fixed.
-
-`--from-disk` took another cluster's store, and labelled it as this one's.
 
 Found by the tester of the operator's tools. A backup of 733 results was replaced by one that lacked 476.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# A store at its quota whose campaign was not yet repacked could be freed only by deleting it
 
 Kind: hang. Status: fixed.
-
-A store at its quota whose campaign was not yet repacked could be freed only by deleting it.
 
 Found by the tester of the operator's tools. `cancel` was refused as the store was full, and `archive` as the campaign ran.
 

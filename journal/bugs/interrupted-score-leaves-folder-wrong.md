@@ -1,8 +1,6 @@
-# What goes wrong
+# An interrupted `score FOLDER` left fronts that covered results the folder lacked, under `done`
 
 Kind: wrong answer. Status: fixed.
-
-An interrupted `score FOLDER` left fronts that covered results the folder lacked, under `done`.
 
 Found by the tester of clients. The fronts covered 1,609 results and `results.jsonl` had 1,607.
 

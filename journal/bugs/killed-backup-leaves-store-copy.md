@@ -1,8 +1,6 @@
-# What goes wrong
+# A backup that was stopped left a copy of the store in the operator's folder
 
 Kind: broken promise. Status: fixed.
-
-A backup that was stopped left a copy of the store in the operator's folder.
 
 Found by the tester of the operator's tools. Three SIGTERMs left three copies.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# `run --from` took a folder whose store lacked results, and said that all were reused
 
 Kind: wrong answer. Status: fixed.
-
-`run --from` took a folder whose store lacked results, and said that all were reused.
 
 Found by the tester of clients. It reused 144, of 488 in the folder's files.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# Admin and worker tokens from `token create` still worked after a restore
 
 Kind: security. Status: fixed.
-
-Admin and worker tokens from `token create` still worked after a restore.
 
 Found by the tester of the operator's tools. The old admin token listed the restored cluster's tokens.
 

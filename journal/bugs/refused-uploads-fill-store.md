@@ -1,8 +1,6 @@
-# What goes wrong
+# Cable lists that were refused stayed in the store
 
 Kind: broken promise. Status: fixed.
-
-Cable lists that were refused stayed in the store.
 
 Found by the tester of the operator's tools. 45 lists that could not be built left it 88% full for every team.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# A restored cluster relayed requests to the old cluster's servers
 
 Kind: loss. Status: fixed.
-
-A restored cluster relayed requests to the old cluster's servers.
 
 Found by the tester of the operator's tools. It acknowledged three scores that only the old cluster saved, and gave its fronts.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# `run` resumed without saved results when one bit of SQLite's log was damaged
 
 Kind: loss. Status: fixed.
-
-`run` resumed without saved results when one bit of SQLite's log was damaged.
 
 Found by the project's own journal. One flip lost 2 of 185 results, and another, with no mark beside the store, 132.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# A stalled backup made a store that was a fifth full count as full
 
 Kind: hang. Status: fixed.
-
-A stalled backup made a store that was a fifth full count as full.
 
 Found by the tester of the operator's tools. It went from 19% to 94% in a minute, and saving stopped.
 

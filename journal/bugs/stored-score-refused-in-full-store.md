@@ -1,8 +1,6 @@
-# What goes wrong
+# In a full store, asking again for a saved cable list's score got 507
 
 Kind: broken promise. Status: fixed.
-
-In a full store, asking again for a saved cable list's score got 507.
 
 Found by the tester of the operator's tools. Three times of three, while the lookup by key worked.
 

@@ -1,8 +1,6 @@
-# What goes wrong
+# `cluster up` on a copy of a running cluster's folder succeeded, and handed over the original
 
 Kind: loss. Status: fixed.
-
-`cluster up` on a copy of a running cluster's folder succeeded, and handed over the original.
 
 Found by the tester of the operator's tools. A campaign that was deleted through the copy's `client.env` was gone from the
 original.

@@ -1,8 +1,6 @@
-# What goes wrong
+# After a container restarted, `cluster up` took one node's process for another's
 
 Kind: broken promise. Status: fixed.
-
-After a container restarted, `cluster up` took one node's process for another's.
 
 Found by the tester of the operator's tools. n3 was never started, and `up` exited 0.
 

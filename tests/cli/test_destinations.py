@@ -16,7 +16,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.client import InputError, Saved
 from fabricsearch.service.deploy.history import write_store
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.etcd_log import write_empty_log
+from fabricsearch.service.node.etcd_log import SNAPSHOT, NewLog, numbers
 from fabricsearch.service.system import files
 from tests.cli.support import service_in, small, spawn, write_campaign
 from tests.cli.test_client_commands import vendor_cable_list
@@ -241,7 +241,7 @@ def test_a_backup_replaces_only_a_backup(here, command):
     assert command("cluster", "init", "127.0.0.1:7000", "--data", "prod", "--no-tls").status == 0
     (here / "disk").mkdir()
     database = here / "disk/etcd/member/snap/db"
-    write_empty_log(here / "disk/etcd", 1, 1)
+    NewLog(here / "disk/etcd", 1, 1, None).add([(SNAPSHOT, numbers(0, 0))])
     write_store(database, [], [], {b"meta": [], b"alarm": []})
     owner = {"cluster": Plan.load(here / "prod").cluster, "name": "n1"}
     (here / "disk/member.json").write_text(json.dumps(owner))

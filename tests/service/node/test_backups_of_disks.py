@@ -6,6 +6,7 @@ import pytest
 
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.log.records import encode
+from fabricsearch.service.node import deposed
 from fabricsearch.service.node.etcd_log import segments
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Unavailable
@@ -13,11 +14,11 @@ from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import commit, everything_in, held_by
 from tests.service.node.test_backups import priced as priced
+from tests.waiting import eventually
 
 _DROPPED = b"d/quote/dropped"
 
 
-@pytest.mark.xfail(strict=True, reason="a member's announcement of itself is taken for damage")
 async def test_a_member_that_started_after_the_last_write_is_backed_up(priced, back_up, tmp_path):
     nodes = await priced(1)
     saved = await everything_in(nodes)
@@ -30,8 +31,11 @@ async def test_a_member_that_started_after_the_last_write_is_backed_up(priced, b
     assert await held_by(tmp_path / "latest.zip") == saved
 
 
-@pytest.mark.xfail(strict=True, reason="uncommitted writes get positions that others were given")
-async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp_path):
+_DIED_AT_ONCE = pytest.mark.xfail(strict=True, reason="its log looks like that of a plain crash")
+
+
+@pytest.mark.parametrize("has_noticed", [True, pytest.param(False, marks=_DIED_AT_ONCE)])
+async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp_path, has_noticed):
     nodes = await priced(3)
     [leader] = [node.name for node in (await nodes.admin(Admin.status)).nodes if node.leader]
     others = [name for name in nodes.plan.nodes if name != leader]
@@ -40,7 +44,11 @@ async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp
         with contextlib.suppress(Unavailable):
             write = {"key": _DROPPED, "value": encode(0)}
             await remote.etcd(nodes.plan.nodes[leader], "kv/put", write, Reply, 3)
+    note = nodes.data(leader) / "etcd" / deposed.FILE
+    await eventually(note.exists)
     nodes.kill(leader)
+    if not has_noticed:
+        note.unlink()
     if not any(_DROPPED in path.read_bytes() for path in segments(nodes.data(leader) / "etcd")):
         pytest.skip("the leader had stepped down before the write reached it")
     nodes.start(*others)
@@ -53,3 +61,4 @@ async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp
     assert status == 0, err
     restored = await held_by(tmp_path / "latest.zip")
     assert [entry for entry in restored if entry.revision <= given and entry not in shown] == []
+    assert _DROPPED in [entry.key for entry in restored]

@@ -92,7 +92,13 @@ def _check_no_worse(new: Manifest, out: Path, *, is_of_a_disk: bool) -> None:
     if not earlier.position and is_of_a_disk:
         raise InputError(f"{out} may hold more than this disk does. Name another file.")
     is_same = earlier.cluster == new.cluster
-    if (earlier.term * is_same, earlier.position) > (new.term * is_same, new.position):
+    is_ahead = (earlier.term * is_same, earlier.position) > (new.term * is_same, new.position)
+    if is_same and earlier.revision > new.revision and not (is_ahead or is_of_a_disk):
+        raise InputError(
+            f"{out} holds more commits than the cluster does, which must have gone on from old"
+            " disks. Keep that file, and name another."
+        )
+    if is_ahead:
         raise InputError(
             f"{out} reaches {_reach(earlier)}, and the new backup only {_reach(new)}."
             " Name another file."

@@ -26,12 +26,15 @@ from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.deploy import history, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.copying import copy_store
-from fabricsearch.service.deploy.history import Agreed, KeyValue, Spool, name_of, nameless
+from fabricsearch.service.deploy.history import Agreed, KeyValue, Spool, name_of
 from fabricsearch.service.deploy.salvage import read_disk
 from fabricsearch.service.log.layout import SERVERS, TOKENS
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.eras import in_order
+from fabricsearch.service.node.remote import ERAS, EraRecord
+from fabricsearch.service.system.files import nameless
 from fabricsearch.store.base import Entry
 from fabricsearch.store.jumps import Jump, jumped, with_jump
 
@@ -48,10 +51,14 @@ class Manifest(msgspec.Struct, kw_only=True):
     cluster: str
     partitions: int
     jumps: tuple[Jump, ...] = ()
+    revision: int = 0
+    """As etcd counts it, which goes back if the cluster is started from old disks."""
     position: int = 0
     """It holds all that was saved up to here. Backups of 0.4.0 and earlier do not say."""
     term: int = 0
     """Of two backups of one cluster, the one of the later term holds all that the other saved."""
+    last_kept: int | None = None
+    """If set, what follows this revision of etcd's gets new positions in a restore."""
     doubts: list[str] = []
     """What no node could vouch for."""
 
@@ -95,12 +102,12 @@ def restore(
         _unpack(backup, file.write)
         file.flush()
         try:
-            last_kept = _forget_the_cluster(file, snapshot)
+            newest = _forget_the_cluster(file, snapshot)
         except (ValueError, LookupError, struct.error, DecodeError) as error:
             raise InputError(f"the store in {backup} is damaged: {error}") from error
         _append_checksum(snapshot)
         try:
-            jumps = with_jump(manifest.jumps, last_kept, datetime.now(UTC))
+            jumps = with_jump(manifest.jumps, manifest.last_kept or newest, datetime.now(UTC))
         except ValueError as error:
             raise InputError(f"new positions come from the time, but {error}: set it") from error
         settings = replace(settings, partitions=manifest.partitions)
@@ -112,6 +119,7 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
     with nameless(admin.folder) as (database, path):
         with nameless(admin.folder) as (scratch, _):
             agreed = read(spool := Spool(scratch))
+            jumps = in_order([*plan.jumps, *_jumps_of_eras(agreed, spool)])
             pairs = ((change.name, spool.read(change)) for change in agreed.changes)
             history.write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
         written = history.history_in(history.tree_in(database))
@@ -123,8 +131,10 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             cluster=plan.cluster,
             partitions=plan.partitions,
             jumps=plan.jumps,
-            position=jumped(plan.jumps, agreed.revision),
+            revision=agreed.revision,
+            position=jumped(jumps, agreed.revision),
             term=agreed.term,
+            last_kept=agreed.last_kept,
             doubts=agreed.doubts,
         )
         with zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
@@ -134,6 +144,14 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             with archive.open(_SNAPSHOT, "w", force_zip64=True) as sink:
                 shutil.copyfileobj(database, sink)
     return Made(manifest, agreed.outvoted)
+
+
+def _jumps_of_eras(agreed: Agreed, spool: Spool) -> Iterator[Jump]:
+    for change in agreed.changes:
+        if change.key.startswith(ERAS.encode()):
+            value = KeyValue.FromString(spool.read(change)).value
+            with contextlib.suppress(msgspec.DecodeError):
+                yield Jump(change.revision - 1, msgspec.json.decode(value, type=EraRecord).to)
 
 
 def _append_checksum(database: Path) -> None:

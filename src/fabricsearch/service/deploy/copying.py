@@ -13,7 +13,7 @@ from fabricsearch.service.node.bolt import Pair
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.fetch import PATIENCE_S, PIECE_BYTES, PIECE_KEYS
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.store.base import Unavailable
 
 _TRIES = 4
@@ -95,6 +95,8 @@ async def _attempt(source: _Source, problems: dict[str, str]) -> Copy | None:
     except Unavailable as error:
         source.failures += 1
         problems[source.name] = f"{source.name}: {error}"
+        if isinstance(error, Withheld):
+            problems[source.name] += ". If it runs release 0.3.0, use that release's command"
         await asyncio.sleep(_PAUSE_S)
         return None
 

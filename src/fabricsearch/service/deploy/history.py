@@ -8,7 +8,6 @@ import contextlib
 import hashlib
 import os
 import struct
-import tempfile
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -132,6 +131,8 @@ class Agreed(NamedTuple):
     """What no copy can vouch for."""
     term: int = 0
     """Raft's. A leader that was cut off may have gone further in an earlier one, to no effect."""
+    last_kept: int | None = None
+    """If later revisions were never acknowledged, so that others may have been given them."""
 
 
 def agree(copies: Sequence[Copy]) -> Agreed:
@@ -168,13 +169,6 @@ def _best(held: Sequence[Change | None], spotless: Sequence[bool]) -> tuple[Chan
 
     best, *others = sorted(votes, key=lambda each: (rank(each), bool(each)), reverse=True)
     return best, not others or rank(others[0]) < rank(best)
-
-
-@contextlib.contextmanager
-def nameless(folder: Path) -> Iterator[tuple[IO[bytes], Path]]:
-    """A file that nothing can leave behind, and a path by which this process may open it."""
-    with tempfile.TemporaryFile(dir=folder) as file:
-        yield file, Path(f"/dev/fd/{file.fileno()}")
 
 
 def tree_in(file: IO[bytes]) -> Tree:

@@ -17,12 +17,15 @@ from fabricsearch.service.deploy import history
 from fabricsearch.service.deploy.history import Agreed, Copy, KeyValue, Spool, name_of
 from fabricsearch.service.node import etcd_log
 from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.deposed import last_acknowledged
+from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.store.etcd_messages import Message, classes_of
 
 _MESSAGES = classes_of(
     {
         "Entry": "int32 type=1, uint64 index=3, bytes data=4",
         "Request": "Put put=4, Span delete=5, Txn txn=6, Alarm alarm=10",
+        "Announcement": "bytes path=3",
         "Put": "bytes key=1, bytes value=2",
         "Span": "bytes key=1, bytes range_end=2",
         "Txn": "Compare[] compare=1, Operation[] success=2, Operation[] failure=3",
@@ -35,9 +38,7 @@ _MESSAGES = classes_of(
 )
 """Numbered as in etcd's `raft.proto`, `raft_internal.proto` and `rpc.proto`."""
 _TARGETS = "version", "create_revision", "mod_revision", "value"
-_ENTRY, _ACTIVATE, _DEACTIVATE = 2, 1, 2
-_FRAME_BYTES = 2 * 2**20
-"""No record of the log is longer."""
+_ACTIVATE, _DEACTIVATE = 1, 2
 
 
 class _Owner(msgspec.Struct):
@@ -62,15 +63,18 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             tree = history.tree_in(file)
             changes = [spool.add(name, value) for name, value in history.history_in(tree)]
             copy = Copy(node, changes, history.tables_in(tree))
-            requests, doubts = _requests_after(folder, copy)
-            _Replay(copy, spool).run(requests)
-            end = etcd_log.read_log_end(folder)
+            entries, doubts = _entries_after(folder, copy)
+            log = read_log(folder)
+            term = log.end.term if log else 0
+            last_kept = _Replay(copy, spool).run(entries, last_acknowledged(folder, term))
         except (ValueError, LookupError, struct.error, DecodeError) as error:
             raise InputError(f"{data} is damaged: {error}. Use another node's") from error
+    if not (doubts or (log and log.tail)):
+        doubts.append("the node's log is garbled, so its last writes may be missing")
     if (folder / "damaged").exists():
         doubts.append("the node had found that its store is damaged")
     agreed = history.agree([copy])
-    return agreed._replace(doubts=agreed.doubts + doubts, term=end.term if end else 0)
+    return agreed._replace(doubts=agreed.doubts + doubts, term=term, last_kept=last_kept)
 
 
 def _owner_of(plan: Plan, data: Path) -> str:
@@ -85,7 +89,7 @@ def _owner_of(plan: Plan, data: Path) -> str:
     return owner.name
 
 
-def _requests_after(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
+def _entries_after(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
     """Those that the store's file has yet to apply, and why they may not be all."""
     applied = int.from_bytes(copy.noted(b"consistent_index"))
     place, entries, has_more = etcd_log.LogPlace(applied), list[Message](), True
@@ -93,24 +97,21 @@ def _requests_after(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]
         while has_more:
             records, place, has_more = etcd_log.read_on(folder, place)
             for entry in (
-                _MESSAGES["Entry"].FromString(r) for kind, r in records if kind == _ENTRY
+                _MESSAGES["Entry"].FromString(r) for kind, r in records if kind == etcd_log.ENTRY
             ):
                 if entry.index > applied + len(entries) + 1:
                     raise ValueError(f"it lacks entry {applied + len(entries) + 1}")
                 entries[entry.index - applied - 1 :] = [entry]  # A later leader's replace the rest.
-        _check_end(etcd_log.segments(folder)[0].with_name(place.segment), place.offset)
         doubts = []
     except (ValueError, FileNotFoundError) as error:
         doubts = [f"the node's log cannot be read to its end, as {error}"]
-    return [_MESSAGES["Request"].FromString(e.data) for e in entries if not e.type], doubts
+    return entries, doubts
 
 
-def _check_end(segment: Path, offset: int) -> None:
-    """A crash may tear the last record, which was never acknowledged. Nothing follows that one."""
-    rest = segment.read_bytes()[offset:].rstrip(b"\0")
-    size = int.from_bytes(rest[:7], "little")
-    if size > _FRAME_BYTES or len(rest) > 8 + size:
-        raise ValueError(f"{segment.name} is garbled at byte {offset}")
+def _request_in(entry: Message) -> Message:
+    """Changes of members, and announcements in the manner of etcd 2, leave the store as it is."""
+    is_for_the_store = not entry.type and not _MESSAGES["Announcement"].FromString(entry.data).path
+    return _MESSAGES["Request"].FromString(entry.data if is_for_the_store else b"")
 
 
 class _Replay:
@@ -123,19 +124,26 @@ class _Replay:
         last = {change.key: change for change in copy.changes if change.key}
         self._live = {key: change for key, change in last.items() if not change.deletes}
 
-    def run(self, requests: list[Message]) -> None:
-        """The file's alarms may be newer than its place in the log, so they are wound back."""
+    def run(self, entries: list[Message], acknowledged: int | None) -> int | None:
+        """Returns the revision as of the last entry that was acknowledged, if later ones follow.
+
+        The file's alarms may be newer than its place in the log, so they are wound back.
+        """
+        requests, last_kept = list(map(_request_in, entries)), None
         raised = [_MESSAGES["Raised"].FromString(key) for key, _ in self._copy.tables[b"alarm"]]
         alarms = {each.member for each in raised}
         for request in reversed(requests):
             _switch(alarms, request.alarm, raising=_DEACTIVATE)
-        for request in requests:
+        for entry, request in zip(entries, requests, strict=True):
+            if acknowledged and entry.index > acknowledged:
+                last_kept = last_kept or self._revision
             _switch(alarms, request.alarm, raising=_ACTIVATE)
             txn = request.txn
             if alarms and any(op.HasField("put") for op in (request, *txn.success, *txn.failure)):
                 continue
             branch = txn.success if all(map(self._holds, txn.compare)) else txn.failure
             self._commit([request, *branch])
+        return last_kept
 
     def _stored(self, key: bytes) -> Message:
         change = self._live.get(key)

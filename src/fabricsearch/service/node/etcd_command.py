@@ -60,14 +60,15 @@ def find_program(*names: str) -> str:
     )
 
 
-def check_installed() -> None:
-    """Refuse to go on without an etcd that is known to work."""
+def check_installed() -> tuple[int, int, int]:
+    """Refuse to go on without an etcd that is known to work. Returns its version."""
     path = find_program("etcd")
     if not (found := re.search(r"(\d+)\.(\d+)\.(\d+)", run_tool([path, "--version"]))):
         raise InputError(f"{path} does not say its version: install {_USABLE}")
     major, minor, patch = map(int, found.groups())
     if patch < OLDEST_PATCHES.get((major, minor), math.inf):
         raise InputError(f"{path} is etcd {found[0]}, which nodes cannot use: install {_USABLE}")
+    return major, minor, patch
 
 
 def membership(folder: Path, me: Member, members: Sequence[Member], plan: Plan) -> list[str]:
@@ -124,14 +125,6 @@ def defragment(folder: Path) -> list[str]:
     and 3.6.5. See journal/etcd-bugs.md.
     """
     return [find_program("etcdutl", "etcdctl"), "defrag", f"--data-dir={folder}"]
-
-
-def save_snapshot(via: Address, tls: Tls | None, path: Path) -> None:
-    """Copy all that a member has applied."""
-    options: dict[str, object] = {"endpoints": via.url(ETCD, bool(tls))}
-    if tls:
-        options |= {"cacert": tls.ca, "cert": tls.certificate, "key": tls.key}
-    run_tool([find_program("etcdctl"), *_flags(options), "snapshot", "save", str(path)])
 
 
 def run_tool(command: Sequence[str]) -> str:

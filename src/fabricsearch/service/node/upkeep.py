@@ -11,6 +11,7 @@ import msgspec
 
 from fabricsearch.service.node import etcd_command
 from fabricsearch.service.node.compaction import Compactor
+from fabricsearch.service.node.deposed import note_when_deposed
 from fabricsearch.service.node.disk import SHORT_BYTES
 from fabricsearch.service.node.member import MemberKeeper
 from fabricsearch.service.node.remote import Remote
@@ -71,6 +72,11 @@ class Upkeep:
         )
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(note_when_deposed(self._site, self._remote, self._keeper.disk.etcd))
+            await self._keep_room()
+
+    async def _keep_room(self) -> None:
         while True:
             try:
                 self._keeper.disk.mind_ballast()
