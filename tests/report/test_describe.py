@@ -9,6 +9,7 @@ from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Uppe
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
 from fabricsearch.report.diagram import MOST_IN_A_ROW, WIDTH, tier_diagram
+from fabricsearch.search.family import family_of
 
 HPN = Genome((Attached(200, 128, 2, 8), Upper(0, 400, uplinks=64, switches=64, planes=2)))
 ZCUBE = Genome((Attached(200, 128), Attached(200, 128, stride=128)), (Bundle(0, 1, 200, 128),))
@@ -27,6 +28,11 @@ def anatomy(design, gpus=16384, gpus_per_server=8):
     if isinstance(design, Genome):
         return dissect(build_graph(design, gpus), gpus_per_server)
     return dissect(read_cable_list(design.csv, gpus, design.literal), gpus_per_server)
+
+
+def test_a_family_has_side_links_only_if_they_join_switches_of_one_level():
+    assert family_of(ZCUBE).endswith("side links")
+    assert family_of(TWO_SPEEDS).endswith("further uplinks")
 
 
 def irregular(seed):

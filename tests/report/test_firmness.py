@@ -120,6 +120,12 @@ def test_a_case_that_changes_no_score_keeps_the_pick(seed):
         assert [row[2] for row in section.table.rows] == ["the pick"]
 
 
+def test_relaying_spares_a_moved_wiring_its_stops(results):
+    one_port = next(result for result in results if result.gpus_cut_off)
+    [relayed] = screened(campaign(cluster={"nic_failover": "server"}), [one_port.design])
+    assert firmness._moved(one_port, one_port, relayed).lifelines == relayed.lifelines == (0, 0)
+
+
 def test_a_host_link_that_caps_a_nic_is_tried_faster(results):
     trials, _ = tried(results, campaign(cluster={"host_gbps": 300}))
     assert {trial.varied.cluster.host_gbps for trial in trials} == {300, 600}

@@ -149,6 +149,8 @@ def _row(ranking: Ranking, filters: Filters, saved: Result, best: Point | None) 
 
 def _moved(saved: Result, before: Result, after: Result) -> Result:
     """A saved result, changed as its screen has. Like is then still compared with like."""
+    if before == after:
+        return saved
     if bool(after.gpus_cut_off) == bool(before.gpus_cut_off) == bool(saved.gpus_cut_off):
 
         def scaled(field: str) -> float | None:
@@ -166,6 +168,7 @@ def _moved(saved: Result, before: Result, after: Result) -> Result:
         resilience=after.resilience,
         failure_slowdown=after.failure_slowdown,
         gpus_cut_off=after.gpus_cut_off,
+        lifelines=after.lifelines,
     )
 
 

@@ -13,13 +13,15 @@ def family_of(design: Design) -> str:
     if not isinstance(design, Genome):
         return "cable list"
     attached = []
-    side_links = bool(design.bundles)
+    depths = tier_depths(design)
+    side_links = any(depths[each.lower] == depths[each.upper] for each in design.bundles)
     for tier in design.tiers:
         if isinstance(tier, Attached):
             attached.append((tier.gbps, tier.copies, tier.stride > 1))
         if tier.dimensions:
             side_links = True
-    return _name(tuple(attached), max(tier_depths(design)), side_links)
+    name = _name(tuple(attached), max(depths), side_links)
+    return name + ", further uplinks" if design.bundles and not side_links else name
 
 
 @cache
