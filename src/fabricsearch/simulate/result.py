@@ -29,7 +29,7 @@ NO_FRONT = Rivals(most_s=10.0)
 """For the first wirings of a search. One that is handed back comes again once there is a front."""
 
 # Raise these with any change to the genome, the key or a score's last bit.
-SIMULATOR: dict[Stage, str] = {"screen": "screen-3", "fine": "fine-3"}
+SIMULATOR: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
 PROOF = "03184a1ead2c57dce89ad351c0085638"
 """What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
