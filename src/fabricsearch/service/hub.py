@@ -11,11 +11,12 @@ import msgspec
 from aiohttp import web
 
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.workers import Connection
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_part
+from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import decode
 from fabricsearch.service.ownership.manager import OwnershipManager
 from fabricsearch.service.wire.channel import Channel
@@ -141,6 +142,9 @@ class Hub:
             answer = await self._read(need)
         except Unavailable:
             return
+        except Damaged as error:
+            await note_damage(self._context.store, need.campaign, error)
+            answer = Text(need.campaign, need.sha256, None)
         finally:
             _, workers = self._fetches.pop(need)
         for worker in workers:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import zstandard
 
-from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.log.writes import landed
@@ -32,6 +32,8 @@ class Blob(NamedTuple):
         [entries] = (await store.read(prefix(layout.blob(campaign, sha256)))).spans
         if not entries:
             raise NotFound(f"campaign {campaign} holds nothing with the hash {sha256!r}")
+        if (await asyncio.to_thread(_join, entries))[0] != sha256:
+            raise Damaged(f"a part of {layout.blob(campaign, sha256)!r} is missing")
         return cls(sha256, [entry.value for entry in entries])
 
     def puts(self, campaign: str) -> list[tuple[bytes, bytes]]:

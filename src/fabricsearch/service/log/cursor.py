@@ -1,6 +1,7 @@
 """Read a campaign's lanes as one log, in position order."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
@@ -8,11 +9,11 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Rows, positioned
 from fabricsearch.service.log.lane import Landed, Lane, rows_of, sizes_of
-from fabricsearch.service.log.records import Control, decode
+from fabricsearch.service.log.records import Control, Counts, decode
 from fabricsearch.store.base import Entry, Guard, Span, Store, WentBack
 
 PAGE_ROWS = 2048
@@ -93,12 +94,25 @@ class LaneMark(Struct):
     disagreements: int = 0
 
 
-class Cursor:
-    """Hands out each of a campaign's results once, in position order."""
+class _Noted(Struct):
+    """The part of the breeder's notes that says how long the log is at least."""
 
-    def __init__(self, store: Store, campaign: str, marks: list[LaneMark], *also: Span) -> None:
-        self.also: list[list[Entry]] = []
-        """What those further spans held when the last `catch_up` began."""
+    counts: Counts | None = None
+
+
+class Cursor:
+    """Hands out each of a campaign's results once, in position order.
+
+    A read that fails changes nothing, so it may be tried again.
+    """
+
+    def __init__(
+        self, store: Store, campaign: str, marks: list[LaneMark], passed: int | None = None
+    ) -> None:
+        self.passed = passed
+        """How many results lie before its marks, if that is known."""
+        self.notes: list[Entry] = []
+        """The breeder's progress notes, if there were any when the last `catch_up` began."""
         self.campaign = campaign
         self.marks = marks
         self.revision = 0
@@ -111,14 +125,13 @@ class Cursor:
         self.is_past_summary = False
         """Set this to read what an archived campaign has left, instead of raising `Archived`."""
         self._store = store
-        self._also = also
         self._caught_up_at = 0.0
         self._lanes = [Lane(campaign, p, mark.next_sequence) for p, mark in enumerate(marks)]
         self._held = Page.of([])
 
     @classmethod
     def at_start(cls, store: Store, campaign: str, partitions: int) -> "Cursor":
-        return cls(store, campaign, [LaneMark() for _ in range(partitions)])
+        return cls(store, campaign, [LaneMark() for _ in range(partitions)], passed=0)
 
     async def catch_up(self, *, at_a_glance: bool = False) -> AsyncIterator[Page]:
         """All that was saved before this call and is new, in pages that end at whole positions.
@@ -137,6 +150,7 @@ class Cursor:
                 yield page
                 await asyncio.sleep(0)
             if complete_to == self.revision:
+                self._check_length()
                 return
             await self._read(self._lagging(), is_first=False, at_a_glance=True)
 
@@ -145,6 +159,15 @@ class Cursor:
         if self._held:
             return None
         return [self.control_guard, *(Guard(lane.span().start, None) for lane in self._lanes)]
+
+    def _check_length(self) -> None:
+        """No gap shows that a lane's last batches are missing."""
+        counts = None
+        with contextlib.suppress(Damaged):
+            counts = decode(self.notes[0], _Noted).counts if self.notes else None
+        if counts and self.passed is not None and self.passed < sum(counts.saved.values()):
+            saved = sum(counts.saved.values())
+            raise Damaged(f"the log holds {self.passed:,} results, and {saved:,} were saved")
 
     def _lagging(self) -> list[Lane]:
         """The half of the lanes that is furthest behind, so that little waits here."""
@@ -156,18 +179,22 @@ class Cursor:
 
     async def _read(self, lanes: Sequence[Lane], *, is_first: bool, at_a_glance: bool) -> int:
         control = Span(layout.named(layout.CONTROLS, self.campaign))
-        also = self._also if is_first else ()
+        notes = [Span(layout.named(layout.PROGRESS, self.campaign))] if is_first else []
         read = self._store.glance if at_a_glance else self._store.read
-        snapshot = await read(control, *(lane.span() for lane in lanes), *also)
+        snapshot = await read(control, *(lane.span() for lane in lanes), *notes)
         if snapshot.revision < (seen := max(mark.complete_to for mark in self.marks)):
             raise WentBack(seen, snapshot.revision)  # A mark that fell would repeat results.
-        if is_first:
-            self.also = snapshot.spans[1 + len(lanes) :]
         self._take_control(snapshot.spans[0] or await self._read_stand_in(), is_first)
+        news = [
+            lane.checked(entries) for lane, entries in zip(lanes, snapshot.spans[1:], strict=False)
+        ]
+        if is_first:
+            self.notes = snapshot.spans[-1]
         landed: list[Landed] = []
         seen_to: list[int] = []
-        for lane, entries in zip(lanes, snapshot.spans[1:], strict=False):
-            mark, new = self.marks[lane.partition], lane.take(entries)
+        for lane, new in zip(lanes, news, strict=True):
+            lane.move_past(new)
+            mark = self.marks[lane.partition]
             landed += new
             seen_to += [mark.complete_to] * len(new)
             mark.next_sequence = lane.next_sequence
@@ -180,6 +207,8 @@ class Cursor:
             page = Page.of(landed)
             unseen = page.rows["position"] > np.repeat(seen_to, sizes_of(landed))
             self._held = self._held.merged(page[unseen])
+            if self.passed is not None:
+                self.passed += int(unseen.sum())
         return snapshot.revision
 
     async def _read_stand_in(self) -> list[Entry]:

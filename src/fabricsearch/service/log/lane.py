@@ -46,7 +46,11 @@ class Lane:
         return layout.lane(self.campaign, self.partition, self.next_sequence, self._limit)
 
     def take(self, entries: Sequence[Entry]) -> list[Landed]:
-        """Check and decode what a read of `span()` returned."""
+        """Check and decode what a read of `span()` returned, and move past it."""
+        self.move_past(landed := self.checked(entries))
+        return landed
+
+    def checked(self, entries: Sequence[Entry]) -> list[Landed]:
         landed = []
         expected = self.next_sequence
         for entry in entries:
@@ -58,11 +62,14 @@ class Lane:
             position, guard = batch.position or entry.revision, Guard(entry.key, entry.value)
             landed.append(Landed(batch, self.partition, sequence, position, guard))
             expected = sequence + 1
-        self.next_sequence, self.has_more = expected, len(entries) == self._limit
-        if entries:
-            mean_bytes = sum(len(entry.value) for entry in entries) // len(entries)
-            self._limit = max(2, min(_MOST_BATCHES, self._read_bytes // mean_bytes))
         return landed
+
+    def move_past(self, landed: Sequence[Landed]) -> None:
+        self.has_more = len(landed) == self._limit
+        if landed:
+            self.next_sequence = landed[-1].sequence + 1
+            mean_bytes = sum(len(each.guard.value or b"") for each in landed) // len(landed)
+            self._limit = max(2, min(_MOST_BATCHES, self._read_bytes // mean_bytes))
 
     async def read_on(self, store: Store) -> AsyncIterator[list[Landed]]:
         """The rest of the lane, at least as far as this store has ever seen it."""

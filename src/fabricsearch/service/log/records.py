@@ -106,6 +106,8 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     repacked: bool = False
     """Whether the summary and the stored index cover all but users' own results."""
     archived: bool = False
+    idle_s: float = 0
+    """How long it lay ended before extensions."""
 
 
 def changed(control: Control, **changes: object) -> Control:
@@ -161,5 +163,7 @@ class Progress(Struct, frozen=True, kw_only=True):
     """The hash of a blob of tasks to screen first. It is set at the creation."""
     inheritance: Inheritance | None = None
     """From the creation until the first phase is over."""
+    damage: str | None = None
+    """What is wrong with its stored data. Unless it has been resumed, it counts as failed."""
     as_of: int = 0
     """The revision at which the notes before these were read, so that no two are alike."""

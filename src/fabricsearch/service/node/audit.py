@@ -108,7 +108,7 @@ class Audit:
         other = await self._witnesses.second(own.member, [span], own.revision)
         if self._suspect == start:
             self._suspect = None
-        is_in_doubt = other and (other.pages != own.pages or broken(own.pages, is_whole))
+        is_in_doubt = (other and other.pages != own.pages) or broken(own.pages, is_whole)
         if is_in_doubt and await self._outvoted_by(own, span):
             self._suspect = start
             await self._mend(own, span)
@@ -117,14 +117,18 @@ class Audit:
     async def _outvoted_by(self, own: Copy, span: Span, rivals: Sequence[int] = ()) -> list[int]:
         """If its page is wrong, the other members that answered, unless a rival is among them."""
         copies = await self._witnesses.poll([own], [span], own.revision, hears_all=True)
-        if not (verdict := judge(copies, is_whole)):
+        if not (verdict := judge(copies, is_whole)) and len(copies) == 1:
+            for lost in broken(own.pages, is_whole)[:1]:
+                self._say(f"{lost.key!r} is damaged, and no other node gives a copy")
+        elif not verdict:
             self._say(f"the nodes' stores differ after {span.start!r}, and none has a majority")
         elif own.member in verdict.differing:
             self._say(f"this node's store is damaged at {verdict.differing[own.member]!r}")
             others = [copy.member for copy in copies if copy.member != own.member]
             return [] if {*others} & {*rivals} else others
-        elif lost := broken(verdict.pages, is_whole):
-            self._say(f"{lost[0].key!r} is damaged on every node that answers")
+        else:
+            for lost in broken(verdict.pages, is_whole)[:1]:
+                self._say(f"{lost.key!r} is damaged on every node that answers")
         return []
 
     async def _mend(self, own: Copy, span: Span) -> None:

@@ -1,21 +1,19 @@
 """The input and output of a partition."""
 
 import asyncio
-import logging
 
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.common.timing import TICK_S, wait
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.lane import Lane
-from fabricsearch.service.log.records import Control, Header, decode
+from fabricsearch.service.log.records import Control, Header, Progress, decode
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.partition.machine import GRACE_S, Partition
 from fabricsearch.service.partition.state import ControlGuard
 from fabricsearch.service.wire.protocol import Submit, ToPartition
 from fabricsearch.store.base import Guard, Span, Transaction
-
-log = logging.getLogger(__name__)
 
 _READ_BYTES = 2 * 2**20
 """Nothing is saved in a lane until it is read, and on a busy server each read takes long."""
@@ -68,26 +66,31 @@ class PartitionShell:
                 self._flush()
 
     async def _read(self, campaign: str, with_lane: bool) -> None:
+        control = None
         try:
             control = await until_answered(lambda: self._read_control(campaign))
             if with_lane and control:
                 lane = Lane(campaign, self._machine.lane_of(campaign), read_bytes=_READ_BYTES)
                 await until_answered(lambda: self._read_lane(lane))
         except Damaged as error:
-            log.error("campaign %s takes no more results: %s", campaign, error)
-            return
+            guards = [control.guard] if control else []  # Archiving may have left the gap.
+            await note_damage(self._context.store, campaign, error, *guards)
+            control = None
         self._machine.control_read(campaign, control, self._context.clock.now())
         self._submitted.set()
         self._flush()
 
     async def _read_control(self, campaign: str) -> ControlGuard | None:
-        keys = (layout.named(kind, campaign) for kind in (layout.CONTROLS, layout.HEADERS))
-        controls, headers = (await self._context.store.read(*map(Span, keys))).spans
-        header = decode(headers[0], Header) if controls else None
+        kinds = layout.CONTROLS, layout.HEADERS, layout.PROGRESS
+        keys = (layout.named(kind, campaign) for kind in kinds)
+        controls, headers, notes = (await self._context.store.read(*map(Span, keys))).spans
+        header = decode(headers[0], Header) if controls and headers else None
         if not header or header.partitions != layout.lanes_for(self._context.settings.partitions):
             return None  # An earlier release dealt its keys to other partitions.
-        guard = Guard(controls[0].key, controls[0].value)
-        return ControlGuard(decode(controls[0], Control), guard, header.simulators)
+        control, guard = decode(controls[0], Control), Guard(controls[0].key, controls[0].value)
+        if control.state != "running" and notes and decode(notes[0], Progress).damage:
+            return None
+        return ControlGuard(control, guard, header.simulators)
 
     async def _read_lane(self, lane: Lane) -> None:
         async for landed in lane.read_on(self._context.store):

@@ -13,12 +13,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.design import Design
+from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import SOURCES, design_column
 from fabricsearch.service.log.blobs import PART_BYTES
 from fabricsearch.service.log.cursor import Page
 from fabricsearch.service.log.lane import Lane
-from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.log.records import Control, decode, encode
 from fabricsearch.service.log.writes import landed
 from fabricsearch.simulate.result import STAGES, Stage
 from fabricsearch.store.base import Guard, Span, Store, Transaction
@@ -67,6 +68,8 @@ async def _fetch(store: Store, campaign: str, places: list[int], wanted: Wanted)
         controls, entries = (await store.read(control, batch)).spans
         if not controls:
             return None  # Archiving in a full store may have left the lane's end.
+        if not entries and not decode(controls[0], Control).archived:
+            raise Damaged(f"the batch {batch.start!r} is missing")
         page = Page.of(Lane(campaign, partition, sequence).take(entries))
         alike = (_hashes(page) == wanted.hash).any(axis=1)
         alike &= page.rows["stage"] == STAGES.index(wanted.stage)

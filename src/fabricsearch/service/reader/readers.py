@@ -1,7 +1,7 @@
 """The reads that users make of their campaigns."""
 
 import contextlib
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 
 import msgspec
@@ -15,6 +15,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import is_key
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor
+from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
 from fabricsearch.service.reader.edition import Edition
 from fabricsearch.service.reader.index import Wanted, find_in_store
@@ -65,7 +66,7 @@ class Readers:
     async def extent(self, team: str | None, campaign: str) -> tuple[int, int]:
         """The newest position, and how many results there are up to it."""
         tally = (await self._fresh_view(team, campaign)).tally
-        return tally.position, sum(stage.saved for stage in tally.stages.values())
+        return tally.position, tally.saved()
 
     async def statuses(self, team: str | None, ask_home: AskHome | None = None) -> list[Status]:
         """Oldest first. A running campaign's counts are from its breeder's notes, and may lag.
@@ -86,32 +87,23 @@ class Readers:
                         statuses.append(await self._listed(campaign, header, ask_home, *found))
             except Damaged as error:
                 if team in (None, header.team):
-                    control = Control(version=0, state="failed", budget=0)
-                    progress = Progress(message=f"its stored data is damaged: {error}")
-                    statuses.append(self._status(campaign, header, control, progress))
+                    statuses.append(self._damaged(campaign, header, error))
         return sorted(statuses, key=lambda status: status.submitted_at)
 
     async def status(self, team: str | None, campaign: str) -> Status:
         header = await self.header(team, campaign)
-        if not self.is_following(campaign):  # Opening a view means reading its fronts.
-            keys = (layout.named(kind, campaign) for kind in _RECORDS)
-            controls, notes, added_to = (await self._store.read(*map(Span, keys))).spans
-            for entry in controls:
-                control, progress = decode(entry, Control), _progress(notes)
-                if _is_final(control, progress, bool(added_to)):
-                    return self._status(campaign, header, control, progress)
-        view = await self._fresh_view(team, campaign)
-        progress = msgspec.structs.replace(
-            _progress(view.notes), counts=view.tally.counts(), searched_to=view.tally.searched_to
-        )
-        return self._status(campaign, header, view.control, progress)
+        try:
+            return await self._exact_status(campaign, header)
+        except Damaged as error:
+            return self._damaged(campaign, header, error)
 
     async def campaign(self, team: str | None, campaign: str) -> Campaign:
         await self.header(team, campaign)
         [entries] = (await self._store.read(Span(layout.campaign_input(campaign)))).spans
         if not entries:
             raise NotFound(f"there is no campaign {campaign}")
-        return _parsed(decode(entries[0], bytes))
+        async with self._noting_damage(campaign):
+            return _parsed(decode(entries[0], bytes))
 
     async def front(
         self, team: str | None, campaign: str, stage: Stage, upto: int | None = None
@@ -169,12 +161,13 @@ class Readers:
         header = await self.header(team, campaign)
         check_covers(self._context.settings.jumps, after)
         cursor = self._tails.cursor(campaign, header.partitions, after)
-        async for page in cursor.catch_up():
-            wanted = page.rows["position"] > after
-            if stage is not None:
-                wanted &= page.rows["stage"] == STAGES.index(stage)
-            if wanted.any():
-                yield b"\n".join([*page[wanted].lines(), b""])
+        async with self._noting_damage(campaign):
+            async for page in cursor.catch_up():
+                wanted = page.rows["position"] > after
+                if stage is not None:
+                    wanted &= page.rows["stage"] == STAGES.index(stage)
+                if wanted.any():
+                    yield b"\n".join([*page[wanted].lines(), b""])
         self._tails.remember(cursor)
         if after > cursor.revision:  # Later results would be saved below it, and be skipped.
             raise InputError(f"after={after} is in the future: read the results from the start")
@@ -186,7 +179,34 @@ class Readers:
 
     async def cable_list(self, team: str | None, campaign: str, sha256: str) -> str:
         await self.header(team, campaign)
-        return (await read_blob(self._store, campaign, sha256)).decode(errors="replace")
+        async with self._noting_damage(campaign):
+            return (await read_blob(self._store, campaign, sha256)).decode(errors="replace")
+
+    @contextlib.asynccontextmanager
+    async def _noting_damage(self, campaign: str) -> AsyncIterator[None]:
+        try:
+            yield
+        except Damaged as error:
+            await note_damage(self._store, campaign, error)
+            raise
+
+    async def _exact_status(self, campaign: str, header: Header) -> Status:
+        if not self.is_following(campaign):  # Opening a view means reading its fronts.
+            keys = (layout.named(kind, campaign) for kind in _RECORDS)
+            controls, notes, added_to = (await self._store.read(*map(Span, keys))).spans
+            for entry in controls:
+                control, progress = decode(entry, Control), _progress(notes)
+                if _is_final(control, progress, bool(added_to)):
+                    return self._status(campaign, header, control, progress)
+        view = await self._fresh_view(None, campaign)
+        progress = msgspec.structs.replace(
+            _progress(view.notes), counts=view.tally.counts(), searched_to=view.tally.searched_to
+        )
+        return self._status(campaign, header, view.control, progress)
+
+    def _damaged(self, campaign: str, header: Header, error: Damaged) -> Status:
+        control = Control(version=0, state="failed", budget=0)
+        return self._status(campaign, header, control, Progress(damage=str(error)))
 
     async def _listed(
         self,
@@ -208,16 +228,18 @@ class Readers:
 
     async def _fresh_view(self, team: str | None, campaign: str) -> View:
         view = self._views.of(campaign, await self.header(team, campaign))
-        await view.refresh()
+        async with self._noting_damage(campaign):
+            await view.refresh()
         return view
 
     async def _find(self, campaign: str, wanted: Wanted) -> bytes | None:
         """A result never changes, so one that an index already leads to needs no refresh."""
-        if index := self._views.index_held(campaign):
-            found = await index.find_known(wanted)
-        else:
-            found = await find_in_store(self._store, campaign, wanted)
-        return found or await self._find_afresh(campaign, wanted)
+        async with self._noting_damage(campaign):
+            if index := self._views.index_held(campaign):
+                found = await index.find_known(wanted)
+            else:
+                found = await find_in_store(self._store, campaign, wanted)
+            return found or await self._find_afresh(campaign, wanted)
 
     async def _find_afresh(self, campaign: str, wanted: Wanted) -> bytes | None:
         view = await self._fresh_view(None, campaign)
@@ -240,11 +262,11 @@ class Readers:
         return None
 
     async def _tally_upto(self, view: View, upto: int) -> Tally:
+        """Only the log's end shows that none of it is missing."""
         tally = Tally.empty(view.header.partitions)
-        async for page in Cursor(self._store, view.campaign, tally.marks).catch_up():
-            tally.add(page[page.rows["position"] <= upto])
-            if page.rows["position"][-1] >= upto:
-                break
+        async with self._noting_damage(view.campaign):
+            async for page in Cursor(self._store, view.campaign, tally.marks, passed=0).catch_up():
+                tally.add(page[page.rows["position"] <= upto])
         return tally
 
     def _status(
@@ -260,7 +282,10 @@ class Readers:
         if running:
             stall = context.room.problem or context.versions.problem(header.simulators)
             stall = stall or context.queue.problem(campaign)
-            problems = [stall or context.workers.problem(header.simulators)]
+            problems = [stall or context.workers.problem(header.simulators), progress.message]
+        elif progress.damage:
+            problems = [f"its stored data is damaged: {progress.damage}"]
+            control = msgspec.structs.replace(control, state="failed")
         if counts.disagreements:
             problems.append(
                 f"{counts.disagreements} repeated computations disagreed: check the workers"
@@ -308,5 +333,7 @@ def _reusing(inheritance: Inheritance | None, running: bool) -> str | None:
 
 
 def _is_final(control: Control, progress: Progress, added_to: bool) -> bool:
-    """Whether the notes count all that the log holds."""
+    """Whether the notes count all that the log holds, or all that can be told of it."""
+    if progress.damage and control.state != "running":
+        return True
     return control.repacked and progress.searched_to is not None and not added_to

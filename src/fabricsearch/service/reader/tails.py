@@ -14,22 +14,23 @@ class Tails:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._ends: dict[str, dict[int, list[LaneMark]]] = {}
-        """Marks, by the newest position that a cursor which starts from them leaves out."""
+        self._ends: dict[str, dict[int, tuple[list[LaneMark], int | None]]] = {}
+        """Marks and the results before them, by the newest position among those."""
 
     def cursor(self, campaign: str, partitions: int, after: int) -> Cursor:
         """One that hands out every result after that position, and perhaps some before."""
         ends = self._ends.get(campaign, {})
         if not (newest := max((position for position in ends if position <= after), default=0)):
             return Cursor.at_start(self._store, campaign, partitions)
-        cursor = Cursor(self._store, campaign, list(map(copy.copy, ends[newest])))
+        marks, passed = ends[newest]
+        cursor = Cursor(self._store, campaign, list(map(copy.copy, marks)), passed)
         cursor.newest_read = newest
         return cursor
 
     def remember(self, cursor: Cursor) -> None:
         """It has caught up, and will not be used again."""
         ends = self._ends[cursor.campaign] = self._ends.pop(cursor.campaign, {})
-        ends[cursor.newest_read] = cursor.marks
+        ends[cursor.newest_read] = cursor.marks, cursor.passed
         if len(ends) > _ENDS_A_CAMPAIGN:
             del ends[min(ends)]
         if len(self._ends) > _CAMPAIGNS:

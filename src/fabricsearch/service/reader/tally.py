@@ -127,6 +127,9 @@ class Tally(Struct):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part)
 
+    def saved(self) -> int:
+        return sum(stage.saved for stage in self.stages.values())
+
     def counts(self) -> Counts:
         return Counts(
             saved={stage: tally.saved for stage, tally in self.stages.items()},

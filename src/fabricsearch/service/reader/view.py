@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
-from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor, Page
@@ -39,8 +39,7 @@ class View:
         self.header = header
         self.index = index
         self.tally = Tally.empty(header.partitions)
-        self._notes = Span(layout.named(layout.PROGRESS, campaign))
-        self.cursor = Cursor(store, campaign, self.tally.marks, self._notes)
+        self.cursor = Cursor(store, campaign, self.tally.marks, passed=0)
         turn = asyncio.Lock()
         self.refresh = Coalesced(self._refresh, turn)
         self.glance = Coalesced(partial(self._refresh, at_a_glance=True), turn)
@@ -67,7 +66,7 @@ class View:
                 self.untold.append(page)
             yield
         self.control, self.control_guard = self.cursor.control, self.cursor.control_guard
-        [self.notes] = self.cursor.also
+        self.notes = self.cursor.notes
 
     async def nothing_newer(self) -> list[Guard]:
         """Tally all that has been read. Returns guards that hold while the log ends there."""
@@ -85,7 +84,8 @@ class View:
     async def _refresh(self, at_a_glance: bool = False) -> None:
         began_s = time.monotonic()
         if not (self.cursor.revision or self.index):
-            with contextlib.suppress(NotFound):  # A checkpoint may just have been replaced.
+            # A checkpoint may just have been replaced. The log can stand in for any summary.
+            with contextlib.suppress(NotFound, Damaged):
                 await self._start_from(await self._newest_summary())
         try:
             await self._read_on(at_a_glance)
@@ -110,7 +110,7 @@ class View:
         if summary is not None and summary != self._summary:
             data = await read_blob(self._store, self.campaign, summary)
             self.tally = decode(Entry(summary.encode(), data, 0), Tally)
-            self.cursor = Cursor(self._store, self.campaign, self.tally.marks, self._notes)
+            self.cursor = Cursor(self._store, self.campaign, self.tally.marks, self.tally.saved())
             self._summary = summary
 
 

@@ -1,0 +1,40 @@
+"""End a campaign whose stored data is damaged, which the store shows only if every copy is."""
+
+import contextlib
+import logging
+import time
+
+from msgspec.structs import replace
+
+from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import Control, Progress, changed, decode, encode, unchanged
+from fabricsearch.store.base import Guard, Span, Store, Transaction, Unavailable
+
+_KINDS = layout.HEADERS, layout.CONTROLS, layout.PROGRESS, layout.BREEDERS
+log = logging.getLogger(__name__)
+
+
+async def note_damage(store: Store, campaign: str, error: Exception, *guards: Guard) -> None:
+    """Stop it, free it of its owner and keep the reason in its notes, if the guards hold.
+
+    It is tried once, since whoever next meets the damage tries again. A damaged record is left as
+    it is, and is itself the reason that a list gives.
+    """
+    keys = [layout.named(kind, campaign) for kind in _KINDS]
+    with contextlib.suppress(Unavailable):
+        revision, found = await store.read(*map(Span, keys))
+        headers, controls, notes, assignments = found
+        puts = []
+        with contextlib.suppress(Damaged):
+            if controls and (control := decode(controls[0], Control)).state == "running":
+                failed = changed(control, state="failed", finished_at=time.time())
+                puts.append((keys[1], encode(failed)))
+        with contextlib.suppress(Damaged):
+            progress = decode(notes[0], Progress) if notes else Progress()
+            if headers and (puts or not progress.damage):
+                puts.append((keys[2], encode(replace(progress, damage=str(error), as_of=revision))))
+        if puts or assignments:
+            ending = Transaction([*guards, *map(unchanged, keys, found)], puts, [Span(keys[3])])
+            if await store.commit(ending) is not None:
+                log.error("campaign %s has failed, as its data is damaged: %s", campaign, error)
