@@ -18,6 +18,7 @@ from fabricsearch.store.base import Span, Transaction, prefix
 from tests.service.core.test_campaigns import api_of, fresh_api, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks, users
+from tests.service.simulation.echoes import Echoes
 from tests.service.simulation.reusing import submit_reusing
 from tests.service.simulation.world import campaign_named
 
@@ -119,6 +120,7 @@ async def test_a_damaged_cable_list_fails_its_campaign_and_not_a_new_quote(world
     campaign = await put_away(world, 10)
     await api_of(world).evaluate(None, campaign, CableList(csv=users.CABLE_LISTS[1]), "screen")
     sha256 = world.store.results[campaign][-1]["design"]["sha256"]
+    world.store.echoes = Echoes(world.store)  # An echo of the list's write would mend it.
     damage(world, keys_under(world, campaign, b"o/" + sha256.encode())[0])
     quote = await submit_reusing(world, "team", campaign_named("quote", 10), campaign)
     assert (await world.finished(quote)).state == "done"

@@ -8,8 +8,9 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.api.tokens import Grant, Tokens
-from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Control, decode
 from fabricsearch.store.base import Entry, Span, Unavailable, prefix
 from tests.service.core.test_campaigns import api_of
@@ -133,6 +134,7 @@ async def make_every_kind_of_write(world):
     sent = campaign_named("deleted", 500)
     deleted = await submit_reusing(world, "team", sent, campaign)
     await users.extend(world, deleted, 600, cancel_first=True)
+    await note_damage(api._store, deleted, Damaged("a batch fails its checksum"))
     await users.delete_and_retry_the_submission(world, "team", deleted, sent)
     return campaign
 

@@ -1,0 +1,107 @@
+"""A running node whose store changes finds that out, and fetches it anew. No other node does."""
+
+import contextlib
+import random
+import shutil
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.log.integrity import is_whole_history
+from fabricsearch.service.node import bolt
+from fabricsearch.service.node.etcd_log import store_file
+from fabricsearch.store.base import Span, Transaction
+from fabricsearch.store.etcd_messages import CLASSES
+from tests.service.node.test_fetching import flush
+from tests.store.damage import PARTS, flip_a_bit, one_of_each_kind
+from tests.store.etcd_cluster import patiently
+from tests.waiting import eventually
+
+BLAME = "this node's store is damaged"
+
+
+async def stock(nodes, folder):
+    values = await one_of_each_kind(folder)
+    async with nodes.store() as store:
+        for put in values.items():
+            await patiently(lambda put=put: store.commit(Transaction(puts=[put])))
+    for name in nodes.processes:
+        await flush(nodes, name)
+    return values
+
+
+def damage(nodes, name, key, value, part, seed=1):
+    assert flip_a_bit(store_file(nodes.data(name) / "etcd"), key, value, part, random.Random(seed))
+
+
+async def own_copy(nodes, name, key):
+    """The key's last entry in that node's file, which no other node has a say in."""
+    await flush(nodes, name)
+    data = (nodes.folder / "flushed").read_bytes()
+
+    def read(size, at):
+        return data[at : at + size]
+
+    pairs = bolt.Tree(read, bolt.newest_meta(read)).pairs(bolt.HISTORY)
+    return [pair for pair in pairs if CLASSES["KeyValue"].FromString(pair[1]).key == key][-1:]
+
+
+async def is_mended(nodes, name, key, sound):
+    async def holds_the_same():
+        with contextlib.suppress(InputError):
+            return await own_copy(nodes, name, key) == sound
+
+    await eventually(holds_the_same)
+    await nodes.check()
+
+
+async def test_each_part_of_a_record_is_mended_once_a_read_has_met_it(cluster, tmp_path):
+    nodes, dice = await cluster(), random.Random(1)
+    values = await stock(nodes, tmp_path / "fixture")
+    for part in PARTS:
+        key = dice.choice(sorted(values))
+        sound = await own_copy(nodes, "n3", key)
+        damage(nodes, "n3", key, values[key], part)
+        async with nodes.store("n3", "n1", "n2") as store:
+            [[found]] = (await patiently(lambda key=key, store=store: store.read(Span(key)))).spans
+            assert found[:2] == (key, values[key])
+            await is_mended(nodes, "n3", key, sound)
+    assert [BLAME in nodes.log(name) for name in ("n1", "n2", "n3")] == [False, False, True]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+async def test_two_damaged_nodes_take_turns_and_spare_the_one_whole_copy(cluster, tmp_path, seed):
+    """With one seed for both, their damage is alike and outnumbers the whole copy."""
+    nodes = await cluster()
+    key, value = min((await stock(nodes, tmp_path / "fixture")).items())
+    sound = await own_copy(nodes, "n3", key)
+    assert is_whole_history(*sound[0])
+    nodes.kill("n1", "n2")
+    damage(nodes, "n1", key, value, "value")
+    damage(nodes, "n2", key, value, "value", seed)
+    nodes.start("n1", "n2")
+    for name in "n1", "n2":
+        await is_mended(nodes, name, key, sound)
+    assert BLAME not in nodes.log("n3")
+
+
+async def test_a_node_that_the_majority_needs_stays_and_gives_its_damage_to_nobody(
+    cluster, tmp_path
+):
+    nodes = await cluster()
+    values = await stock(nodes, tmp_path / "fixture")
+    del values[max(values)]  # A token, which an earlier release gave no checksum.
+    sound = {key: await own_copy(nodes, "n2", key) for key in values}
+    nodes.cut_power("n3")
+    shutil.rmtree(nodes.data("n3"))
+    nodes.kill("n1")
+    for key, value in values.items():
+        damage(nodes, "n1", key, value, "value")
+    nodes.start("n1")
+    await eventually(lambda: BLAME in nodes.log("n1"))
+    await nodes.save()
+    nodes.start("n3")
+    await nodes.serving("n3")
+    assert {key: await own_copy(nodes, "n3", key) for key in values} == sound
+    await is_mended(nodes, "n1", min(values), sound[min(values)])
+    assert BLAME not in nodes.log("n2") + nodes.log("n3")

@@ -1,0 +1,120 @@
+"""One member's file changes while it runs, and no answer is wrong, even through that member."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+
+from fabricsearch.service.log.integrity import is_whole
+from fabricsearch.service.node.etcd_command import save_snapshot
+from fabricsearch.service.node.etcd_log import store_file
+from fabricsearch.store.base import Entry, Guard, Span, Transaction, Unavailable
+from fabricsearch.store.etcd import EtcdStore
+from tests.store.damage import PARTS, flip_a_bit, one_of_each_kind
+from tests.store.etcd_cluster import EtcdCluster, patiently
+
+EVERYTHING = Span(b"\x00", b"~")
+
+
+class Stocked(EtcdCluster):
+    async def stock(self, values):
+        async with self.store() as store:
+            for put in values.items():
+                await patiently(lambda put=put: store.commit(Transaction(puts=[put])))
+            [self.entries] = (await patiently(lambda: store.read(EVERYTHING))).spans
+        for member in self.members:
+            await self.flush(member)
+
+    async def flush(self, member):
+        """Have it commit to its file all that was saved, as it does for a snapshot."""
+        async with self.store(member):
+            await asyncio.to_thread(save_snapshot, member.address, None, self.folder / "flushed")
+
+    def damage(self, number, entries, part, seed=1):
+        path, dice = store_file(self.folder / f"n{number}/etcd"), random.Random(seed)
+        for key, value, _ in entries:
+            assert flip_a_bit(path, key, value, part, dice)
+
+    def through(self, *numbers):
+        """A new store, which knows of no damage and asks them in this order."""
+        addresses = [self.members[number - 1].address for number in numbers]
+        store = EtcdStore(self.plan.etcd_config(self.folder, addresses), is_whole)
+        return _closing(store)
+
+
+@contextlib.asynccontextmanager
+async def _closing(store):
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    with contextlib.closing(Stocked(tmp_path / "cluster", 3, tls=False)) as cluster:
+        await cluster.stock(await one_of_each_kind(tmp_path / "fixture"))
+        assert len(cluster.entries) >= 20
+        yield cluster
+
+
+@pytest.mark.parametrize("part", PARTS)
+async def test_a_changed_bit_in_any_kind_of_record_changes_no_read(cluster, part):
+    cluster.damage(1, cluster.entries, part)
+    for entry in cluster.entries:
+        for order in (1, 2, 3), (2, 1, 3):
+            for how in "read", "glance":
+                async with cluster.through(*order) as store:
+                    await patiently(store.read)
+                    call = getattr(store, how)
+                    found = await patiently(lambda c=call, key=entry.key: c(Span(key)))
+                    assert found.spans == [[entry]]
+
+
+@pytest.mark.parametrize("writes", [True, False])
+async def test_a_commit_is_never_said_to_have_ended_as_on_the_damaged_member_alone(cluster, writes):
+    cluster.damage(1, cluster.entries, "value")
+    for key, value, _ in cluster.entries:
+        change = {"puts": [(key, b"new")]} if writes else {"deletes": [Span(key)]}
+        async with cluster.through(1, 2, 3) as store, cluster.through(2, 3) as sound:
+            revision = "unknown"
+            with contextlib.suppress(Unavailable):
+                revision = await store.commit(Transaction([Guard(key, value)], **change))
+            [found] = (await patiently(lambda key=key, sound=sound: sound.read(Span(key)))).spans
+            assert revision is not None
+            assert revision == "unknown" or found == [Entry(key, b"new", revision)][: int(writes)]
+            assert (await patiently(lambda k=key, s=store: s.read(Span(k)))).spans == [found]
+
+
+async def test_a_member_that_alone_refused_a_deletion_neither_reads_nor_numbers_alone(cluster):
+    key, value, _ = entry = cluster.entries[0]
+    cluster.damage(1, [entry], "value")
+    async with cluster.through(2, 3) as sound:
+        deletion = Transaction([Guard(key, value)], deletes=[EVERYTHING])
+        await patiently(lambda: sound.commit(deletion))
+        async with cluster.through(1, 2, 3) as store:
+            other = Span(cluster.entries[-1].key)
+            assert (await patiently(lambda: store.read(other))).spans == [[]]
+        async with cluster.through(1, 2, 3) as store:
+            revision = await patiently(lambda: store.commit(Transaction(puts=[(b"k", b"")])))
+        assert (await patiently(lambda: sound.read(Span(b"k")))).spans == [[(b"k", b"", revision)]]
+
+
+async def test_one_whole_copy_outranks_two_that_fail_their_checksum(cluster):
+    entries = [entry for entry in cluster.entries if not entry.key.startswith(b"tokens/")]
+    for number in 1, 2:
+        cluster.damage(number, entries, "value")
+    async with cluster.through(1, 2, 3) as store:
+        assert (await patiently(lambda: store.read(EVERYTHING))).spans == [cluster.entries]
+
+
+async def test_of_two_copies_a_checksum_decides_and_nothing_else_does(cluster):
+    first, second = cluster.entries[:2]
+    cluster.damage(1, [first], "value")
+    cluster.damage(1, [second], "revision")
+    cluster.processes[2].kill()
+    async with cluster.through(1, 2) as store:
+        assert (await patiently(lambda: store.read(Span(first.key)))).spans == [[first]]
+        with pytest.raises(Unavailable):
+            await store.read(Span(second.key))
