@@ -15,7 +15,6 @@ async def _all_finish(world):
         assert (await world.finished(campaign, within_s=90)).state == "done"
 
 
-@pytest.mark.xfail(strict=True, reason="a server that cannot start a breeder keeps its campaign")
 @simulated(servers=3, partitions=3)
 async def test_a_campaign_leaves_a_server_that_cannot_start_a_breeder(world):
     sound = world._breeder

@@ -13,6 +13,7 @@ from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, Transaction
 from tests.service.simulation import checks, reusing, users
 from tests.service.simulation.promises import require
+from tests.service.simulation.world import campaign_named
 
 
 async def upgrade(world, finished, running):
@@ -33,6 +34,17 @@ async def upgrade(world, finished, running):
     require((await world.finished(running)).stopped_because == "upgrade", "resumes")
     await checks.check_results(world, running)
     await checks.check_results(world, finished)
+
+
+async def damage_an_input(world):
+    """On every copy. The campaign fails, whichever server or worker first needs the input."""
+    campaign = await world.submit(campaign_named("damaged", 100_000))
+    key = layout.campaign_input(campaign)
+    world.store.apply(Transaction(puts=[(key, world.store.entries[key].value + b"?")]))
+    for name, server in world.servers.items():
+        server.kill()
+        world.start_server(name)
+    require("is damaged" in ((await world.finished(campaign)).message or ""), "resumes")
 
 
 async def archive_while_evaluating(world, campaign, fills_up):

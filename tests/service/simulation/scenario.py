@@ -84,11 +84,13 @@ async def _live_through(world, faulty):
             await _check_the_calm(world, kept, faulty)
             require(not await users.grant_of(world, revoked.result()), "private")
             world.set_trouble(0.1 * faulty)
-            if len(kept) == 2 and random.random() < 0.15:
+            if upgrades := len(kept) == 2 and random.random() < 0.15:
                 await endings.upgrade(world, *kept)
             for campaign in kept[:1]:
                 await endings.archive_while_evaluating(world, campaign, random.random() < 0.4)
                 checks.check_summaries(world, campaign, users.CABLE_LISTS)
+            if not upgrades and random.random() < 0.15:
+                await endings.damage_an_input(world)
 
 
 async def _check_the_calm(world, kept, faulty):

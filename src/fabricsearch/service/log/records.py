@@ -55,6 +55,8 @@ class Presence(Struct, frozen=True):
     workers: int
     beat: int = 0
     """Counts its heartbeats, so that no two are alike."""
+    unfit_for: list[str] = []
+    """The campaigns whose breeders keep failing on this server."""
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

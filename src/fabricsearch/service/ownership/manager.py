@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from fabricsearch.service.breeder.shell import BreederShell
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.common.timing import wait
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Head, Presence, encode, unchanged
 from fabricsearch.service.log.writes import Ratchet, until_answered
 from fabricsearch.service.ownership.directory import Directory, GuardedAssignment, read_directory
@@ -18,6 +20,7 @@ from fabricsearch.service.ownership.owned import Owned
 from fabricsearch.service.ownership.plan import (
     CAMPAIGNS_A_SERVER,
     GONE_S,
+    Failures,
     Liveness,
     Reach,
     able_to_own,
@@ -57,7 +60,7 @@ class OwnershipManager:
     def __init__(self, context: Context, breeders: Breeders, views: Views) -> None:
         owner = context.settings.owner
         self.partitions: Owned[int, PartitionShell] = Owned(owner, self._partition_shell)
-        self.campaigns: Owned[str, BreederShell] = Owned(owner, self._breeder_shell)
+        self.campaigns: Owned[str, BreederShell] = Owned(owner, self._breeder_shell, self._failed)
         self.routes = Routes(0, [], [], {})
         self.hurry = asyncio.Event()
         """Set this to begin the next round now."""
@@ -66,6 +69,7 @@ class OwnershipManager:
         self._views = views
         self._liveness = Liveness()
         self._reach = Reach()
+        self._failures = Failures()
         self._watched_s = self._watched_at = 0.0
         self._has_beaten = False
         self._beats = itertools.count(1)
@@ -101,7 +105,10 @@ class OwnershipManager:
         settings, store = self._context.settings, self._context.store
         key = layout.named(layout.SERVERS, settings.name)
         workers, own = self._context.counters.workers_connected, self._context.versions.own
-        presence = Presence(settings.owner, settings.url, own, workers, next(self._beats))
+        unfit_for = self._failures.unfit_for(self._context.clock.now())
+        presence = Presence(
+            settings.owner, settings.url, own, workers, next(self._beats), unfit_for
+        )
         puts = [(key, encode(presence))]
         while not await self._replace_heartbeat(puts):
             self._last_beat = unchanged(key, (await store.read(Span(key))).spans[0])
@@ -166,6 +173,9 @@ class OwnershipManager:
             if self._liveness.silent_for(owner, self._watched_s) <= GONE_S
         }
         able = {c: able_to_own(each.simulators, live, recent) for c, (each, _) in assigned.items()}
+        for campaign, servers in able.items():
+            fit = [each for each in servers if campaign not in directory.servers[each][0].unfit_for]
+            able[campaign] = fit or servers
         plan = plan_campaigns(
             {c: held.assignment for c, held in assigned.items()}, able, next_owners
         )
@@ -185,7 +195,8 @@ class OwnershipManager:
         if overdue and len(self.campaigns.shells) < CAMPAIGNS_A_SERVER:
             plan[min(overdue, key=lambda campaign: tie_break(me + campaign))] = me
         for campaign, held in assigned.items():
-            if plan.get(campaign) == me or self.campaigns.has_ended(campaign):
+            goes_on_here = campaign not in plan and self.campaigns.has_ended(campaign)
+            if plan.get(campaign) == me or goes_on_here:
                 takeovers.append(self._take(held, directory.revision))
         return takeovers
 
@@ -212,6 +223,12 @@ class OwnershipManager:
         turn = next(self._rounds) % rounds
         for connection in connections if is_news else connections[turn::rounds]:
             connection.outbox.put(routes)
+
+    async def _failed(self, campaign: str, held: GuardedAssignment, error: Exception) -> None:
+        if isinstance(error, Damaged):
+            await note_damage(self._context.store, campaign, error, held.guard)
+        else:
+            self._failures.note(campaign, self._context.clock.now())
 
     def _partition_shell(self, number: int, held: GuardedAssignment) -> PartitionShell:
         return PartitionShell(self._context, number, held.assignment.epoch)

@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
 from fabricsearch.service.breeder.shell import BreederShell
+from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.ownership.directory import GuardedAssignment
 from fabricsearch.service.partition.shell import PartitionShell
 
@@ -24,12 +25,23 @@ class _Term(NamedTuple):
 
 
 class Owned(Generic[Name, Shell]):
-    """The shells of the assignments that name this server. An epoch is run once at most."""
+    """The shells of the assignments that name this server. An epoch is run once at most.
 
-    def __init__(self, owner: str, make: Callable[[Name, GuardedAssignment], Shell]) -> None:
+    `failed` is told of each that ends with an error.
+    """
+
+    def __init__(
+        self,
+        owner: str,
+        make: Callable[[Name, GuardedAssignment], Shell],
+        failed: Callable[[Name, GuardedAssignment, Exception], Awaitable[None]] | None = None,
+    ) -> None:
         self.shells: dict[Name, Shell] = {}
         self._owner = owner
         self._make: Callable[[Name, GuardedAssignment], Shell] = make
+        self._failed: Callable[[Name, GuardedAssignment, Exception], Awaitable[None]] | None = (
+            failed
+        )
         self._terms: dict[Name, _Term] = {}
 
     def follow(self, assigned: Mapping[Name, GuardedAssignment], group: asyncio.TaskGroup) -> None:
@@ -43,16 +55,19 @@ class Owned(Generic[Name, Shell]):
         for name, held in ours.items():
             if name not in self._terms:
                 self.shells[name] = shell = self._make(name, held)
-                self._terms[name] = _Term(held.assignment.epoch, group.create_task(_run(shell)))
+                task = group.create_task(self._run(name, held, shell))
+                self._terms[name] = _Term(held.assignment.epoch, task)
 
     def has_ended(self, name: Name) -> bool:
         """Whether the assignment is still ours, but needs a new epoch."""
         return name in self._terms and self._terms[name].task.done()
 
-
-async def _run(shell: PartitionShell | BreederShell) -> None:
-    try:
-        await shell.run()
-    except Exception:
-        log.exception("an owner stopped, and will start again in a new epoch")
-    await asyncio.sleep(_REST_S)
+    async def _run(self, name: Name, held: GuardedAssignment, shell: Shell) -> None:
+        try:
+            with sole_error():
+                await shell.run()
+        except Exception as error:
+            log.exception("an owner stopped, and its epoch has ended")
+            if self._failed:
+                await self._failed(name, held, error)
+        await asyncio.sleep(_REST_S)

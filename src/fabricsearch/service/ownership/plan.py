@@ -17,6 +17,9 @@ CALM_S = 60.0
 ALONE_S = 5.0
 GONE_S = 15.0
 """A campaign waits this long for the last server of its simulator versions to come back."""
+FAILURES_TO_YIELD = 3
+UNFIT_S = 60.0
+"""So many failures of a campaign's breeder in this time pass the campaign to another server."""
 CAMPAIGNS_A_SERVER = 32
 CAMPAIGNS_A_TEAM = 4
 """So many of each team's get a breeder even if all servers are full."""
@@ -79,6 +82,21 @@ class Reach:
         alone = [owner for owner, count in workers.items() if not count and any(workers.values())]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
         return [owner for owner in workers if now - self._alone_since.get(owner, now) <= ALONE_S]
+
+
+class Failures:
+    """Of the breeders on this server."""
+
+    def __init__(self) -> None:
+        self._lately: list[tuple[float, str]] = []
+
+    def note(self, campaign: str, now: float) -> None:
+        self._lately.append((now, campaign))
+
+    def unfit_for(self, now: float) -> list[str]:
+        self._lately = [(at, campaign) for at, campaign in self._lately if now < at + UNFIT_S]
+        counts = Counter(campaign for _, campaign in self._lately)
+        return sorted(campaign for campaign, count in counts.items() if count >= FAILURES_TO_YIELD)
 
 
 def plan_partitions(owners: Sequence[str], live: Sequence[str]) -> list[str]:

@@ -312,6 +312,7 @@ class Readers:
             core_seconds=progress.core_seconds,
             final_position=final_position,
             archived=control.archived,
+            idle_s=control.idle_s,
             submitted_at=header.submitted_at,
             started_at=progress.started_at,
             finished_at=control.finished_at,
