@@ -129,6 +129,16 @@ async def test_a_damaged_cable_list_fails_its_campaign_and_not_a_new_quote(world
     await check_failed(world, campaign)
 
 
+@simulated(screen_s=0.2)
+async def test_a_new_quote_outlives_damage_to_the_input_that_it_began_from(world):
+    campaign = await put_away(world, 30)
+    quote = await submit_reusing(world, "team", campaign_named("quote", 10), campaign)
+    damage(world, layout.campaign_input(campaign))
+    restart_servers(world)
+    status = await world.finished(quote)
+    assert status.state == "done" and "damaged" in status.reuse
+
+
 @simulated()
 async def test_an_evaluation_in_a_finished_campaign_with_damaged_batches_is_refused(world):
     campaign = await put_away(world, 30)

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from fabricsearch.service.breeder.bookmark import Bookmark, brought_up_to_date
 from fabricsearch.service.breeder.compactor import LogCompactor
 from fabricsearch.service.breeder.driver import Driver
-from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
+from fabricsearch.service.breeder.steps import Breeders, EarlierPart, Outcome, Start
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.timing import wait
 from fabricsearch.service.common.versions import UPGRADE
 from fabricsearch.service.log import layout
@@ -121,6 +121,8 @@ class BreederShell:
         if control.state == "running":
             run = f"{self._epoch}.{control.version}"  # One epoch may see a campaign resume.
             bookmark = await brought_up_to_date(self._store, campaign, bookmarks)
+            if not inputs:
+                raise Damaged(f"{keys[2]!r} is missing")
             text = decode(inputs[0], bytes)
             sha256 = self._progress.seeds
             seeds = await read_seeds(self._store, campaign, sha256) if sha256 else []
@@ -130,7 +132,9 @@ class BreederShell:
             if inheritance := self._progress.inheritance:
                 earlier = Span(layout.campaign_input(inheritance.earlier))
                 [found] = (await self._store.read(earlier)).spans
-                earlier_json = decode(found[0], bytes).decode() if found else ""
+                earlier_json = ""
+                with contextlib.suppress(Damaged):  # That harms only the earlier campaign.
+                    earlier_json = decode(found[0], bytes).decode() if found else ""
                 start = replace(start, inheritance=inheritance, earlier_json=earlier_json)
             try:
                 await self._breed(view, compactor, start, control.budget)
@@ -164,7 +168,9 @@ class BreederShell:
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, budget, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
-            if start.inheritance:
+            if start.inheritance and not start.earlier_json:
+                helpers.append(group.create_task(_inherit_nothing(driver)))
+            elif start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))
             try:
@@ -291,6 +297,11 @@ class BreederShell:
         is_done = await self._store.commit(ending) is not None
         self._ending_in_doubt = doubted
         return is_done
+
+
+async def _inherit_nothing(driver: Driver) -> None:
+    """No result can be priced again without the campaign that it was scored in."""
+    await driver.step(earlier=EarlierPart(is_whole=False))
 
 
 async def _tell(view: View, driver: Driver, but_for: int = 0) -> None:

@@ -139,10 +139,8 @@ class Inheritance(Struct, frozen=True, kw_only=True):
     """The results up to this position."""
     saved: int = 0
     """How many those are."""
-    own: list[tuple[Stage, str]] = []
-    """The stages and keys of users' own wirings, some of which the search had saved first."""
     cable_lists: list[str] = []
-    """The hashes of the long ones among them."""
+    """The hashes of the long cable lists among users' own wirings."""
     with_textbook: bool = True
 
 

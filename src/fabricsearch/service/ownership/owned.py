@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
 from fabricsearch.service.breeder.shell import BreederShell
-from fabricsearch.service.common.errors import sole_error
+from fabricsearch.service.common.errors import Damaged, sole_error
 from fabricsearch.service.ownership.directory import GuardedAssignment
 from fabricsearch.service.partition.shell import PartitionShell
 
@@ -67,7 +67,8 @@ class Owned(Generic[Name, Shell]):
             with sole_error():
                 await shell.run()
         except Exception as error:
-            log.exception("an owner stopped, and its epoch has ended")
+            if not isinstance(error, Damaged):
+                log.exception("an owner stopped, and will start again in a new epoch")
             if self._failed:
                 await self._failed(name, held, error)
         await asyncio.sleep(_REST_S)
