@@ -1,16 +1,16 @@
 """One member's file changes while it runs, and no answer is wrong, even through that member."""
 
-import asyncio
 import contextlib
 import random
 
 import pytest
 
 from fabricsearch.service.log.integrity import is_whole
-from fabricsearch.service.node.etcd_command import save_snapshot
+from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.store.base import Entry, Guard, Span, Transaction, Unavailable
 from fabricsearch.store.etcd import EtcdStore
+from fabricsearch.store.etcd_grpc import snapshot_of
 from tests.store.damage import PARTS, flip_a_bit, one_of_each_kind
 from tests.store.etcd_cluster import EtcdCluster, patiently
 
@@ -28,8 +28,9 @@ class Stocked(EtcdCluster):
 
     async def flush(self, member):
         """Have it commit to its file all that was saved, as it does for a snapshot."""
-        async with self.store(member):
-            await asyncio.to_thread(save_snapshot, member.address, None, self.folder / "flushed")
+        endpoint = member.address.url(ETCD, tls=False)
+        async with self.store(member), snapshot_of(endpoint, None, 30) as read_more:
+            await read_more()
 
     def damage(self, number, entries, part, seed=1):
         path, dice = store_file(self.folder / f"n{number}/etcd"), random.Random(seed)

@@ -6,11 +6,10 @@ import shutil
 
 import pytest
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.store.base import Span, Transaction
+from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.node.test_fetching import flush
 from tests.store.damage import PARTS, flip_a_bit, one_of_each_kind
@@ -37,7 +36,7 @@ def damage(nodes, name, key, value, part, seed=1):
 async def own_copy(nodes, name, key):
     """The key's last entry in that node's file, which no other node has a say in."""
     await flush(nodes, name)
-    data = (nodes.folder / "flushed").read_bytes()
+    data = store_file(nodes.data(name) / "etcd").read_bytes()
 
     def read(size, at):
         return data[at : at + size]
@@ -48,7 +47,7 @@ async def own_copy(nodes, name, key):
 
 async def is_mended(nodes, name, key, sound):
     async def holds_the_same():
-        with contextlib.suppress(InputError):
+        with contextlib.suppress(Unavailable, OSError, ValueError, KeyError):
             return await own_copy(nodes, name, key) == sound
 
     await eventually(holds_the_same)

@@ -37,4 +37,4 @@ async def note_damage(store: Store, campaign: str, error: Exception, *guards: Gu
         if puts or assignments:
             ending = Transaction([*guards, *map(unchanged, keys, found)], puts, [Span(keys[3])])
             if await store.commit(ending) is not None:
-                log.error("campaign %s has failed, as its data is damaged: %s", campaign, error)
+                log.warning("campaign %s has failed, as its data is damaged: %s", campaign, error)
