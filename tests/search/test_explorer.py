@@ -159,6 +159,14 @@ def test_with_nothing_buildable_the_message_names_the_limit(limit):
     assert next(iter(limit)) in explorer.message
 
 
+def test_a_search_says_what_keeps_wirings_out_before_it_ends():
+    explorer = Explorer(small_campaign(), 100)
+    for _ in range(100):
+        explorer.unbuildable(explorer.ask(), "max_cost")
+    assert explorer.stopped_because is None
+    assert explorer.message.endswith("they broke: max_cost")
+
+
 def test_a_successor_breeds_on_from_the_log_and_repeats_nothing():
     world = World(small_campaign())
     world.run(Explorer(world.campaign, 900), workers=20, until=lambda: len(world.log) >= 600)

@@ -24,6 +24,7 @@ from fabricsearch.simulate.result import NO_FRONT, Result, Rivals
 LEAST_IN_FLIGHT = 64
 MAX_FRUITLESS = 20_000
 """The search is exhausted after this many tasks in a row that built no new wiring."""
+_FRUITLESS_TO_TELL = 100
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
 
@@ -187,12 +188,12 @@ class Explorer:
 
     @property
     def message(self) -> str | None:
-        """Why the front is empty, if the search has ended with no wiring."""
-        if self._screened or not self.stopped_because:
+        """Why the front is empty, if the search has ended with no wiring or has long found none."""
+        if self._screened or not (self.stopped_because or self._fruitless >= _FRUITLESS_TO_TELL):
             return None
         refusals = self._refusals or self.proposer.dead_ends
         limits = [limit for limit, _ in refusals.most_common() if limit != "ports"] or ["ports"]
-        return f"no wiring that the search tried can be built; they broke: {', '.join(limits)}"
+        return f"no wiring that the search has tried can be built; they broke: {', '.join(limits)}"
 
     def _unfinished(self) -> list[Task]:
         return [*self._screening.values(), *self._waiting, *self._late]
