@@ -164,10 +164,9 @@ Step = (
 
 _FULL = Wait("this node's disk is full: free some space, and it will rejoin")
 _FORKED = Wait(
-    "this node holds saved data that the working nodes lack, so it keeps that and stays out. If "
-    "they started on old or empty disks, stop them and empty their data folders. To go on with "
-    "their history instead, save this one with `fabricsearch cluster backup --from-disk`, and "
-    "then empty this node's data folder"
+    "this node holds saved data that the other nodes lack, so it keeps that and stays out. Save it "
+    "with `fabricsearch cluster backup --from-disk`. Then restore that backup, or else empty this "
+    "node's data folder to go on with the others"
 )
 _RESTORE = "If a majority has lost its data, use `fabricsearch cluster restore`"
 

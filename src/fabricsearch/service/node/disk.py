@@ -100,6 +100,11 @@ class Disk:
             self.whole = False
             write_private(self._damaged, b"")
 
+    def disown(self) -> None:
+        """Keep no trace of this history outside the data folder."""
+        self.proof.forget()
+        self._spare_path.unlink(missing_ok=True)
+
     def fence(self, term: int) -> None:
         assert self.log
         raise_term(self.log, term)
@@ -196,7 +201,11 @@ class Disk:
             for folder in (self.etcd, self._draft, self._aside, self.etcd.with_suffix(".new")):
                 self._check_is_ours(folder)
         self._record = found or self._record
-        if spare and (spare.cluster, spare.name) == whose and spare.roster.supersedes(self.roster):
+        if (
+            spare
+            and (spare.cluster, spare.name) == whose
+            and spare.roster.position > self.roster.position
+        ):
             self._record = replace(self._record, roster=spare.roster)
         if not found:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -17,7 +17,7 @@ _EARLIEST = CLOCK_BEGINS.replace(year=2024)
 
 
 class Era(NamedTuple):
-    """One after the first."""
+    """The first is on record only in a restored cluster."""
 
     number: int
     kept: int

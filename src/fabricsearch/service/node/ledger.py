@@ -59,7 +59,7 @@ class Ledger:
     async def begin_era(self, number: int, kept: int) -> None:
         """The first node to do so sets its jump. A full store gives out no position meanwhile."""
         key = f"{ERAS}{self._cluster}/{number}".encode()
-        put = {"key": key, "value": msgspec.json.encode(EraRecord(kept, jump_target()))}
+        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, jump_target()))}
         is_new = {"key": key, "target": "VERSION"}
         with contextlib.suppress(StoreFull):
             await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})

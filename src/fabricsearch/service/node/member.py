@@ -175,6 +175,8 @@ class MemberKeeper:
             self.disk.log = None  # Ends the reading ahead.
 
     async def _keep(self) -> None:
+        if not self.disk.proven:
+            await self.presence.call_home()
         while True:
             try:
                 async with self._turn:
@@ -221,9 +223,10 @@ class MemberKeeper:
     async def _serve(self, own: Agreement) -> None:
         self._stepped_at, era = time.monotonic(), era_of(own.term)
         recorded = max((each.number for each in own.roster.eras), default=0)
-        if era > recorded:
+        is_restored = bool(self._site.plan.jumps and self._site.plan.seed_sha256)
+        if era > recorded or (is_restored and not own.roster.eras):  # Seeds may be used twice.
             own = await self._begin_era(own, recorded)
-        if own.roster.supersedes(self.disk.roster):
+        if own.roster.outdates(self.disk.roster):
             await self._remote.settle(self._site.nearest)
             await asyncio.to_thread(self.disk.remember, own.roster)
             self.presence.heard_of.clear()
@@ -243,6 +246,7 @@ class MemberKeeper:
             if not decide.is_offshoot(own.roster, peer):
                 continue
             if peer.name not in await self._ledger(own.via).retired(own.roster.retired):
+                self.disk.disown()
                 raise InputError(
                     f"the cluster has grown since this node's disk or seed was made: {peer.name} "
                     "holds its later history. Move this node's data folder away, and start it "

@@ -29,9 +29,9 @@ class Presence:
     async def run(self, others: Callable[[], Iterable[Address]]) -> None:
         """Raises InputError once another node answers at this one's address."""
         while True:
-            await asyncio.gather(self._call_home(), self._call(others()), asyncio.sleep(ROUND_S))
+            await asyncio.gather(self.call_home(), self._call(others()), asyncio.sleep(ROUND_S))
 
-    async def _call_home(self) -> None:
+    async def call_home(self) -> None:
         site = self._site
         for report in (await self._remote.reports([site.address])).values():
             if report.run != self.run_id:

@@ -110,6 +110,10 @@ class Proof:
         if self._mark:
             self._save(replace(self._mark, stamp=(0, 0), sealed=None))
 
+    def forget(self) -> None:
+        self._mark = None
+        self._path.unlink(missing_ok=True)
+
     def _save(self, mark: _Mark) -> None:
         """A mark that cannot be kept up must not be left behind, as it would prove an old disk."""
         self._mark = mark

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 import aiohttp
+import google_crc32c
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
@@ -76,6 +77,12 @@ class EraRecord(msgspec.Struct, frozen=True):
 
     kept: int
     to: int
+    checksum: int
+    """Every later position rests on this record, which each node reads from its own member."""
+
+    @classmethod
+    def of(cls, key: bytes, kept: int, to: int) -> "EraRecord":
+        return cls(kept, to, google_crc32c.value(b"%b %d %d" % (key, kept, to)))
 
 
 class Agreement(NamedTuple):
@@ -179,6 +186,8 @@ class Remote:
         try:
             for key, value, revision in map(msgspec.structs.astuple, recorded):
                 era = msgspec.json.decode(value, type=EraRecord)
+                if era != EraRecord.of(key, era.kept, era.to):
+                    raise ValueError(f"{key!r} fails its checksum")
                 _, owner, number = key.decode().split("/")
                 eras += [Era(int(number), era.kept)] * (owner == cluster)
                 jumps.append(Jump(revision - 1, era.to))

@@ -21,9 +21,10 @@ class Roster(msgspec.Struct, frozen=True):
     def find(self, name: str) -> Member | None:
         return next((each for each in self.members if each.name == name), None)
 
-    def supersedes(self, other: "Roster") -> bool:
+    def outdates(self, other: "Roster") -> bool:
+        """Whether `other` is no longer to be remembered, given that this is the cluster now."""
         differs = msgspec.structs.replace(self, position=other.position) != other
-        return (differs or not other.position) and self.position >= other.position
+        return differs or not 0 < other.position <= self.position
 
     @property
     def voters(self) -> list[Member]:
