@@ -6,6 +6,7 @@ While a majority is whole, saving must resume with the fault still in force.
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from itertools import chain
 from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 
@@ -328,6 +329,28 @@ async def shrink_and_grow(rig: Rig) -> None:
     await rig.endure("the leader's minority removed, and others added", change())
 
 
+async def change_under_faults(rig: Rig) -> None:
+    """Twice, a follower is replaced across a cut link, and the power fails as the new one joins."""
+    for _ in range(2):
+        leader = await rig.leader()
+        leaving, *staying = rig.dice.sample(rig.others([leader]), len(rig.nodes) - 1)
+        rig.network.cut([leader.host], [leaving.host])
+        await rig.remove(leaving)
+        await leaving.kill()
+        await rig.add(leaving.host)
+        rig.network.heal()
+        unlucky, new = rig.dice.choice([leader, *staying]), rig.nodes[-1]
+        await unlucky.copy_disk()
+        await rig.saving()
+        new.start()
+        await rig.until("a joining member", partial(new.processes, ETCD))
+        await asyncio.sleep(rig.dice.uniform(0, 1))
+        began = await cut_power(rig, rig.nodes)
+        await unlucky.roll_back_disk()
+        name = "all lose power while a new node joins, and one disk is old"
+        await rig.endure(name, asyncio.sleep(0), rig.nodes, began)
+
+
 async def backup(rig: Rig) -> None:
     """The operator can reach the first nodes, whose data is stale. It is restored at the end."""
     side = rig.nodes[: len(rig.nodes) // 2]
@@ -447,7 +470,7 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
     "slow": (slow_disks, stall_leader_disk, lossy_network, lossy_minority),
     "pieces": lost_pieces.SCENARIOS,
 }  # fmt: skip
+_UNGROUPED = storm, change_under_faults, hound_breeders, calm, keep_killing_workers
 SCENARIOS = GROUPS | {
-    scenario.__name__: (scenario,)
-    for scenario in (*chain(*GROUPS.values()), storm, hound_breeders, calm, keep_killing_workers)
+    scenario.__name__: (scenario,) for scenario in (*chain(*GROUPS.values()), *_UNGROUPED)
 }

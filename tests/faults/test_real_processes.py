@@ -42,6 +42,7 @@ RUNS = {
     "five nodes": "kill_minority pause_minority split deafen kill_majority --nodes=5 --seed=5",
     "five disks": "empty_disk forgetful_majority reboot_all_with_old_disk --nodes=5 --seed=6",
     "five members": "members --nodes=5 --seed=9",
+    "three members": "change_under_faults --seed=10",
     "clocks": "clocks --seed=7",
     "power": "power_and_disk power_while_rejoining power_on_slow_disks lossy_network --seed=8",
 }

@@ -304,3 +304,14 @@ def test_positions_go_forward_over_jumps_whose_clocks_went_back():
     positions = [jumped(jumps, revision) for revision in range(1, 15)]
     assert positions == sorted(set(positions))
     assert positions[:4] == [1, 2, 3, 7001]
+
+
+@pytest.mark.xfail(strict=True, reason="four logs cannot show that two of them have forgotten")
+def test_four_of_five_never_start_on_logs_that_lack_what_the_fifth_has():
+    four = [held(name, members=FIVE, term=TERMS) for name in "abcd"]
+    assert all(isinstance(step, Wait) for step in steps_of(*four, waited_s=3600))
+
+
+@pytest.mark.xfail(strict=True, reason="a rebooted disk may have lost what the absent node has")
+def test_two_of_three_go_on_by_themselves_after_one_of_them_reboots():
+    assert not isinstance(steps_of(held("a"), paused("b"), waited_s=3600)[0], Wait)

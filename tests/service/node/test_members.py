@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import shutil
 import socket
 
@@ -18,7 +19,9 @@ from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable
+from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.nodes import Nodes
+from tests.service.node.test_fetching import own_status
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
@@ -175,6 +178,40 @@ async def test_seeds_do_not_form_a_cluster_again_on_machines_that_have_served(re
         (restored.folder / name / "seed").write_bytes(seed)
     restored.start()
     await restored.waits("n1", "no current data on n1, n2, n3")
+
+
+async def form_again(nodes, tmp_path):
+    """On new machines, from a copy of the operator's folder that was made before the first start.
+
+    Returns the last position that the first cluster gave out, once a node has taken a step.
+    """
+    early = shutil.copytree(nodes.folder, tmp_path / "early")
+    nodes.start()
+    await nodes.serving()
+    await nodes.save(1)
+    last = jumped((await nodes.agreement()).jumps, (await own_revision(nodes)))
+    nodes.cut_power()
+    shutil.rmtree(nodes.folder)
+    early.rename(nodes.folder)
+    nodes.start()
+    await eventually(lambda: re.search("step: |no data", nodes.log("n1")))
+    return last
+
+
+async def own_revision(nodes):
+    return (await own_status(nodes, "n1")).header.revision
+
+
+async def test_seeds_that_are_used_twice_give_no_position_twice(restored, tmp_path):
+    last = await form_again(restored, tmp_path)
+    await restored.serving()
+    assert was_jumped_over((await restored.agreement()).jumps, last)
+
+
+@pytest.mark.xfail(strict=True, reason="unused seeds on new disks look just like a first start")
+async def test_a_cluster_that_has_lost_every_disk_stays_down(restored, tmp_path):
+    await form_again(restored, tmp_path)
+    assert "step: Found" not in restored.log("n1")
 
 
 @pytest.mark.parametrize("name", ["etcd", "etcd.old", "etcd.new", "etcd.next"])

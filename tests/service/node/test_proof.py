@@ -2,15 +2,18 @@
 
 import contextlib
 import dataclasses
+import errno
 import shutil
+from itertools import product
 
+import google_crc32c
 import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import proof
 from fabricsearch.service.node.disk import MARKS_VARIABLE, Disk
-from fabricsearch.service.node.etcd_log import LogEnd, segments
+from fabricsearch.service.node.etcd_log import ENTRY, LogEnd, frame, numbers, segments
 from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Roster
@@ -108,3 +111,68 @@ def test_any_doubt_voids_the_proof(disk, monkeypatch, harm, tmp_path):
 def test_another_clusters_data_is_left_alone(disk, tmp_path):
     with pytest.raises(InputError, match="move it away"):
         disk_in(tmp_path, cluster="restored")
+
+
+def test_etcd_3_6_is_refused_straight_after_an_early_3_5(disk, tmp_path):
+    disk.open_for((3, 5, 25))
+    with pytest.raises(InputError, match=r"from 3\.5\.26"):
+        disk_in(tmp_path).open_for((3, 6, 0))
+    for version in ((3, 5, 26), (3, 6, 0)):
+        disk_in(tmp_path).open_for(version)
+
+
+def test_no_changed_bit_in_the_record_is_an_unforeseen_error(disk, tmp_path):
+    disk.remember(disk.log.rosters[0])
+    path = disk.folder / "member.json"
+    sound, refused = path.read_bytes(), 0
+    shutil.rmtree(disk.etcd)
+    for at, bit in product(range(len(sound)), range(8)):
+        path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
+        try:
+            members = disk_in(tmp_path).roster.members
+        except InputError:
+            refused += 1
+        else:
+            assert all(member.name and member.address for member in members)
+    assert refused < len(sound)
+
+
+def test_a_mark_that_cannot_be_kept_up_proves_nothing(disk, monkeypatch, tmp_path):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "memory is full")
+
+    monkeypatch.setattr(proof, "write_private", no_room)
+    disk.proof.advance(disk.log.end.position, 0)
+    assert not disk_in(tmp_path).proven
+
+
+def test_a_term_is_raised_over_a_torn_record_but_never_over_a_garbled_one(disk):
+    path, offset, _ = disk.log.tail
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write((2000).to_bytes(8, "little") + b"half of a record")
+    disk.examine()
+    end = disk.log.end
+    disk.fence(99)
+    assert (disk.log.end, disk.log.term, disk.proven) == (end, 99, True)
+    garble_an_earlier_entry(disk, None)
+    disk.examine()
+    assert not disk.whole
+
+
+@pytest.mark.xfail(strict=True, reason="the mark follows the log, and only this machine has it")
+@pytest.mark.parametrize("memory_too", [False, True])
+def test_a_rollback_that_the_mark_cannot_show_voids_the_proof(disk, tmp_path, memory_too):
+    """A write is confirmed. The volume goes back before the mark moves, or the mark goes too."""
+    (segment,), (mark,) = segments(disk.etcd), (tmp_path / "memory").iterdir()
+    image = {path: path.read_bytes() for path in (segment, mark)[: 1 + memory_too]}
+    _, offset, running = disk.log.tail
+    entry = numbers(0, 2, disk.log.end.position + 1)
+    with segment.open("r+b") as file:
+        file.seek(offset)
+        file.write(frame(ENTRY, google_crc32c.extend(running, entry), entry))
+    if memory_too:
+        disk.proof.advance(disk.log.end.position + 1, 0)
+    for path, content in image.items():
+        path.write_bytes(content)
+    assert not disk_in(tmp_path).proven

@@ -28,6 +28,7 @@ from fabricsearch.service.system.files import atomic_path, pretty_json, sync, wr
 SHORT_BYTES = 256 * 2**20
 """With less free space than this, a disk counts as full. etcd ends if a write fails."""
 BALLAST_BYTES = 128 * 2**20
+_LAST_BEFORE_3_6 = (3, 5, 26)
 _ARRIVING = "member/snap/tmp*"
 _READ_BYTES, _READERS = 8 * 2**20, 4
 log = logging.getLogger(__name__)
@@ -39,6 +40,8 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     peer_url: str | None = None
     roster: Roster
+    etcd_version: tuple[int, ...] = ()
+    """The one that last ran on it."""
 
 
 class Disk:
@@ -109,6 +112,18 @@ class Disk:
         assert self.log
         raise_term(self.log, term)
         self.examine()
+
+    def open_for(self, etcd_version: tuple[int, ...]) -> None:
+        """Refuse an etcd that would read the members wrongly."""
+        last = self._record.etcd_version
+        if self.log and last and last < _LAST_BEFORE_3_6 and etcd_version >= (3, 6):
+            raise InputError(
+                f"this node last ran etcd {'.'.join(map(str, last))}: run it on 3.5, "
+                "from 3.5.26, before 3.6"
+            )
+        if last != etcd_version:
+            with contextlib.suppress(OSError):
+                self._save(replace(self._record, etcd_version=etcd_version))
 
     def become(self, member: Member) -> None:
         self._save(replace(self._record, peer_url=member.peer_url))

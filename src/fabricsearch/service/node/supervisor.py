@@ -36,21 +36,22 @@ LOCK_PATIENCE_S = 5.0
 
 def run_node(site: Site) -> None:
     """Run until SIGTERM or Ctrl-C."""
-    etcd_command.check_installed()
+    etcd_version = etcd_command.check_installed()
     with (
         children.locked(site.folder, LOCK_PATIENCE_S) as lock,
         sole_error(),
         contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt),
     ):
-        asyncio.run(_supervise(site, lock))
+        asyncio.run(_supervise(site, lock, etcd_version))
 
 
-async def _supervise(site: Site, lock: int) -> None:
+async def _supervise(site: Site, lock: int, etcd_version: tuple[int, ...]) -> None:
     task = asyncio.current_task()
     assert task
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:
         keeper = MemberKeeper(site, remote, lock)
+        keeper.disk.open_for(etcd_version)
         upkeep = Upkeep(site, remote, keeper)
         donor = Donor(site, keeper)
         async with _reporting(site, keeper, upkeep, donor), asyncio.TaskGroup() as tasks:
