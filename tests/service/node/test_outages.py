@@ -1,6 +1,7 @@
 """Real nodes that lose their majority, with old disks and changes of members in the way."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,9 @@ from fabricsearch.store.base import Transaction, Unavailable
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.test_fetching import own_status
 from tests.service.node.test_joining import members_of
+from fabricsearch.service.node.bundle import NodeBundle
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.store.etcd_gateway import Reply
 from tests.waiting import eventually
 
 
@@ -223,6 +227,7 @@ async def test_a_lone_node_refuses_a_disk_that_it_knows_is_old_and_else_jumps(cl
     nodes.start()
     await nodes.check()
     assert was_jumped_over((await nodes.agreement()).jumps, lost)
+    assert NodeBundle.load(nodes.folder / "n1").format == 3
 
 
 async def test_a_member_that_is_killed_again_and_again_keeps_its_store(cluster):
@@ -231,3 +236,19 @@ async def test_a_member_that_is_killed_again_and_again_keeps_its_store(cluster):
         members_of(nodes, "n1")[0].kill()
         await eventually(lambda count=count: nodes.log("n1").count("and votes") > count)
     assert "step: Fetch" not in nodes.log("n1")
+
+
+async def test_positions_do_not_jump_while_an_absent_node_may_be_of_an_older_release(cluster):
+    nodes = await cluster()
+    nodes.kill("n1")
+    role = {"role": f"~knows-eras/{nodes.plan.cluster}/n1"}
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        via = (await nodes.agreement()).via
+        await remote.etcd(via, "auth/role/delete", role, Reply, 60)
+    nodes.cut_power("n2")
+    nodes.start("n2")
+    await nodes.trust("n2")
+    await nodes.check()
+    agreement = await nodes.agreement()
+    assert (len(agreement.roster.eras), agreement.jumps) == (1, ())
+    assert NodeBundle.load(nodes.folder / "n2").format == 1

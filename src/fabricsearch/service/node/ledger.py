@@ -5,13 +5,13 @@ from collections.abc import Iterable
 
 import msgspec
 
-from fabricsearch.service.node.address import Address
+from fabricsearch.service.node.address import Address, Member
 from fabricsearch.service.node.eras import jump_target
 from fabricsearch.service.node.remote import CHANGE_S, ERAS, RETIRED, EraRecord, Remote
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
 
-_NAMED, _SUCCEEDED = "~named/", "~succeeded/"
+_NAMED, _SUCCEEDED, _KNOWS_ERAS = "~named/", "~succeeded/", "~knows-eras/"
 
 
 class _Roles(Reply):
@@ -56,10 +56,22 @@ class Ledger:
         """All of them, given those that an agreement lists."""
         return tuple(sorted({*with_keys, *await self._roles(RETIRED)}))
 
-    async def begin_era(self, number: int, kept: int) -> None:
-        """The first node to do so sets its jump. A full store gives out no position meanwhile."""
+    async def note_knows_eras(self, name: str) -> None:
+        if name not in await self._roles(_KNOWS_ERAS):
+            await self._add_role(_KNOWS_ERAS, name)
+
+    async def begin_era(self, number: int, kept: int, members: Iterable[Member]) -> None:
+        """The first node to do so sets its jump. A full store gives out no position meanwhile.
+
+        There is none while a node may still be of 0.4.0, whose servers would not follow it.
+        """
+        known = await self._roles(_KNOWS_ERAS)
+        unknown = [each.address for each in members if each.name not in known]
+        reports = await self._remote.reports(unknown)
+        all_follow = all(at in reports and reports[at].run for at in unknown)
+        to = jump_target() if all_follow else 0
         key = f"{ERAS}{self._cluster}/{number}".encode()
-        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, jump_target()))}
+        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, to))}
         is_new = {"key": key, "target": "VERSION"}
         with contextlib.suppress(StoreFull):
             await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})

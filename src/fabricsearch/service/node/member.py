@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import children, decide, etcd_command
 from fabricsearch.service.node.address import Address, Member
-from fabricsearch.service.node.bundle import founders
+from fabricsearch.service.node.bundle import NodeBundle, founders
 from fabricsearch.service.node.decide import Step, View
 from fabricsearch.service.node.disk import Disk, read_ahead
 from fabricsearch.service.node.eras import Numbering, era_of
@@ -230,7 +230,12 @@ class MemberKeeper:
             await self._remote.settle(self._site.nearest)
             await asyncio.to_thread(self.disk.remember, own.roster)
             self.presence.heard_of.clear()
-        self.numbering = Numbering(era, own.jumps)
+        if self.numbering is None:
+            await self._ledger(own.via).note_knows_eras(self._site.name)
+        if (numbering := Numbering(era, own.jumps)) != self.numbering:
+            if own.jumps != self._site.plan.jumps:
+                await asyncio.to_thread(NodeBundle.shut_out_older_releases, self._site.folder)
+            self.numbering = numbering
         if not self.serving:
             log.info("this node has caught up, and votes")
             self.serving, self._led, self._awaiting, self._view = True, True, "", None
@@ -260,7 +265,7 @@ class MemberKeeper:
             firsts = [at for term, at in own_log.terms.items() if era_of(term) > recorded]
             if not own_log.snapshot or era_of(own_log.snapshot.end.term) <= recorded:
                 kept = min(firsts, default=kept + 1) - 1
-        await self._ledger(own.via).begin_era(era_of(own.term), kept)
+        await self._ledger(own.via).begin_era(era_of(own.term), kept, own.roster.voters)
         return await self._remote.confirm(own.via)
 
     def _ledger(self, via: Address) -> Ledger:

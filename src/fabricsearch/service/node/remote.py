@@ -73,7 +73,7 @@ class _Ranges(Reply):
 
 
 class EraRecord(msgspec.Struct, frozen=True):
-    """Its own revision is the first that counts on from `to`."""
+    """Its own revision is the first that counts on from `to`, unless that is 0."""
 
     kept: int
     to: int
@@ -190,7 +190,7 @@ class Remote:
                     raise ValueError(f"{key!r} fails its checksum")
                 _, owner, number = key.decode().split("/")
                 eras += [Era(int(number), era.kept)] * (owner == cluster)
-                jumps.append(Jump(revision - 1, era.to))
+                jumps += [Jump(revision - 1, era.to)] * bool(era.to)
             names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
         except (ValueError, msgspec.DecodeError) as error:
             raise Unavailable(f"the store at {via} is damaged: {error}") from error
