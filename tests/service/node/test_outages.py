@@ -10,15 +10,15 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.bundle import NodeBundle
 from fabricsearch.service.node.etcd_log import segments, store_file
 from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Transaction, Unavailable
+from fabricsearch.store.etcd_gateway import Reply
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.test_fetching import own_status
 from tests.service.node.test_joining import members_of
-from fabricsearch.service.node.bundle import NodeBundle
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.store.etcd_gateway import Reply
 from tests.waiting import eventually
 
 

@@ -121,20 +121,15 @@ def test_etcd_3_6_is_refused_straight_after_an_early_3_5(disk, tmp_path):
         disk_in(tmp_path).open_for(version)
 
 
-def test_no_changed_bit_in_the_record_is_an_unforeseen_error(disk, tmp_path):
-    disk.remember(disk.log.rosters[0])
-    path = disk.folder / "member.json"
-    sound, refused = path.read_bytes(), 0
+def test_a_record_with_any_one_bit_changed_is_not_believed(disk, tmp_path):
+    disk.remember(roster := disk.log.rosters[0])
+    (tmp_path / "one/n1/members.json").unlink()
     shutil.rmtree(disk.etcd)
+    sound = (path := disk.folder / "member.json").read_bytes()
+    site = Site.load(tmp_path / "one/n1", disk.folder)
     for at, bit in product(range(len(sound)), range(8)):
         path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
-        try:
-            members = disk_in(tmp_path).roster.members
-        except InputError:
-            refused += 1
-        else:
-            assert all(member.name and member.address for member in members)
-    assert refused < len(sound)
+        assert Disk(site, Roster(0, ())).roster in (roster, Roster(0, ()))
 
 
 def test_a_mark_that_cannot_be_kept_up_proves_nothing(disk, monkeypatch, tmp_path):

@@ -152,7 +152,8 @@ def _write_node(folder: Path, plan: Plan, name: str) -> None:
     if plan.tls:
         certificates.issue(folder, home, name, sorted({plan.nodes[name].host, "127.0.0.1"}))
         shutil.copy(folder / "ca.pem", home)
-    NodeBundle(name=name, plan=plan).save(home)
+    kept = NodeBundle.load(home).format if (home / NodeBundle.FILE).exists() else 1
+    NodeBundle(format=kept, name=name, plan=plan).save(home)
 
 
 def _publish(folder: Path, plan: Plan) -> None:

@@ -1,5 +1,6 @@
 """The folders that `cluster init` writes: the operator's, one for each node, and the workers'."""
 
+import contextlib
 import hashlib
 from collections.abc import Iterable
 from pathlib import Path
@@ -18,14 +19,15 @@ from fabricsearch.store.tls import Tls
 DATA = "data"
 SEED = "seed"
 """In a first node's folder until its first start: empty, or the snapshot to restore."""
+_STORE_HAS_JUMPS = 3
 
 
 class _File(msgspec.Struct, frozen=True, kw_only=True):
     """The one JSON file that says what its folder is."""
 
     FILE: ClassVar[str]
-    format: Literal[1, 2] = 1
-    """2 for a plan with jumps, which 0.3.0 would ignore."""
+    format: Literal[1, 2, 3] = 1
+    """2 for a plan with jumps, which 0.3.0 would ignore. 3 for a node whose store has some."""
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -112,6 +114,13 @@ class NodeBundle(_File, frozen=True, kw_only=True):
     FILE = "node.json"
     name: str
     plan: Plan
+
+    @classmethod
+    def shut_out_older_releases(cls, folder: Path) -> None:
+        """0.4.0 would ignore the jumps in the store, and answer wrongly."""
+        if (bundle := cls.load(folder)).format != _STORE_HAS_JUMPS:
+            with contextlib.suppress(OSError):
+                msgspec.structs.replace(bundle, format=_STORE_HAS_JUMPS).save(folder)
 
 
 class WorkerBundle(_File, frozen=True, kw_only=True):

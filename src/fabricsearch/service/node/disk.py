@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal
 
+import google_crc32c
 import msgspec
 from msgspec.structs import replace
 
@@ -42,6 +43,12 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     roster: Roster
     etcd_version: tuple[int, ...] = ()
     """The one that last ran on it."""
+    checksum: int | None = None
+    """Of the rest. 0.4.0 wrote none."""
+
+    def sealed(self) -> "_Record":
+        rest = msgspec.json.encode(replace(self, checksum=None))
+        return replace(self, checksum=google_crc32c.value(rest))
 
 
 class Disk:
@@ -186,7 +193,7 @@ class Disk:
         """Keep the latest members. The node's own folder has them too, should its data be lost."""
         self._save(replace(self._record, roster=roster))
         with contextlib.suppress(OSError):
-            write_private(self._spare_path, pretty_json(self._record))
+            write_private(self._spare_path, pretty_json(self._record.sealed()))
 
     def is_short(self) -> bool:
         """Whether the disk is nearly full, not counting what the ballast gave back."""
@@ -274,7 +281,7 @@ class Disk:
             return []
 
     def _save(self, record: _Record) -> None:
-        write_private(self._record_path, pretty_json(record))
+        write_private(self._record_path, pretty_json(record.sealed()))
         self._record = record
 
 
@@ -285,7 +292,7 @@ def _read_record(path: Path) -> _Record | None:
         is_sound = all(member.address.port > 0 for member in found.roster.members)
     except (OSError, ValueError, msgspec.DecodeError):
         return None
-    return found if is_sound else None
+    return found if is_sound and found.checksum in (None, found.sealed().checksum) else None
 
 
 def read_ahead(path: Path, is_wanted: Callable[[], bool] = lambda: True) -> None:

@@ -56,24 +56,6 @@ def segments(etcd_folder: Path) -> list[Path]:
     return sorted(etcd_folder.glob("member/wal/*.wal"))
 
 
-def read_log_end(etcd_folder: Path) -> LogEnd | None:
-    """Where the log ends, up to its first torn or garbled record. None if there is no log."""
-    ends: list[LogEnd] = []
-    for segment in reversed(segments(etcd_folder)):
-        last_entry = b""
-        for kind, data, _, _ in records(segment.read_bytes()):
-            if kind == ENTRY:
-                last_entry = data
-            elif kind == SNAPSHOT:
-                fields, _ = leading_numbers(data)
-                ends.append(LogEnd(term=fields[2], position=fields[1]))
-        if last_entry:
-            fields, _ = leading_numbers(last_entry)
-            ends.append(LogEnd(term=fields[2], position=fields[3]))
-            break
-    return max(ends, default=None)
-
-
 def store_file(etcd_folder: Path) -> Path:
     return etcd_folder / "member" / "snap" / "db"
 
