@@ -30,7 +30,7 @@ def parse():
         default="usual",
         help="many: 70 tiny campaigns at once; large: one has 60,000 screens",
     )
-    add("--nodes", type=int, choices=[3, 5], default=3)
+    add("--nodes", type=int, choices=[1, 3, 5], default=3)
     add("--servers", type=int, default=2)
     add("--partitions", type=int, default=3)
     add("--quota-mib", type=int, help="8 makes a store that fills up again and again")

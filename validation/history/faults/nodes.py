@@ -1,6 +1,9 @@
 """Faults of whole nodes."""
 
 import asyncio
+import signal
+
+TRUST_TRIES = 30
 
 
 async def kill_node(striker):
@@ -56,6 +59,24 @@ async def kill_beside_a_rejoin(striker):
     return {"on": [rebooted.name, other.name]}
 
 
+async def reboot_while_one_is_away(striker):
+    """The others go on without it. Of three, they need the operator's word, which is true here."""
+    cluster, dice = striker.cluster, striker.dice
+    away, *rest = await striker.some(len(cluster.nodes))
+    away.signal(dice.choice([signal.SIGSTOP, signal.SIGKILL]))
+    await asyncio.sleep(dice.choice([0, 3]))
+    rebooted = rest[: dice.randint(len(rest) // 2, len(rest))]
+    await striker.down(rebooted, reboot=True)
+    for _ in range(TRUST_TRIES if len(rest) == 2 else 0):
+        await asyncio.sleep(1)
+        if not (await asyncio.to_thread(cluster.operate, "trust", rebooted[0].name)).returncode:
+            break
+    await asyncio.sleep(dice.choice([1, 8, 20]))
+    away.signal(signal.SIGCONT)
+    await asyncio.to_thread(away.start)
+    return {"on": [node.name for node in rebooted], "away": away.name}
+
+
 FAULTS = (
     kill_node,
     stop_node,
@@ -68,4 +89,5 @@ FAULTS = (
     reboot_all,
     reboot_twice,
     kill_beside_a_rejoin,
+    reboot_while_one_is_away,
 )

@@ -95,12 +95,12 @@ class Cluster:
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(command, HUNG, "", "it did not end")
 
-    def call(self, path, body=None, server=0):
+    def call(self, path, body=None, server=0, timeout_s=60):
         """The body of the answer to an admin's GET, or to a POST of `body`."""
         data = None if body is None else json.dumps(body).encode()
         request = Request(self.urls[server] + path, data, {"Authorization": f"Bearer {self.admin}"})
         with build_opener(ProxyHandler({}), HTTPSHandler(context=self.tls)).open(
-            request, timeout=60
+            request, timeout=timeout_s
         ) as answer:
             return answer.read()
 

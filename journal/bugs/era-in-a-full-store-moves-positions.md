@@ -1,0 +1,15 @@
+# Results change their positions after a reboot on a full disk
+
+Kind: wrong answer. Status: open.
+
+The tester of the core under faults found it by reading, and showed it with `validation/era_in_a_full_store.py`.
+A lone node's disk fills, the machine is rebooted, and space is then freed while the supervisor is slow. In two runs of
+two, over 100 results that a client had read at positions such as 138 were afterwards at 221460502702592. This
+breaks `durable`, and a client that follows with `after` gets them twice. If the space is freed before the reboot,
+nothing moves. With a quick supervisor on a memory-backed disk, six tries showed nothing.
+
+The cause: the reboot begins an era, but `Ledger.begin_era` cannot record it in a store that refuses writes, and
+`MemberKeeper._serve` starts the servers all the same, with a `Numbering` that lacks the era's jump. Once there is
+room, the record lands while those servers commit. Until the supervisor has restarted them, they give out positions
+that every later server adds the jump to. An era of several nodes should be open to the same, for as long as any
+one supervisor takes to see the record. That was not run.
