@@ -24,11 +24,16 @@ def doubtful_switches(graph: Graph, names: Sequence[str]) -> dict[int, str]:
     return doubts | dict(_respellings(named, devices.links))
 
 
+def parts_of(name: str) -> tuple[str, ...]:
+    """A name's words and numbers, without punctuation and leading zeros."""
+    return tuple(part.lstrip("0") or "0" for part in re.findall(r"\d+|[^\W\d_]+", name))
+
+
 def _respellings(names: dict[int, str], links: dict[int, int]) -> Iterator[tuple[int, str]]:
     """Names such as `leaf-1` beside `leaf01`. The one with the most links is taken to be right."""
     usual: dict[tuple[str, ...], int] = {}
     for node in sorted(names, key=lambda node: -links[node]):
-        parts = tuple(part.lstrip("0") for part in re.findall(r"\d+|[^\W\d_]+", names[node]))
+        parts = parts_of(names[node])
         if parts and (first := usual.setdefault(parts, node)) != node:
             yield node, f"looks like another spelling of {names[first][:60]!r}"
 

@@ -7,9 +7,9 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import pairwise
+from itertools import chain, pairwise
 
-from fabricsearch.fabric.cable_doubts import SWITCH_WORD
+from fabricsearch.fabric.cable_doubts import SWITCH_WORD, parts_of
 from fabricsearch.fabric.graph import Graph, gpu_rows, node_tiers
 
 HOST_WORD = re.compile(r"(?<![a-z])(node|host|server|srv|dgx|hgx|login)(?![a-z])")
@@ -19,6 +19,7 @@ _OTHER_THING = re.compile(
     r"(?<![a-z])(stor|storage|nas|nfs|san|pdu|ups|pp|patch|panel|odf|cassette|shuffle|ufm|fw|"
     r"firewall|router|border|gateway|gw|spare|old|unused|future|tbd|frontend|inband)(?![a-z])"
 )
+_UPPER_WORD = re.compile(rf"{SWITCH_WORD.pattern}|sp|sw|agg|root|fab|dist|director|super|up")
 _MANY = re.compile(
     r"(?<![a-z])(all|each|every|both|spines|leaves|leafs|cores|switches|layer)(?![a-z])"
     r"|[0-9] ?[x\xd7] |[ (][x\xd7] ?[0-9]|[*…]|[\[{][0-9]+[-\u2013,:.]|[0-9] ?(\.\.|~| to | thru )"
@@ -49,7 +50,9 @@ def unproven_switches(graph: Graph, names: Sequence[str]) -> tuple[dict[int, str
     `names` are the switches', in their plain spelling.
     """
     switches = _Switches(graph, dict(enumerate(names, graph.gpus)))
-    return dict(switches.strangers()) | dict(switches.misnamed()), dict(switches.irregular())
+    return dict(chain(switches.strangers(), switches.aliases(), switches.misnamed())), dict(
+        switches.irregular()
+    )
 
 
 def uneven_gpus(graph: Graph) -> dict[int, str]:
@@ -101,9 +104,29 @@ class _Switches:
                     ):
                         yield node, "is named like something other than a switch of this fabric"
 
+    def aliases(self) -> Iterator[tuple[int, str]]:
+        """Names that are another's of their tier with something added, or with a word cut short."""
+        for families in self._tiers.values():
+            names = {node: self._names[node] for nodes in families.values() for node in nodes}
+            parts = {node: parts_of(name[:200]) for node, name in names.items()}
+            whole = {each: node for node, each in parts.items() if len(each) > 1}
+            brief: dict[tuple[str, ...], int] = {}
+            marked = [node for node, name in names.items() if not name[0].isalnum()]
+            if 2 * len(marked) < len(names):
+                yield from ((node, "has a mark that its peers' names lack") for node in marked)
+            for node, own in parts.items():
+                inner = (own[a:b] for b in range(len(own) + 1) for a in range(b) if len(own) < 16)
+                others = [whole[each] for each in inner if each in whole and each != own]
+                first = brief.setdefault(tuple(p if p.isdigit() else p[0] for p in own), node)
+                if first != node and _is_short_for(own, parts[first]):
+                    others.append(first)
+                if others:
+                    yield node, f"looks like another spelling of {names[others[0]][:60]!r}"
+
     def strangers(self) -> Iterator[tuple[int, str]]:
         """Those that are neither named like their tier's others, nor cabled like them."""
         numbered = sum(map(_is_numbered, self._names.values()))
+        has_leaves = all("leaf" in words for words in self._tiers.get(1, ()))
         for tier, families in self._tiers.items():
             ranked = sorted(families, key=lambda words: self._weight(words, families[words]))
             usual = families[main := ranked[-1]]
@@ -117,6 +140,8 @@ class _Switches:
                         yield node, "is not named like a switch"
                     elif tier > 1 and self._is_in_line(node) and not set(words) & _ROLES:
                         yield node, "only carries one switch's cables on, as a patch panel does"
+                    elif tier > 1 and has_leaves and not _UPPER_WORD.search(name):
+                        yield node, "is not named like a switch, as the leaves are"
                     elif words == main or (tier == 1 and len(nodes) > 1):
                         continue
                     elif len(usual) > 1 and not (is_akin and self._size(node) in sizes):
@@ -125,24 +150,42 @@ class _Switches:
     def irregular(self) -> Iterator[tuple[int, str]]:
         """Those whose uplinks break a pattern that switches with the same load keep."""
         for families in self._tiers.values():
-            loads = defaultdict(list)
+            loads: dict[tuple[object, int], list[int]] = defaultdict(list)
             for words, nodes in families.items():
                 for node in nodes:
                     loads[words, self._below[node].total()].append(node)
+            yield from self._overfull(loads)
             for nodes in loads.values():
                 yield from dict(self._unlike_twins(nodes)).items() or self._other_counts(nodes)
+
+    def _overfull(self, loads: dict[tuple[object, int], list[int]]) -> Iterator[tuple[int, str]]:
+        """One with more links from below, beside one with fewer, has another's cable."""
+        (words, usual), most = max(loads.items(), key=lambda each: len(each[1]))
+        others = {load: nodes for (kind, load), nodes in loads.items() if kind == words}
+        if len(most) >= _USUAL_SHARE * sum(map(len, others.values())) and min(others) < usual:
+            for node in (node for load in others if load > usual for node in others[load]):
+                yield (
+                    node,
+                    f"has more links from below than the usual {usual}, and another has fewer",
+                )
 
     def _unlike_twins(self, nodes: list[int]) -> Iterator[tuple[int, str]]:
         twins = defaultdict(list)
         for node in nodes:
             twins[frozenset(self._above[node].items())].append(node)
-        largest: dict[int, list[int]] = {}
-        for kind in sorted(twins.values(), key=len):
-            largest |= dict.fromkeys(self._above[kind[0]], kind)
+        sharing: dict[int, list[list[int]]] = defaultdict(list)
+        for kind in sorted(twins.values(), key=len, reverse=True):
+            for peer in self._above[kind[0]]:
+                sharing[peer].append(kind)
         for kind in twins.values():
             own = self._above[kind[0]]
-            usual = max((largest[peer] for peer in own), key=len, default=kind)
-            if len(usual) > 2 * len(kind):
+            usual = max((sharing[peer][0] for peer in own), key=len, default=kind)
+            fuller = (
+                each for peer in own for each in sharing[peer][:8] if own < self._above[each[0]]
+            )
+            if len(usual) <= 2 * len(kind):
+                usual = next((each for each in fuller if len(each) > 2), kind)
+            if usual is not kind:
                 other = self._above[usual[0]]
                 link = min((other - own) or (own - other))
                 why = (
@@ -167,6 +210,12 @@ class _Switches:
     def _is_in_line(self, node: int) -> bool:
         below, above = self._size(node)
         return below == above and len(self._below[node]) == 1
+
+
+def _is_short_for(one: tuple[str, ...], other: tuple[str, ...]) -> bool:
+    """As `lf` is for `leaf`: the letters of each word are in the other's, in order."""
+    pairs = (sorted(pair, key=len) for pair in zip(one, other, strict=True))
+    return all(re.match(".*?".join(short[:8]), long) for short, long in pairs)
 
 
 def _is_numbered(name: str) -> bool:

@@ -11,6 +11,8 @@ INFINIBAND_LANES = 4
 
 _INFINIBAND_GBPS = {"edr": 100, "hdr": 200, "ndr": 400, "xdr": 800}
 """Of a port of four lanes. One of two lanes is written as in NDR200."""
+_MODULE_GBPS = {"28": 100, "56": 200, "112": 400}
+_MODULE = re.compile(r"qsfp-?(28|56|112)(?![0-9]|-?dd)", re.I)
 _GENERATION = r"(?:4\s*x[\s_-]*)?(?P<name>[ehnx]dr)(?:[\s_-]*(?P<rate>[0-9]{3})(?![0-9]) ?g?)?"
 _NAMED = re.compile(rf"(?<![a-z0-9]){_GENERATION}(?: ?4x)?(?![a-z0-9])", re.I)
 _UNIT = (
@@ -23,7 +25,9 @@ _AMOUNT = re.compile(
 )
 _HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
 _BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
-_BESIDE = re.compile(r"ib|infiniband|eth(ernet)?|roce(v2)?|full|duplex|4x|[\s()/,_-]", re.I)
+_BESIDE = re.compile(
+    r"ib|infiniband|eth(ernet)?|roce(v2)?|full|duplex|[sdflv]r[48]|4x|[\s()/,_-]", re.I
+)
 _PREFIXES = {"k": Fraction(1, 10**6), "m": Fraction(1, 1000), "g": Fraction(1), "t": Fraction(1000)}
 _LEAST_IN_MEGABITS = 10_000
 _MOST_IN_GIGABYTES = 100
@@ -39,13 +43,15 @@ def gbps_of(cell: str, unit: Fraction | None = None) -> int:
 
 def amount_of(cell: str, unit: Fraction | None = None) -> Fraction | None:
     """The Gbps of a cell that holds one speed and nothing else."""
-    text = cell.strip()[:200]
+    text = re.sub(r",(?=[0-9]{1,2}(?![0-9]))", ".", cell.strip()[:200])
     if _BARE.fullmatch(text):
         number = Fraction(text)
         return number * (unit or _PREFIXES["m" if number >= _LEAST_IN_MEGABITS else "g"])
     amounts = [*_AMOUNT.finditer(text)]
     named = [*_NAMED.finditer(text)]
-    if _BESIDE.sub("", _NAMED.sub("", _AMOUNT.sub("", text))) or any(m["times"] for m in amounts):
+    if _BESIDE.sub("", _NAMED.sub("", _AMOUNT.sub("", text))) or any(
+        m["times"] not in (None, "1") for m in amounts
+    ):
         return None
     speeds = {_amount(each) for each in amounts} | {Fraction(m["rate"]) for m in named if m["rate"]}
     whole = {Fraction(_INFINIBAND_GBPS[each["name"].lower()]) for each in named}
@@ -64,7 +70,8 @@ def speeds_in(text: str) -> frozenset[Fraction]:
     named = (
         each["rate"] or _INFINIBAND_GBPS[each["name"].lower()] for each in _NAMED.finditer(text)
     )
-    return frozenset(speeds or map(Fraction, named))
+    modules = (_MODULE_GBPS[each] for each in _MODULE.findall(text))
+    return frozenset(speeds or [*map(Fraction, named)] or map(Fraction, modules))
 
 
 def is_generation(cell: str) -> bool:

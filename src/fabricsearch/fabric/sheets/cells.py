@@ -23,13 +23,15 @@ _DATE = re.compile(
     re.I,
 )
 _PARTS = re.compile(r"([0-9]{1,9})")
-_TO = r"\s*(?:[-\u2013—~…]|\.{2,3}|to|thru|through|bis)\s*"
+_TO = r"\s*(?:[-\u2010-\u2015\u2212~…]|\.{2,3}|to|thru|through|bis)\s*"
 _RANGE = re.compile(rf"(.*?)(?<![0-9])([0-9]{{1,9}}){_TO}(?:\1)?([0-9]{{1,9}})", re.I)
 _BRACKETS = re.compile(r"(.*)[\[{(]([0-9][-\u20130-9,.: ]*)[\]})](.*)")
-_AND = re.compile(r"\s*(?:[,;&+|\n]|\band\b)\s*|(?<=[0-9])(?:\s+|/(?=[^\W\d_]))", re.I)
+_AND = re.compile(r"\s*(?:[,;&+|\n、]|\band\b)\s*|(?<=[0-9])(?:\s+|/(?=[^\W\d_]))", re.I)
 _TIMES = re.compile(
-    r"^[0-9]+ ?[x\xd7] ?\S|[ (][x\xd7] ?[0-9]+\)?$|\([0-9]+ ?[x\xd7]\)|\*|\bports\b", re.I
+    r"^[0-9]+ ?[x\xd7](?![a-z])|\(\+?[0-9]+\)|[0-9]ff|[ (][x\xd7] ?[0-9]+\)?$|\([0-9]+ ?[x\xd7]\)|\*|\bports\b",
+    re.I,
 )
+_NUMBERED = re.compile(r"[^0-9]*\([0-9]+\)")
 _UNCHOSEN = re.compile(r"tb[acd]|n/?a|any|auto|none|null|unknown|x+", re.I)
 _LONGEST, _MOST_PORTS = 2000, 4096
 
@@ -115,9 +117,9 @@ def _ports_in(cell: str, split: set[str]) -> list[str]:
     text = cell.strip().strip('"')
     if not plain_port(text) or _UNCHOSEN.fullmatch(text):
         return [""]
-    if len(text) > _LONGEST or _TIMES.search(text):
+    if len(text) > _LONGEST or (_TIMES.search(text) and not _NUMBERED.fullmatch(text)):
         return []
-    before = after = ""
+    text, before, after = re.sub(rf"(?<=[0-9])(?=\s)(?>{_TO})", "-", text), "", ""
     if (inner := _BRACKETS.fullmatch(text)) and not inner[2].strip().isdigit():
         before, text, after, split = inner[1], inner[2].replace(":", "-"), inner[3], set()
     first, *others = [part for part in _AND.split(text) if part] or [text]

@@ -29,10 +29,11 @@ Role = Literal[
     "known_switch",
     "exported rank",
     "harmless",
+    "note",
     "unknown",
     "skipped",
 ]
-"""A column that is `harmless` or `unknown` is still judged by what it holds."""
+"""A column that is `harmless`, a `note` or `unknown` is still judged by what it holds."""
 
 EXPORTED_RANK = "fabricsearch_gpu"
 """The rank of the GPU at a cable's first end."""
@@ -57,10 +58,10 @@ _PARTS = {"cable", "part", "description", "medium", "media", "link"}
 _HARMLESS = {"length", "len", "m", "ft", "metres", "meters", "distance", "unit", "u", "ru", "rack"}
 _HARMLESS |= {"row", "hall", "room", "site", "location", "position", "elevation", "cabinet", "pod"}
 _HARMLESS |= {"su", "plane", "tier", "label", "tag", "id", "serial", "sn", "asset", "price", "cost"}
-_HARMLESS |= {"vlan", "mtu", "ip", "address", "mac", "guid", "lid", "asn", "date", "colour"}
+_HARMLESS |= {"vlan", "mtu", "ip", "address", "mac", "guid", "lid", "asn", "colour"}
 _HARMLESS |= {"color", "model", "vendor", "manufacturer", "sku", "pn", "connector", "transceiver"}
-_HARMLESS |= {"optic", "optics", "note", "notes", "comment", "comments", "remark", "remarks"}
-_HARMLESS |= {"error", "errors", "ber", "power", "watts", "firmware", "revision", "rev", "fec"}
+_HARMLESS |= {"optic", "optics", "ber", "power", "watts", "firmware", "fec"}
+_NOTES = {"note", "notes", "comment", "comments", "remark", "remarks", "date", "revision", "rev"}
 _NETBOX = ("side_a_device", "side_a_name", "side_b_device", "side_b_name")
 _SHORT = 100
 
@@ -142,6 +143,7 @@ def role_of(title: str) -> Role:
         (words & _STATES, "status"),
         (words & _NETWORKS and not words & _HARMLESS, "network"),
         (words & _PARTS and words <= _PARTS | {"type", "name", "model"}, "part"),
+        (words & _NOTES, "note"),
         (words & _HARMLESS, "harmless"),
         (words & (_OF_PORT | _PORTS) and words <= _OF_END | _OF_PORT | _NUMBERS, "of a port"),
         (words & (_DEVICES - {"name"}) and words <= _OF_DEVICE, "device"),
@@ -152,9 +154,16 @@ def role_of(title: str) -> Role:
 def is_inventory(cells: Sequence[str]) -> bool:
     """Whether a row heads a list of devices and their places or models, with no cables."""
     titles = [cell[:_SHORT] for cell in cells if cell.strip()]
-    others = [title for title in titles if role_of(title) not in ("harmless", "part")]
+    others = [title for title in titles if role_of(title) not in ("harmless", "note", "part")]
     kinds = [words_of(title) for title in others if words_of(title) - {"role", "type"}]
-    return len(titles) > 1 and len(kinds) == 1 and kinds[0] <= _OF_DEVICE
+    is_header = len(titles) > 1 and not any(title.strip()[-1].isdigit() for title in titles)
+    return is_header and len(kinds) == 1 and kinds[0] <= _OF_DEVICE
+
+
+def gives_ranks(cells: Sequence[str]) -> bool:
+    """Whether a row heads a list of hosts' ranks or of ports' GPUs."""
+    roles = {role_of(cell[:_SHORT]) for cell in cells if not cell[-1:].isdigit()}
+    return bool(roles & {"rank", "gpu"} and roles & {"device", "of a port"})
 
 
 @lru_cache(maxsize=2**12)

@@ -38,7 +38,6 @@ from fabricsearch.fabric.cable_rows import (
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.sheets.accounting import Accounts
 from fabricsearch.fabric.sheets.cells import check_values, single_ports, with_one_spelling
 from fabricsearch.fabric.sheets.exported import with_gpus
 from fabricsearch.fabric.sheets.files import (
@@ -50,9 +49,12 @@ from fabricsearch.fabric.sheets.files import (
     text_of,
 )
 from fabricsearch.fabric.sheets.hosts import Hosts, find_hosts
+from fabricsearch.fabric.sheets.known import KnownDevices
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
 from fabricsearch.fabric.sheets.links import NewLinks
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
+from fabricsearch.fabric.sheets.other_columns import OtherColumns
+from fabricsearch.fabric.sheets.other_rows import OtherRows
 from fabricsearch.fabric.sheets.ports import odd_ports, physical_cables
 from fabricsearch.fabric.sheets.speeds import UNSTATED, speeds_of
 from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
@@ -136,28 +138,35 @@ def _converted(
     cables = physical_cables(list(single_ports(cables)), left_out)
     if not cables:
         raise refusal("no row joins a GPU or a host to a switch")
-    notes[:0] = Accounts(contents, cables, mapping).check()
-    for first, second in left_out.repeats:
-        if len({speeds.of(first), speeds.of(second)} - {None}) > 1:
-            raise refusal(f"lines {first.line} and {second.line} give one cable two speeds")
+    known = KnownDevices(cables)
+    other_rows = OtherRows(contents, cables, known, mapping)
+    other_columns = OtherColumns(cables, known, mapping)
+    notes[:0] = other_rows.check()
+    other_columns.check(contents.tables)
 
     cables = cables if mapping.hosts or mapping.nics else with_gpus(cables)
     hosts = None if is_plain else find_hosts(cables, campaign.cluster, mapping, speeds, notes)
-    if hosts:
-        cables = _only_to_gpus(cables, hosts, left_out)
-    elif gpus := {
-        name for c in cables for end in (c.a, c.b) if GPU.fullmatch(name := plain_name(end))
-    }:
-        cables = left_out.only_joined(cables, gpus)
-    left_out.check_slow(cables)
+    name = cache(plain_name)
+    devices = {name(device) for cable in cables for device in (cable.a, cable.b)}
+    ends = set(hosts.names if hosts else filter(GPU.fullmatch, devices))
+    cables = left_out.only_joined(_only_to_gpus(cables, hosts, left_out), ends)
+    pairs = {(name(cable.a), name(cable.b)) for cable in cables}
+    lower = {device for pair in pairs if not ends.isdisjoint(pair) for device in pair}
+    has_uplinks = any(map(ends.isdisjoint, pairs))
+    if not has_uplinks:
+        other_rows.check_no_uplinks()
+    left_out.check(
+        {device for pair in pairs for device in pair}, set() if has_uplinks else lower - ends
+    )
+    upper = {device for pair in pairs for device in pair} - lower
+    other_rows.check_headings(upper)
+    other_columns.check_switches(upper)
+
     stated = _stated_rows(contents, found, cables, hosts, mapping)
-    said = {first.line: speeds.of(second) for first, second in left_out.repeats}
-    given = [speeds.of(cable) or said.get(cable.line) for cable in cables]
+    given = speeds.of_all(cables, left_out.repeats)
     rows = list(_rows(cables, given, hosts))
 
-    links = NewLinks(
-        campaign, hosts, odd_ports(cables, set(hosts.names if hosts else ())), is_plain
-    )
+    links = NewLinks(campaign, hosts, odd_ports(cables, ends), is_plain)
     kept = {id(row): link for row, link in links.read([*rows, *stated])}
     chosen = iter(speeds_of(list(kept.values()), links.graph(), campaign, mapping, notes))
     final = []
@@ -168,7 +177,9 @@ def _converted(
     return _text(notes + left_out.notes(), [*final, *stated])
 
 
-def _only_to_gpus(cables: list[Cable], hosts: Hosts, left_out: LeftOut) -> list[Cable]:
+def _only_to_gpus(cables: list[Cable], hosts: Hosts | None, left_out: LeftOut) -> list[Cable]:
+    if not hosts:
+        return cables
     name, port, names = cache(plain_name), cache(plain_port), set(hosts.names)
 
     def why(cable: Cable) -> str:
@@ -177,7 +188,7 @@ def _only_to_gpus(cables: list[Cable], hosts: Hosts, left_out: LeftOut) -> list[
                 return "their ports are not among the mapping's nics"
         return ""
 
-    return left_out.only_joined(left_out.without(cables, why), names)
+    return left_out.without(cables, why)
 
 
 def _stated_rows(

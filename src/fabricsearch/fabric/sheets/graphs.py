@@ -17,10 +17,12 @@ from fabricsearch.fabric.sheets.tables import Contents, Line, Table
 
 GRAPHML = re.compile(r"<graphml\b")
 
-_STRING = r'"(?:[^"\\]|\\.)*+"'
+_STRING = r'"(?:[^"\\]|\\.)*+"?'
 _HTML = r"<(?:[^<>]|<[^<>]*+>)*+>"
 _COMMENT = r"/\*.*?(?:\*/|\Z)|(?://|\#)[^\n\r]*+"
-_LEXEME = re.compile(rf"({_STRING}|{_HTML})|{_COMMENT}", re.S)
+_LEXEME = re.compile(
+    rf"(?P<key>(?:\bkey|\"key\")\s*=)|(?P<name>{_STRING}|{_HTML})|{_COMMENT}", re.S
+)
 _SPACE = rf"(?:\s|(?>{_COMMENT}))*+"
 _OPENING = re.compile(
     rf"{_SPACE}(?P<strict>strict\b)?{_SPACE}(?:di)?graph\b{_SPACE}(?:{_STRING}|[^\n,;{{/]{{0,200}}+)"
@@ -50,7 +52,7 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
     if (opening := _OPENING.match(text)) and opening["strict"]:
         # A strict graph would keep only one of several cables between two devices.
         text = text[: opening.start("strict")] + text[opening.end("strict") :]
-    text = _LEXEME.sub(lambda found: found[1] or " " + "\n" * found[0].count("\n"), text)
+    text = _LEXEME.sub(_without_comments_or_keys, text)
     if _most_edges(text) > cable_list.MAX_CABLE_LIST_LINKS:
         raise refusal(f"it has more than {cable_list.MAX_CABLE_LIST_LINKS:,} links")
     # Graphviz stops at the brace that closes the first graph, and says nothing of the rest.
@@ -71,6 +73,11 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
     contents.switches += [str(node) for node in nodes if node.attr["known_switch"]]
     contents.bare_gpus += [OTHER_GPUS] * bool(dict(graph.graph_attr).get("uncabled_gpus"))
     return contents
+
+
+def _without_comments_or_keys(found: re.Match[str]) -> str:
+    """Graphviz would keep only one of several edges that have the same `key`."""
+    return "id=" if found["key"] else found["name"] or " " + "\n" * found[0].count("\n")
 
 
 def _dot_edges(graph: Any) -> Iterator[_Edge]:
@@ -94,13 +101,14 @@ def _speeds(graph: Any) -> dict[str, str]:
 
 
 def _check_subgraphs(graph: Any, usual: dict[str, str]) -> None:
-    for subgraph in graph.subgraphs_iter():
-        if _speeds(subgraph).items() - usual.items():
+    waiting = list(graph.subgraphs_iter())
+    while waiting:
+        if _speeds(subgraph := waiting.pop()).items() - usual.items():
             raise refusal(
                 f"the subgraph {shown(subgraph.name or '')} has a speed of its own, which may not "
                 "be that of its edges. Give it to them, as in `edge [gbps=200]`"
             )
-        _check_subgraphs(subgraph, usual)
+        waiting += subgraph.subgraphs_iter()
 
 
 def _most_edges(text: str) -> int:

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from functools import cache
 
 import numpy as np
@@ -10,6 +10,7 @@ import numpy as np
 from fabricsearch.fabric.cable_evidence import without_domain
 from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import components
 from fabricsearch.fabric.sheets.cells import stem_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
@@ -28,6 +29,8 @@ _NOT_DATA = re.compile(r"dcim\.(power|console)")
 _MANAGEMENT_GBPS = 10
 _DITTO = ("", '"', "''", "〃", "↑", "^")
 _DIGIT = re.compile(r"[0-9]")
+_MOST_OWN_CABLES = 2
+_MANAGING, _OTHER = "management links", "links of another network"
 _ONE_END, _SLOW = "they have one end", "they are slower than the catalogue's cables"
 
 
@@ -89,7 +92,7 @@ class LeftOut:
             if role == "status" and is_gone(text, alone=True):
                 return "their status says that they are gone"
             if (role == "network" and is_other_network(text)) or _NOT_DATA.match(text):
-                return "links of another network"
+                return _OTHER
             if text == "invis" and not (cable.a_port or cable.b_port):
                 return "they are invisible edges"
         return "they have a quantity of 0" * (cable.quantity == "0")
@@ -108,7 +111,7 @@ class LeftOut:
                     continue
                 is_own = is_usual(at) and kinds[name(device), stem_of(at)] == 1
                 if says_so(at) or ((is_own or is_slow(at)) and not speeds.is_offered(cable)):
-                    return "management links"
+                    return _MANAGING
             gbps = speeds.roughly(cable)
             return _SLOW * bool(gbps and gbps <= _MANAGEMENT_GBPS and not speeds.is_offered(cable))
 
@@ -138,7 +141,7 @@ class LeftOut:
                     "ignore",
                     [*mapping.ignore, *sorted(named)[:100]],
                 )
-            return "management links"
+            return _MANAGING
 
         return self.without(cables, why)
 
@@ -188,7 +191,7 @@ class LeftOut:
             for cable in left
             for end in (cable.a, cable.b)
         }
-        if not touched:
+        if not touched or not hosts:
             return cables
         a = [numbers.setdefault(name(cable.a), len(numbers)) for cable in cables]
         b = [numbers.setdefault(name(cable.b), len(numbers)) for cable in cables]
@@ -198,16 +201,37 @@ class LeftOut:
             cables, lambda cable: "no GPU reaches them" * (root[numbers[name(cable.a)]] in apart)
         )
 
-    def check_slow(self, cables: list[Cable]) -> None:
-        """A slow link between two of the fabric's devices is more likely a slip than management."""
-        pairs = {frozenset(map(self._name, (cable.a, cable.b))) for cable in cables}
-        devices = {device for pair in pairs for device in pair}
+    def check(self, devices: set[str], bare_leaves: set[str]) -> None:
+        """What was left out by a guess must not look like the fabric's cables after all.
+
+        `bare_leaves` are those of a fabric that is left with no uplinks.
+        """
+        name = self._name
         for cable in self._cables.get(_SLOW, ()):
-            if {self._name(cable.a), self._name(cable.b)} <= devices:
-                raise question(
-                    f"line {cable.line} joins two devices of the fabric at "
-                    f"{float(self._speeds.roughly(cable) or 0):g}G, and no cable in the catalogue "
-                    "is so slow. Mend its speed, or leave it out",
-                    "ignore",
-                    [*self._mapping.ignore, f"{cable.a}:{cable.a_port}"],
-                )
+            if {name(cable.a), name(cable.b)} <= devices:
+                gbps = float(self._speeds.roughly(cable) or 0)
+                raise self._ask(cable, f"it joins two devices of the fabric at {gbps:g}G")
+        for why in (_SLOW, _MANAGING, _OTHER, _ONE_END) if bare_leaves else ():
+            rows: dict[str, list[Cable]] = defaultdict(list)
+            for cable in self._cables.get(why, ()):
+                for device, other in (cable.a, cable.b), (cable.b, cable.a):
+                    is_free = why == _ONE_END and (
+                        len(other) > 3 or not self._speeds.is_offered(cable)
+                    )
+                    if name(device) in bare_leaves and name(other) not in devices and not is_free:
+                        rows[name(device)].append(cable)
+            if len(rows) == len(bare_leaves) and min(map(len, rows.values())) > _MOST_OWN_CABLES:
+                cables = [cable for each in rows.values() for cable in each]
+                problem = f"it is left out as {why}, and with its like every leaf's only uplinks"
+                raise self._ask(cables[0], problem, cables, devices)
+
+    def _ask(
+        self, cable: Cable, problem: str, like: Iterable[Cable] = (), kept: Container[str] = ()
+    ) -> Unbuildable:
+        ends = {end for each in like for end in (each.a, each.b) if self._name(end) not in kept}
+        return question(
+            f"line {cable.line}, from {shown(cable.a)} to {shown(cable.b)}: {problem}. Mend the "
+            "row if it is a cable of the fabric. If not, leave it out",
+            "ignore",
+            [*self._mapping.ignore, *(sorted(ends)[:100] or [f"{cable.a}:{cable.a_port}"])],
+        )

@@ -4,7 +4,12 @@ They only spare a question: a mark that is in none of these lists is asked about
 """
 
 import re
-from functools import lru_cache
+from collections import Counter, defaultdict
+from functools import cache, lru_cache
+
+from fabricsearch.fabric.cable_evidence import family
+from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.sheets.tables import Cable
 
 
 def _any_of(words: str) -> re.Pattern[str]:
@@ -19,10 +24,11 @@ _FABRIC = _any_of(r"compute|gpu|back-? ?end|scale-? ?out|east-west|converged")
 _GONE_WORDS = r"removed?|deleted?|decom\w*|cancell?ed|obsolete|retired|dismantled|superseded|void"
 _GONE = _any_of(_GONE_WORDS)
 _MAYBE_GONE = _any_of(
-    rf"{_GONE_WORDS}|old|spares?|unused|future|optional|option|alternative|later|phase [2-9]|invis|"
+    rf"{_GONE_WORDS}|unused|future|optional|alternative|phase [2-9]|invis|"
     r"disconnected|unplugged|disabled|dropped|deprecated|withdrawn|duplicate|ignore|reserved|"
     r"(not|never|no longer|don't) (be |to be |yet )?(use|in|connect|cabl|order|buy|need|requir)\w*"
 )
+_GONE_IF_SHORT = _any_of(r"old|spares?|option|later")
 _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
@@ -39,7 +45,11 @@ def is_other_network(text: str) -> bool:
 @lru_cache(maxsize=2**12)
 def is_gone(text: str, alone: bool = False) -> bool:
     """Whether the text may say that a cable is not there; if `alone`, whether it is that word."""
-    return bool(_GONE.fullmatch(text) if alone else _MAYBE_GONE.search(text[:500]))
+    if alone:
+        return bool(_GONE.fullmatch(text))
+    return bool(
+        _MAYBE_GONE.search(text[:500]) or (text.count(" ") < 3 and _GONE_IF_SHORT.search(text))
+    )
 
 
 @lru_cache(maxsize=2**12)
@@ -48,3 +58,23 @@ def unknown_words(text: str) -> str:
     if len(text) == 1 and not text.isdigit():  # A tick or a cross.
         return text.lower()
     return " ".join(re.findall(r"[^\W\d_]+", _HARMLESS.sub(" ", text[:500]))).lower()
+
+
+def singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
+    """A cable whose mark, in any language, is on all the rows of a few switches and on no other.
+
+    The other switches of the kind share one mark, so it is no name of a rack or a plane.
+    """
+    name = cache(plain_name)
+    own: dict[str, set[str]] = defaultdict(set)
+    for cable, mark in zip(cables, marks, strict=True):
+        for device in {name(cable.a), name(cable.b)} & switches:
+            own[device].add(mark)
+    kinds: dict[object, Counter[frozenset[str]]] = defaultdict(Counter)
+    for device, each in own.items():
+        kinds[family(device)][frozenset(each)] += 1
+    for counts in (counts for counts in kinds.values() if len(counts) == 2):
+        (usual, many), (odd, few) = counts.most_common()
+        if few < many and len(odd) == 1 and odd.isdisjoint(usual):
+            return cables[marks.index(min(odd))]
+    return None

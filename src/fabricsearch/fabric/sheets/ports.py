@@ -3,6 +3,7 @@
 import re
 from collections import Counter, defaultdict
 from functools import cache
+from itertools import pairwise
 
 from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
@@ -26,7 +27,28 @@ def physical_cables(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
     for cable in cables:
         if cable.quantity and links_of(cable) > 1:
             _check_bundle(cable)
+    _check_spans(cables)
     return cables
+
+
+def _check_spans(cables: list[Cable]) -> None:
+    """However they are written, `33:36` and `37:40` are ranges: two numbers rise in step."""
+    numbers = cache(lambda port: tuple(map(int, re.findall(r"[0-9]{1,9}", port[:200]))))
+    kinds: dict[tuple[str, int], dict[tuple[int, ...], tuple[Cable, str]]] = defaultdict(dict)
+    for cable in cables:
+        for device, port in cable.ends:
+            if len(each := numbers(port)) > 1:
+                kinds[device, len(each)].setdefault(each, (cable, port))
+    for (_, count), ports in kinds.items():
+        for first in range(count - 1) if len(ports) > 1 else ():
+            starts = sorted(each[first] for each in ports)
+            gap, *others = {each[-1] - each[first] for each in ports}
+            if not others and gap > 0 and all(b - a > gap for a, b in pairwise(starts)):
+                cable, port = next(iter(ports.values()))
+                raise refusal(
+                    f"line {cable.line}: {shown(port)} seems to be several ports. Write a range "
+                    "as in 1-4, or give each cable a row of its own"
+                )
 
 
 def _without_repeats(cables: list[Cable], left_out: LeftOut) -> list[Cable]:

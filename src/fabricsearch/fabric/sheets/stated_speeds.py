@@ -40,6 +40,7 @@ class StatedSpeeds:
         }
         self._amount, self._gbps, self._in = cache(amount_of), cache(gbps_of), cache(speeds_in)
         self._name, self._is_blank = cache(plain_name), cache(lambda cell: not plain_port(cell))
+        self._is_generation = cache(is_generation)
         self._columns, self._other_columns = cache(_speed_columns), cache(_other_columns)
 
     def roughly(self, cable: Cable) -> Fraction | None:
@@ -51,7 +52,16 @@ class StatedSpeeds:
         """Whether the row states a speed at which the catalogue has a cable."""
         return self.roughly(cable) in self._offered
 
-    def of(self, cable: Cable) -> int | None:
+    def of_all(self, cables: list[Cable], repeats: list[tuple[Cable, Cable]]) -> list[int | None]:
+        """Each cable's. One that is listed twice may have it on either row."""
+        again = {}
+        for first, second in repeats:
+            again[id(first.row)] = gbps = self._of(second)
+            if gbps and self._of(first) not in (gbps, None):
+                raise refusal(f"lines {first.line} and {second.line} give one cable two speeds")
+        return [self._of(cable) or again.get(id(cable.row)) for cable in cables]
+
+    def _of(self, cable: Cable) -> int | None:
         """Refuses a speed that is unreadable, or that may not be one link's."""
         header, cell = cable.table.header, cable.row.cell
         columns = [each for each in self._columns(cable.table) if not self._is_blank(cell(each[0]))]
@@ -63,7 +73,10 @@ class StatedSpeeds:
             said = " and ".join(map(str, speeds))
             raise self._ask(cable, max(speeds.values()), f"so its speeds are {said}")
         for gbps, column in speeds.items():
-            self._check_lanes(cable, gbps, is_generation(cell(column)))
+            self._check_lanes(cable, gbps, self._is_generation(cell(column)))
+            for other, said in self._mentions(cable) if self._is_generation(cell(column)) else ():
+                if Fraction(gbps, 2) in said:
+                    raise self._ask(cable, other, f"so the link may be half of a {gbps}G port")
             return gbps
         for column in header.having("odd speed"):
             if cell(column):
@@ -75,8 +88,14 @@ class StatedSpeeds:
     def check(self, cable: Cable, gbps: int, is_inferred: bool) -> None:
         """A part may be faster than its link, unless it is all that the file says of the speed."""
         for column, speeds in self._mentions(cable):
-            if gbps not in speeds if is_inferred else max(speeds) < gbps:
+            if speeds != {gbps} if is_inferred else max(speeds) < gbps:
                 raise self._ask(cable, column, f"but would be scored at {gbps}G")
+        for words in (cable.row.heading, cable.table.sheet) if is_inferred else ():
+            if (said := self._in(words) & USUAL_GBPS) and gbps not in said:
+                raise refusal(
+                    f"line {cable.line} is under {shown(words)}, but would be scored at {gbps}G. "
+                    "Give the speeds in a column"
+                )
         for _, port in cable.ends if is_inferred else ():
             if (named := _FAST_PORT.match(port)) and _PORT_SPEEDS[named[0].lower()] < gbps:
                 raise refusal(
@@ -133,4 +152,4 @@ def _other_columns(table: Table) -> tuple[list[int], set[int]]:
         cells = {line.cell(column) for line in table.lines} - {""}
         if len(cells) <= len(USUAL_GBPS) and all(amount_of(cell) for cell in cells):
             numbers.add(column)
-    return header.having("part", "unknown", "harmless", "network"), numbers
+    return header.having("part", "unknown", "harmless", "note", "network", "of a port"), numbers

@@ -134,6 +134,13 @@ def _is_cable(header: Header, rows: Sequence[Sequence[str]]) -> bool:
     return any(row != header.cells and not names.isdisjoint(row) for row in rows)
 
 
+def by_table(cables: list[Cable]) -> dict[Table, list[Cable]]:
+    tables: dict[Table, list[Cable]] = {}
+    for cable in cables:
+        tables.setdefault(cable.table, []).append(cable)
+    return tables
+
+
 def cables_in(table: Table) -> Iterator[Cable]:
     """A cable for each row, even if it has only one end or none."""
     header = table.header

@@ -1,0 +1,225 @@
+"""Columns that are not read must not look like cables, counts or a status."""
+
+import re
+from collections import defaultdict
+from functools import cache
+from itertools import pairwise
+
+from fabricsearch.fabric.cable_evidence import family
+from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.sheets.columns import Role
+from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
+from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
+from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, singled_out, unknown_words
+from fabricsearch.fabric.sheets.tables import Cable, Line, Table, by_table
+
+_MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
+_FREE: tuple[Role, ...] = (*_MARKS, "harmless", "device")
+_MANY = r"([2-9]|[1-9][0-9])"
+_COUNT = re.compile(
+    rf"(?<![\w.]){_MANY} ?(?:x(?![a-z])|\xd7|pcs|(?:up)?links|cables|runs|times)"
+    rf"|(?<!\w)(?:[x\xd7]|qty:?) ?{_MANY}(?!\w)|\({_MANY}\)",
+    re.I,
+)
+_PORTS = re.compile(r"[0-9] ?[-\u2013,;+&] ?[a-z]*[0-9]", re.I)
+_LAST_NUMBER = re.compile(r"([^0-9]*|.*[^0-9])([0-9]{1,9})")
+_PANEL = re.compile(r"dcim\.(front|rear)port")
+_LEAST_SERIALS = 8
+_MOST_MARKS = 6
+
+
+class OtherColumns:
+    """Judges each column that is not read by what it holds."""
+
+    def __init__(self, cables: list[Cable], known: KnownDevices, mapping: Mapping) -> None:
+        self._tables, self._known, self._mapping = by_table(cables), known, mapping
+        self._name = cache(plain_name)
+
+    def check(self, tables: list[Table]) -> None:
+        """`tables` includes those of which no cable is kept."""
+        for table in tables:
+            for column in table.header.having(*_FREE, "of a port"):
+                self._check_beside(table, column)
+        for table, cables in self._tables.items():
+            self._check_counts(table, cables)
+            self._check_steps(table, cables)
+            for column in table.header.having(*_FREE):
+                self._check_marks(cables, column)
+            commented = [cable for cable in cables if cable.row.cell(0).startswith(("#", "//"))]
+            if 0 < len(commented) < len(cables) and not self._mapping.switches:
+                raise refusal(
+                    f"line {commented[0].line} begins {shown(commented[0].row.cell(0))}, as if it "
+                    "were commented out. Delete the row, or the mark"
+                )
+
+    def check_switches(self, upper: set[str]) -> None:
+        """No mark may set apart some of the `upper` switches, which have no GPU."""
+        for table, cables in self._tables.items():
+            for column in table.header.having(*_MARKS):
+                marks = [cable.row.cell(column) for cable in cables]
+                is_doubtful = table.header.roles[column] != "part" or "" in marks
+                odd = singled_out(cables, marks, upper) if is_doubtful else None
+                if odd and (unknown_words(mark := odd.row.cell(column)) or has_number(mark)):
+                    raise self._ask_mark(odd, column)
+
+    def _check_beside(self, table: Table, column: int) -> None:
+        """It may name no device but the row's own."""
+        role, known, seen = table.header.roles[column], self._known, set()
+        for line in table.lines:
+            if not (cell := line.cell(column)) or cell in seen or cell == line.heading:
+                continue
+            if "\n" in line.cells[column] or "\r" in line.cells[column]:
+                self._check_quotes(line, cell)
+            is_like = (
+                has_number(cell) if role == "device" else role == "unknown" and known.has_like(cell)
+            )
+            if not (is_like or known.has(cell)):
+                seen.add(cell)
+            elif key_of(cell) not in (key_of(line.cell(end)) for end in table.header.ends):
+                raise self._ask(
+                    Cable("", "", "", "", "", line, table),
+                    column,
+                    "so there may be a second table or further cables. Give them a table of their "
+                    "own, under a header such as `Leaf, Port, Spine, Port`. If the column has no "
+                    "cables, leave it out",
+                )
+
+    def _check_quotes(self, line: Line, cell: str) -> None:
+        for part in cell.splitlines():
+            if len(self._known.named_in(part)) > 1 and re.search("[,;\t|]", part):
+                raise refusal(
+                    f"line {line.place} has a cell that runs on over a cable's row, {shown(cell)}; "
+                    "check its quotation marks"
+                )
+
+    def _check_counts(self, table: Table, cables: list[Cable]) -> None:
+        """A row without ports may stand for several cables."""
+        header = table.header
+        uncounted = [each for each in cables if not (each.a_port or each.b_port or each.quantity)]
+        for column in header.having(*_FREE, "odd quantity", "of a port", "lanes"):
+            role, title = header.roles[column], header.name(column).lower()
+            among = cables if role == "odd quantity" else uncounted
+            cells = {cable.row.cell(column): cable for cable in reversed(among)}
+            if role == "unknown" and len(cells) == len(among) >= _LEAST_SERIALS:
+                continue
+            for cell, cable in reversed(cells.items()):
+                if _may_count(
+                    cell, "unknown" if title.endswith("label") and len(cells) < len(among) else role
+                ):
+                    raise self._ask_count(cable, column)
+
+    def _check_steps(self, table: Table, cables: list[Cable]) -> None:
+        """Ports 1, 5, 9 beside a 4, or beside 4, 8, 12, are the first of each row's four."""
+        if not (columns := table.header.having("unknown", "note", "part", "of a port")):
+            return
+        number = cache(_last_number)
+        ports: dict[tuple[str, str], set[int]] = defaultdict(set)
+        for device, at in (end for cable in cables for end in cable.ends):
+            if found := number(at):
+                ports[self._name(device), found[0]].add(found[1])
+        ends = {}
+        for each, numbers in ports.items():
+            ends |= {(*each, low): high - low for low, high in pairwise(sorted(numbers))}
+        for column in columns:
+            fits, misfits = [], 0
+            for cable in cables:
+                said = _number_in(cable.row.cell(column))
+                firsts = [(self._name(d), *found) for d, at in cable.ends if (found := number(at))]
+                steps = [(ends[first], first[2]) for first in firsts if ends.get(first, 0) > 1]
+                if said and said > 1 and steps:
+                    is_fit = any(said in (step, first + step - 1) for step, first in steps)
+                    is_taken = any(ends.get(first) == 1 for first in firsts)
+                    fits += [cable] * (is_fit and not is_taken)
+                    misfits += not is_fit or is_taken
+            if len(fits) > 3 * misfits + 1 and not _is_constant(cables, column):
+                raise self._ask_count(fits[0], column)
+
+    def _check_marks(self, cables: list[Cable], column: int) -> None:
+        """Rows of one kind must not differ in a mark whose meaning is unknown."""
+        role = cables[0].table.header.roles[column]
+        cells = {cable.row.cell(column): cable for cable in reversed(cables)}
+        for cell, cable in reversed(cells.items()):
+            if _PANEL.match(cell):
+                raise refusal(
+                    f"{cable.said(column)}, so it ends at a patch panel. Give each link once, "
+                    "from one device's interface to the other's"
+                )
+            if len(cells) > 1 and (is_gone(cell) or is_other_network(cell)):
+                raise self._ask_mark(cable, column)
+        if role == "status" and len(cells) > 1 and "0" in cells:
+            raise self._ask_mark(cells["0"], column)
+        if "" in cells and len(cells) > 1 and is_gone(cables[0].table.header.name(column)):
+            raise self._ask_mark(next(cable for cell, cable in cells.items() if cell), column)
+        is_few = len(cells) <= _MOST_MARKS and not any(map(has_number, cells))
+        if role in ("status", "network") or (role == "unknown" and is_few):
+            self._check_alike(cables, column, role)
+
+    def _check_alike(self, cables: list[Cable], column: int, role: Role) -> None:
+        kinds: dict[object, dict[str, list[Cable]]] = defaultdict(lambda: defaultdict(list))
+        for cable in cables:
+            kind = role == "status" or frozenset(family(self._name(d)) for d in (cable.a, cable.b))
+            kinds[kind][unknown_words(cable.row.cell(column))].append(cable)
+        for marks in kinds.values():
+            blank = [cable for cable in marks.get("", ()) if not cable.row.cell(column)]
+            if role == "network" and 2 * len(blank) < sum(map(len, marks.values())):
+                marks[""] = [cable for cable in marks[""] if cable.row.cell(column)]
+            if sum(map(bool, marks.values())) > 1:
+                rarest = min((each for mark, each in marks.items() if mark), key=len)
+                raise self._ask_mark(rarest[0], column)
+
+    def _ask_mark(self, cable: Cable, column: int) -> Unbuildable:
+        title = cable.table.header.name(column)
+        line = mapping_line("skip_columns", [*self._mapping.skip_columns, title])
+        return question(
+            f"{cable.said(column)}, unlike other rows, which may be a status or another network. "
+            f"If all these rows are cables of the fabric, give `{line}`. If not, leave them out",
+            "skip_rows",
+            [*self._mapping.skip_rows, f"{title}={cable.row.cell(column)}"],
+        )
+
+    def _ask_count(self, cable: Cable, column: int) -> Unbuildable:
+        line = mapping_line("quantity", [cable.table.header.name(column)])
+        return self._ask(
+            cable,
+            column,
+            f"which may be the row's quantity or its ports. If it is the number of links, give "
+            f"`{line}`. If ports, give each cable a row. If neither, leave it out",
+        )
+
+    def _ask(self, cable: Cable, column: int, problem: str) -> Unbuildable:
+        names = [*self._mapping.skip_columns, cable.table.header.name(column)]
+        return refusal(
+            f"{cable.said(column)}, {problem} with `{mapping_line('skip_columns', names)}` in a "
+            "mapping, the file NAME.mapping.yaml"
+        )
+
+
+def _may_count(cell: str, role: Role) -> bool:
+    if role == "lanes":
+        return cell.isdigit() and cell != "1"
+    if cell == "1" or _COUNT.search(cell[:200]):
+        return cell != "1"
+    if role == "unknown":
+        return bool(re.fullmatch(r"[0-9.,]+( [^\W\d]{2,}\.?)?", cell) or _PORTS.search(cell))
+    return (
+        cell.isdigit()
+        if role in ("part", "note")
+        else role in ("odd quantity", "of a port") and has_number(cell)
+    )
+
+
+def _is_constant(cables: list[Cable], column: int) -> bool:
+    """As a number of lanes is, where ports are named for their first lane."""
+    return len({cable.row.cell(column) for cable in cables}) == 1
+
+
+def _last_number(cell: str) -> tuple[str, int] | None:
+    return (found[1], int(found[2])) if (found := _LAST_NUMBER.fullmatch(cell[:100])) else None
+
+
+def _number_in(cell: str) -> int | None:
+    if count := _COUNT.search(cell[:200]):
+        return int(next(filter(None, count.groups())))
+    return found[1] if (found := _last_number(cell)) else None
