@@ -8,7 +8,6 @@ import re
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from fractions import Fraction
 from functools import cache
 from itertools import groupby
 from typing import NamedTuple
@@ -18,7 +17,7 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_doubts import doubtful_switches
 from fabricsearch.fabric.cable_rows import Row, as_yaml, cable_rows, refusal, shown
-from fabricsearch.fabric.cable_speeds import gbps_of
+from fabricsearch.fabric.cable_speeds import stored_gbps
 from fabricsearch.fabric.graph import Graph, graph_of_links
 from fabricsearch.fabric.shape import MAX_SWITCHES
 
@@ -75,7 +74,7 @@ class Links:
         self._switches: dict[str, int] = {}
         self._links: list[Link] = []
         self._total = 0
-        self._name, self._speed = cache(plain_name), cache(_stored_gbps)
+        self._name, self._speed = cache(plain_name), cache(stored_gbps)
         self._port, self._quantity = cache(plain_port), cache(quantity_of)
         self._node = cache(self._node_named)
 
@@ -287,11 +286,6 @@ def quantity_of(cell: str) -> int:
     if not (number := _QUANTITY.fullmatch(cell.strip() or "1")):
         raise ValueError(f"quantity is {shown(cell)}; give a whole number of links, such as 8")
     return int(number[1])
-
-
-def _stored_gbps(cell: str) -> int:
-    """A stored list keeps its wiring, in which a `B` is a bit. A new one in bytes is rewritten."""
-    return gbps_of(cell.lower(), Fraction(1))
 
 
 def _gap(numbered: tuple[int, int]) -> int:

@@ -1,8 +1,12 @@
 """Speeds as people write them. A unit is part of its number."""
 
 import re
+from contextlib import suppress
 from fractions import Fraction
 
+from pydantic import TypeAdapter
+
+from fabricsearch.campaign.fields import Gbps, speed_in_gbps
 from fabricsearch.fabric.cable_rows import shown
 
 MOST_GBPS = 1_000_000
@@ -29,6 +33,10 @@ _BESIDE = re.compile(
     r"ib|infiniband|eth(ernet)?|roce(v2)?|full|duplex|[sdflv]r[48]|4x|[\s()/,_-]", re.I
 )
 _PREFIXES = {"k": Fraction(1, 10**6), "m": Fraction(1, 1000), "g": Fraction(1), "t": Fraction(1000)}
+_STORED_NAME = re.compile(
+    r"(?:ib[\s-]*)?(?:4\s*x[\s_-]*)?([ehnx]dr)(?:[\s_-]*([0-9]{3}) ?g?)?(?: 4x)?"
+)
+_STORED_NUMBER = TypeAdapter[int](Gbps)
 _LEAST_IN_MEGABITS = 10_000
 _MOST_IN_GIGABYTES = 100
 
@@ -39,6 +47,20 @@ def gbps_of(cell: str, unit: Fraction | None = None) -> int:
     if speed is None or speed.denominator > 1 or not 1 <= speed <= MOST_GBPS:
         raise ValueError(f"gbps is {shown(cell)}; give a speed such as 400, 400G or NDR")
     return int(speed)
+
+
+def stored_gbps(cell: str) -> int:
+    """The speed that a stored list was scored with, in which `B` is a bit and no number is in Mb/s.
+
+    A new list that means something else is rewritten before it is stored. Raises ValueError.
+    """
+    text = cell.strip().casefold()
+    if named := _STORED_NAME.fullmatch(text):
+        return int(named[2] or _INFINIBAND_GBPS[named[1]])
+    with suppress(ValueError):
+        speed = speed_in_gbps(text)
+        return _STORED_NUMBER.validate_python(float(speed) if isinstance(speed, str) else speed)
+    return gbps_of(cell)
 
 
 def amount_of(cell: str, unit: Fraction | None = None) -> Fraction | None:
@@ -56,7 +78,7 @@ def amount_of(cell: str, unit: Fraction | None = None) -> Fraction | None:
     speeds = {_amount(each) for each in amounts} | {Fraction(m["rate"]) for m in named if m["rate"]}
     whole = {Fraction(_INFINIBAND_GBPS[each["name"].lower()]) for each in named}
     speed, *others = speeds or whole or {None}
-    is_split = speed is not None and all(each in (speed, 2 * speed) for each in whole)
+    is_split = speed and all(each % speed == 0 for each in whole)
     return speed if is_split and not others else None
 
 

@@ -154,6 +154,10 @@ class Campaigns(Readers):
         await self._fresh_view(team, campaign)
         raise Conflict(f"campaign {campaign} takes no more results")
 
+    async def saved(self, campaign: str, stage: Stage, key: str) -> bytes | None:
+        """A wiring's result as JSON, in a campaign that the caller is known to have access to."""
+        return await self._find(campaign, Wanted.key(stage, key))
+
     async def extend(self, team: str | None, campaign: str, budget: int) -> Status:
         """Set a larger total budget, and search on.
 

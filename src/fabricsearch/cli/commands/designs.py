@@ -106,7 +106,9 @@ def export(
     ] = "",
     site: Annotated[str, typer.Option(help="For netbox.")] = _USUAL.site,
     manufacturer: Annotated[str, typer.Option(help="For netbox.")] = _USUAL.manufacturer,
-    gpu_type: Annotated[GpuType, typer.Option(help="For simai.")] = _USUAL.gpu_type,
+    gpu_type: Annotated[
+        GpuType | None, typer.Option(help="For simai, in place of the campaign's GPU.")
+    ] = None,
     stage: StageOption = "fine",
     max_cost: MaxCost = None,
     max_step_time: MaxStepTime = None,

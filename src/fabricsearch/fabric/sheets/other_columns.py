@@ -119,7 +119,7 @@ class OtherColumns:
         for device, at in (end for cable in cables for end in cable.ends):
             if found := number(at):
                 ports[self._name(device), found[0]].add(found[1])
-        ends = {}
+        ends: dict[tuple[str, str, int], int] = {}
         for each, numbers in ports.items():
             ends |= {(*each, low): high - low for low, high in pairwise(sorted(numbers))}
         for column in columns:

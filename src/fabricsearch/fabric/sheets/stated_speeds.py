@@ -74,8 +74,10 @@ class StatedSpeeds:
             raise self._ask(cable, max(speeds.values()), f"so its speeds are {said}")
         for gbps, column in speeds.items():
             self._check_lanes(cable, gbps, self._is_generation(cell(column)))
-            for other, said in self._mentions(cable) if self._is_generation(cell(column)) else ():
-                if Fraction(gbps, 2) in said:
+            for other, mentioned in (
+                self._mentions(cable) if self._is_generation(cell(column)) else ()
+            ):
+                if Fraction(gbps, 2) in mentioned:
                     raise self._ask(cable, other, f"so the link may be half of a {gbps}G port")
             return gbps
         for column in header.having("odd speed"):

@@ -17,7 +17,7 @@ class ExportOptions(NamedTuple):
     """The NetBox site."""
     manufacturer: str = "generic"
     """The NetBox manufacturer of every device type."""
-    gpu_type: GpuType = "H100"
+    gpu_type: GpuType | None = None
     """The GPU that SimAI is told of, in place of the campaign's."""
     nics: tuple[str, ...] = ()
     """In place of `server_port`: the names of a host's ports, GPU by GPU."""

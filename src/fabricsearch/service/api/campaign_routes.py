@@ -11,6 +11,7 @@ from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
 from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.resolve import design_from_json
@@ -38,6 +39,7 @@ from fabricsearch.service.api.shapes import (
     StageQuery,
     SubmitQuery,
 )
+from fabricsearch.service.common.errors import Conflict
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
 
@@ -158,10 +160,31 @@ async def evaluate(call: Call) -> web.Response:
     """A design's stored result. If it is new, it is scored and saved first."""
     design, stage, name, notes = await _wanted(call)
     evaluation = call.campaigns.evaluate(call.team, call.id, design, stage)
-    saved = await while_wanted(call.request, evaluation)
+    try:
+        saved = await while_wanted(call.request, evaluation)
+    except Conflict:
+        if not (found := await while_wanted(call.request, _saved_by_key(call, design, stage))):
+            raise
+        saved = found
     if name or isinstance(design, CableList):
         await _note_unless_full(call, saved, name)
     return reply(msgspec.json.decode(saved) | {"inferred": notes} if notes else saved)
+
+
+async def _saved_by_key(call: Call, design: Design, stage: Stage) -> bytes | None:
+    """A campaign that no worker can score may have the wiring, under another design."""
+    if isinstance(design, CableList) and not design.csv:
+        design = CableList(await call.campaigns.cable_list(call.team, call.id, design.sha256))
+    key = await call.backend.offload.run_for(call.grant.team, _key, design, await call.campaign())
+    return await call.campaigns.saved(call.id, stage, key) if key else None
+
+
+def _key(design: Design, campaign: Campaign) -> str | None:
+    from fabricsearch.fabric.assemble import assemble
+
+    with contextlib.suppress(Unbuildable):
+        return assemble(design, campaign).wiring.key
+    return None
 
 
 async def _note_unless_full(call: Call, saved: bytes, name: str) -> None:

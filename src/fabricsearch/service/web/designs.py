@@ -40,7 +40,7 @@ class _ExportQuery(StageQuery, frozen=True):
     nics: str = ""
     site: str = _USUAL.site
     manufacturer: str = _USUAL.manufacturer
-    gpu_type: GpuType = _USUAL.gpu_type
+    gpu_type: GpuType | None = None
 
 
 class _FirmnessQuery(StageQuery, frozen=True):

@@ -1,0 +1,44 @@
+"""A value with two readings is refused, and a blank is the same as nothing."""
+
+import pytest
+
+from fabricsearch.campaign.dump import campaign_json
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import parse_campaign
+from tests.campaign.test_load import edited
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("12000", "12.000", r"switches\[0\].price: '12.000' has two readings; write 12000 or 12$"),
+        ("12000", "1.234", "write 1234 or 1.2340"),
+        ("seq_len: 2048", "seq_len: 8.000", "seq_len: '8.000' has two readings"),
+        ("{400: 32,", "{400: 1.000,", "ports.400: '1.000' has two readings"),
+        ("{400: 32,", "{400: 32, 400.00: 16,", "repeated key"),
+        ("gpus: 64", "gpus: 64\n  scale_up_gbps: 450 GB/s", "in bytes.* 3600G"),
+        ("gpus: 64", "gpus: 64\n  scale_up_gbps: 0.9TBps", "in bytes.* 7200G"),
+        ("{400: 32,", "{50GB/s: 32,", "in bytes.* 400G"),
+        ("gpus: 64", "gpus: " + "1" * 200_000, "cluster.gpus"),
+    ],
+    ids=range(9),
+)
+def test_a_value_with_two_readings_is_refused(old, new, message):
+    with pytest.raises(InputError, match=message):
+        parse_campaign(edited((old, new)))
+
+
+def test_a_decimal_that_cannot_be_thousands_is_read_and_reads_back():
+    text = edited(("12000", "1.2340"), ("gpus: 64", "gpus: 64\n  hop_latency_us: 1.125"))
+    campaign = parse_campaign(text)
+    assert (campaign.hardware.switches[0].price, campaign.cluster.hop_latency_us) == (1.234, 1.125)
+    assert parse_campaign(campaign_json(campaign.model_dump(mode="json"))) == campaign
+
+
+def test_a_blank_field_keeps_the_merged_value():
+    second = "global_batch: 64\n  - <<: *first\n    name: other\n    parallel:\n"
+    text = edited(
+        ("workloads:\n  - ", "workloads:\n  - &first\n    "), ("global_batch: 64\n", second)
+    )
+    first, other = parse_campaign(text).workloads
+    assert other.parallel == first.parallel and other.parallel.pp == 2
