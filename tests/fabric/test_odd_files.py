@@ -230,7 +230,7 @@ def test_the_mapping_that_is_offered_for_trays_is_right():
 
 def test_the_leaves_of_a_larger_cluster_are_not_ranked_as_hosts():
     rows = [[a, p, b.replace("lf", "q"), q[3:]] for a, p, b, q in DOWN]
-    with pytest.raises(InputError, match="'n1' .* (named like|as a host has)"):
+    with pytest.raises(InputError, match=r"'n1' .* as a host has"):
         design_of(
             sheet(rows), question=campaign(48, cluster={"gpus_per_server": 6}, hardware=AT_400)
         )
