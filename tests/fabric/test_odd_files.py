@@ -247,3 +247,21 @@ def test_a_mapping_is_found_under_its_other_names(tmp_path, name):
     (tmp_path / "acme.csv").write_bytes(sheet(ROWS + THIRD))
     (tmp_path / name).write_text("ignore: sp2")
     assert built(read_design(str(tmp_path / "acme.csv"), QUESTION)) == built(CableList(plain()))
+
+
+def test_a_spare_server_with_no_cable_is_named():
+    with pytest.raises(InputError, match="the server of gpu44 to gpu47 has no cable"):
+        built(CableList(re.sub(r"gpu4[4-7],.*\n", "", plain())))
+
+
+@pytest.mark.xfail(strict=True, reason="rows whose loss leaves a regular wiring are not missed")
+def test_a_spine_whose_rows_are_all_lost_is_missed():
+    with pytest.raises(InputError, match="sp1"):
+        design_of(sheet([row for row in ROWS + THIRD if row[2] != "sp1"]))
+
+
+@pytest.mark.xfail(strict=True, reason="NICs are dealt to GPUs in the order of their names")
+def test_nics_whose_order_decides_the_wiring_are_asked_about():
+    halves = [[a, p, f"lf{at // 12 * 2 + at % 4 // 2}", ""] for at, (a, p, *_) in enumerate(DOWN)]
+    with pytest.raises(InputError, match="nics"):
+        design_of(sheet(halves + UP))

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.bill import Bill, check_limit
 from fabricsearch.fabric.build import build_compact
@@ -100,6 +102,14 @@ def _check_reach(compact: Compact, may_forward: bool) -> None:
     if pair and may_forward:
         pair = Reach(compact, True).unreachable_gpus()
     if pair:
+        size, servers = compact.server_gpus, compact.servers
+        rows = np.diff(servers.first_row[::size])[servers.class_of]
+        if len(bare := np.flatnonzero(rows == 0) * size):
+            raise Unbuildable(
+                "connectivity",
+                f"the server of gpu{bare[0]} to gpu{bare[0] + size - 1} has no cable, and a "
+                "scattered job may run on any server; cable it, or leave it out of cluster.gpus",
+            )
         raise Unbuildable(
             "connectivity",
             f"gpu{pair[0]} cannot reach gpu{pair[1]} with at most one scale-up hop at each end"
