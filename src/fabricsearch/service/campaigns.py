@@ -179,8 +179,14 @@ class Campaigns(Readers):
                 raise Conflict(f"campaign {campaign} already has a budget of {control.budget:,}")
             if budget < min(spent, control.budget):
                 raise Conflict(f"campaign {campaign} has already spent {spent:,} evaluations")
-            version = control.version + 1
-            return Control(version=version, state="running", budget=budget, summary=control.summary)
+            now = time.time()
+            return Control(
+                version=control.version + 1,
+                state="running",
+                budget=budget,
+                idle_s=control.idle_s + max(0, now - (control.finished_at or now)),
+                summary=control.summary,
+            )
 
         await self._context.room.check_for_new_work()
         return await self._change(team, campaign, extended)

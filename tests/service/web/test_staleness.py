@@ -1,9 +1,12 @@
 """A page never shows stale state, or another team's or campaign's, in silence."""
 
 import json
+import time
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from fabricsearch.report.progress import progress_line
 from tests.report import samples
 from tests.report.browser import needs_chromium, tab
 from tests.service.web.test_pages import create_token, sign_in
@@ -111,6 +114,16 @@ def test_a_cancelled_campaign_can_be_finished_on_what_it_has_screened(page, serv
         page.get_by_role("button", name="Extend").click()
         expect(page.locator(place)).to_contain_text(words)
     assert campaign.front().members
+
+
+def test_a_campaign_s_duration_leaves_out_the_time_that_it_lay_ended(service):
+    campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=2)))
+    ended_at, asked_at = campaign.wait().finished_at, time.time()
+    campaign.extend(3)
+    status = campaign.wait()
+    assert asked_at - ended_at <= status.idle_s <= status.finished_at - ended_at
+    an_hour_later = replace(status, finished_at=status.submitted_at + 3607, idle_s=3600)
+    assert progress_line(an_hour_later).endswith("in 7 s")
 
 
 def test_an_export_takes_the_site_s_names(page, service):

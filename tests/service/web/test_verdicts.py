@@ -82,6 +82,7 @@ def test_a_known_proposal_gets_its_own_verdict_under_its_name(
     assert command(*scoring, "--name", "x" * 200).status == 2
 
     quote = service.client.submit(campaign.input().model_dump(mode="json"), reuse=campaign.id)
+    quote.wait()
     assert quote.proposals() == campaign.proposals()
     campaign.archive(tmp_path / "a.zip")
     assert Saved(tmp_path / "a.zip").proposals() == campaign.proposals()
