@@ -124,8 +124,10 @@ async def test_cancel_stops_the_search_and_extend_resumes_it(world):
     assert cancelled.state == "cancelled"
     assert (await api.cancel(None, campaign)).saved == cancelled.saved
     with pytest.raises(Conflict):
-        await api.extend(None, campaign, 100)
+        await api.extend(None, campaign, cancelled.spent - 1)
     await api.extend(None, campaign, 200)
+    with pytest.raises(Conflict):
+        await api.extend(None, campaign, 199)
     await world.finished(campaign)
     await api.extend(None, campaign, 230)
     await world.finished(campaign)
