@@ -314,13 +314,16 @@ def check(offer, rng, cause=None):
     meant = built(CableList(offer.meant), offer.question)
     data = offer.saved(rng)
     try:
-        assert built(design_of(data, "", offer.question), offer.question) == meant
+        design = design_of(data, "", offer.question)
+        assert built(design, offer.question) == meant
     except InputError as refusal:
         if not (cause and re.search(cause, str(refusal), re.I | re.S)):
             raise
         if line := re.search(r"\n  ((hosts|columns|skip_rows): .*)", str(refusal)):
             again = design_of(data, line[1], offer.question)
             assert built(again, offer.question) == meant, refusal
+    else:
+        assert design_of(design.csv.encode(), "", offer.question) == design
 
 
 @pytest.mark.parametrize("change", HABITS + LAYOUTS + SLIPS, ids=lambda change: change.__name__)

@@ -1,10 +1,12 @@
 """Files whose form, and not their rows, once gave another wiring than the one that was meant."""
 
 import io
+import itertools
 import re
 import zipfile
 
 import msgspec
+import networkx
 import pytest
 
 from fabricsearch.campaign.errors import InputError
@@ -249,15 +251,35 @@ def test_a_mapping_is_found_under_its_other_names(tmp_path, name):
     assert built(read_design(str(tmp_path / "acme.csv"), QUESTION)) == built(CableList(plain()))
 
 
+def test_a_lost_row_is_missed_in_a_mesh_but_a_random_graph_has_no_pattern():
+    def among_leaves(pairs):
+        rows = [f"gpu{gpu},sw{gpu // 2},400" for gpu in range(48)]
+        return "\n".join(["a,b,gbps", *rows, *(f"sw{a},sw{b},400" for a, b in pairs)]).encode()
+
+    with pytest.raises(InputError, match=r"'sw0' .* has 22 uplinks where its like have 23"):
+        design_of(among_leaves([*itertools.combinations(range(24), 2)][1:]))
+    for seed in range(10):
+        data = among_leaves([*networkx.random_regular_graph(6, 24, seed).edges][1:])
+        assert design_of(data) == CableList(data.decode())
+
+
 def test_a_spare_server_with_no_cable_is_named():
     with pytest.raises(InputError, match="the server of gpu44 to gpu47 has no cable"):
         built(CableList(re.sub(r"gpu4[4-7],.*\n", "", plain())))
 
 
+def test_a_gap_among_the_spines_is_asked_about_unless_the_file_accounts_for_it():
+    rows = ROWS + [[a, f"swp3{n}", f"sp{n}", q] for a, _, _, q in THIRD for n in (2, 3)]
+    with pytest.raises(InputError, match=r"'sp2' .* follows no number 1"):
+        design_of(sheet([row for row in rows if row[2] != "sp1"]))
+    design = design_of(sheet(rows), "ignore: sp1")
+    assert design_of(design.csv.encode()) == design
+
+
 @pytest.mark.xfail(strict=True, reason="rows whose loss leaves a regular wiring are not missed")
-def test_a_spine_whose_rows_are_all_lost_is_missed():
-    with pytest.raises(InputError, match="sp1"):
-        design_of(sheet([row for row in ROWS + THIRD if row[2] != "sp1"]))
+def test_the_last_spines_rows_are_missed():
+    with pytest.raises(InputError, match="lost"):
+        design_of(sheet([row for row in ROWS if row[2] != "sp1"]))
 
 
 @pytest.mark.xfail(strict=True, reason="NICs are dealt to GPUs in the order of their names")

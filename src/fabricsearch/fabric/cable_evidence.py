@@ -5,7 +5,7 @@ A stored list was accepted once, and is not asked again.
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import chain, pairwise
 
@@ -44,15 +44,17 @@ def without_domain(name: str) -> str:
     return _DOMAIN.sub("", name) if "." in name and len(name) < 256 else name
 
 
-def unproven_switches(graph: Graph, names: Sequence[str]) -> tuple[dict[int, str], dict[int, str]]:
+def unproven_switches(
+    graph: Graph, names: Sequence[str], mentioned: Iterable[str] = ()
+) -> tuple[dict[int, str], dict[int, str]]:
     """Why each doubtful node may be no switch, and why each may lack a row.
 
-    `names` are the switches', in their plain spelling.
+    `names` are the switches', in their plain spelling. The file has also `mentioned` some devices
+    that are no part of the graph.
     """
     switches = _Switches(graph, dict(enumerate(names, graph.gpus)))
-    return dict(chain(switches.strangers(), switches.aliases(), switches.misnamed())), dict(
-        switches.irregular()
-    )
+    by_names = chain(switches.strangers(), switches.aliases(), switches.misnamed())
+    return dict(by_names), dict(chain(switches.after_gaps(mentioned), switches.irregular()))
 
 
 def uneven_gpus(graph: Graph) -> dict[int, str]:
@@ -158,6 +160,24 @@ class _Switches:
             for nodes in loads.values():
                 yield from dict(self._unlike_twins(nodes)).items() or self._other_counts(nodes)
 
+    def after_gaps(self, mentioned: Iterable[str]) -> Iterator[tuple[int, str]]:
+        """Those above the leaves whose number follows the only one that their like skip."""
+        named = set(map(parts_of, mentioned))
+        for tier, families in self._tiers.items():
+            for nodes in (nodes for nodes in families.values() if tier > 1 and len(nodes) > 2):
+                parts = {node: parts_of(self._names[node][:200]) for node in nodes}
+                columns = enumerate(zip(*parts.values(), strict=False))
+                places = [at for at, column in columns if len(set(column)) > 1]
+                if len(places) != 1 or not all(p[places[0]].isdecimal() for p in parts.values()):
+                    continue
+                numbers = {int(each[places[0]]): node for node, each in parts.items()}
+                if max(numbers) - min(numbers) == len(numbers):
+                    [gap] = set(range(min(numbers), max(numbers))) - set(numbers)
+                    lost = [*parts[nodes[0]]]
+                    lost[places[0]] = str(gap)
+                    if tuple(lost) not in named:
+                        yield numbers[gap + 1], f"follows no number {gap}, whose rows may be lost"
+
     def _overfull(self, loads: dict[tuple[object, int], list[int]]) -> Iterator[tuple[int, str]]:
         """One with more links from below, beside one with fewer, has another's cable."""
         (words, usual), most = max(loads.items(), key=lambda each: len(each[1]))
@@ -198,8 +218,17 @@ class _Switches:
         counts = {node: self._above[node].total() for node in nodes}
         [(usual, times)] = Counter(filter(None, counts.values())).most_common(1) or [(0, 0)]
         for node, count in counts.items():
-            if count < usual and (not count or times >= _USUAL_SHARE * len(nodes)):
+            is_rare = count < usual and times >= _USUAL_SHARE * len(nodes)
+            if count < usual and (not count or (is_rare and self._is_in_a_mesh(node))):
                 yield node, f"has {count} uplinks where its like have {usual}, so a row may be lost"
+
+    def _is_in_a_mesh(self, node: int) -> bool:
+        """Whether a neighbour has all its other links, and more. In a random graph none has."""
+        own = self._above[node]
+        return len(own) > 1 and any(
+            own - Counter({peer: own[peer]}) < self._above[peer] - Counter({node: own[peer]})
+            for peer in own
+        )
 
     def _size(self, node: int) -> tuple[int, int]:
         return self._below[node].total(), self._above[node].total()

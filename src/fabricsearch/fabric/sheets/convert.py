@@ -128,6 +128,8 @@ def _plain(given: CableList, campaign: Campaign) -> CableList:
 def _converted(
     contents: Contents, campaign: Campaign, mapping: Mapping, is_plain: bool = False
 ) -> str:
+    for lines in contents.loose.values():
+        lines[:] = [line for line in lines if not line.cell(0).startswith(_NOTE)]
     found = [cable for table in contents.tables for cable in cables_in(table)]
     check_rows(len(found))
     speeds = StatedSpeeds(campaign, mapping)
@@ -163,6 +165,9 @@ def _converted(
     other_columns.check_switches(upper)
 
     stated = _stated_rows(contents, found, cables, hosts, mapping)
+    dropped = {name(end) for cable in found for end in (cable.a, cable.b)} - devices
+    like = sorted(each for each in dropped if known.has_like(each) and not known.has(each))
+    stated += [Row(0, each, NOTHING, "") for each in like if not GPU.fullmatch(each)]
     given = speeds.of_all(cables, left_out.repeats)
     rows = list(_rows(cables, given, hosts))
 

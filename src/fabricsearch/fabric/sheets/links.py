@@ -2,8 +2,8 @@
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_evidence import uneven_gpus, unproven_switches
-from fabricsearch.fabric.cable_list import CheckedLinks, some, spare_gpus
-from fabricsearch.fabric.cable_rows import shown
+from fabricsearch.fabric.cable_list import NOTHING, CheckedLinks, Link, some, spare_gpus
+from fabricsearch.fabric.cable_rows import Row, shown
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.sheets.hosts import Hosts
 
@@ -18,6 +18,8 @@ class NewLinks(CheckedLinks):
     ) -> None:
         super().__init__(campaign.cluster.gpus, spare_gpus(campaign))
         self._hosts, self._odd_ports = hosts, odd_ports
+        self._mentioned: set[str] = set()
+        """The devices that are said to have no cable."""
         if not is_plain:
             self._if_uncabled = f"put `uncabled_gpus: true` {_MAPPING}"
             self._if_doubtful = (
@@ -25,6 +27,11 @@ class NewLinks(CheckedLinks):
                 f"`switches: {{names}}` {_MAPPING}. If it is no part of the fabric, give "
                 "`ignore: {names}`"
             )
+
+    def _add(self, row: Row) -> Link | None:
+        if row.b == NOTHING:
+            self._mentioned.add(self._name(row.a))
+        return super()._add(row)
 
     def _are_spare(self, missing: list[int], cabled: set[int]) -> bool:
         """Jobs take the first ranks."""
@@ -51,7 +58,7 @@ class NewLinks(CheckedLinks):
             for at, name in enumerate(names)
             if (why := self._odd_ports.get(name))
         }
-        by_names, by_pattern = unproven_switches(graph, names)
+        by_names, by_pattern = unproven_switches(graph, names, self._mentioned)
         return next(filter(None, map(self._unless_known, (by_ports | by_names, by_pattern))), [])
 
     def _shown(self, node: int) -> str:
