@@ -1,6 +1,6 @@
 # A server that cannot run a breeder keeps its campaigns for ever
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 The tester of the core under faults found it by reading, and showed it on three real nodes with
 `python -m validation.unfit_owners descriptors`. One node's server is out of file descriptors. The
@@ -13,4 +13,4 @@ The cause: when a shell ends with an error, `_takeovers` in `service/ownership/m
 assignment a new epoch on the same server, 66 times in those 50 s. `plan_campaigns` never relieves an owner
 whose heartbeat goes on, and nothing counts the failures.
 
-The test is in `tests/service/core/test_unfit_owners.py`.
+The fix passes such a campaign on to another server, and `descriptors` then finishes. The test is in `tests/service/core/test_unfit_owners.py`.
