@@ -20,6 +20,7 @@ the worker protocol, and old logs hold it.
 
 - The first list of waiting tasks could hold one design twice, when a successor both inherited it and proposed it. Seed 153 of the
   simulation found that. It is now a table by stage and design, and the search is not given a task that it already has.
+- The wirings to try again first shared the textbook builds' queue, which may pass the budget. A campaign of 50 saved 607.
 - A worker that is too small for everything would have had 20,000 wirings left out, and the campaign would have ended as `exhausted`.
   It ends as `failed` once the list reaches 128 KiB, and can be extended.
 

@@ -57,6 +57,8 @@ class Explorer:
         self._first_tasks = len(self._waiting)
         self._late: deque[Task] = deque()
         """Builds that were handed back. A successor meets them again, as it proposes them all."""
+        self._wanted: deque[Task] = deque()
+        """They go before proposals, and like those only within the budget."""
         self._handed_back: set[Design] = set()
         self._beaten: dict[Design, Beaten] = {}
         self._refusals: Counter[str] = Counter()
@@ -158,7 +160,7 @@ class Explorer:
         if task.stage == "fine":
             self._rechecks.request(task)
         elif all(task.design != each.design for each in self._unfinished()):
-            self._waiting.append(task)
+            self._wanted.append(task)
             self.proposer.exclude(task.design)
 
     def recheck_own(self, key: str) -> None:
@@ -196,7 +198,7 @@ class Explorer:
         return f"no wiring that the search has tried can be built; they broke: {', '.join(limits)}"
 
     def _unfinished(self) -> list[Task]:
-        return [*self._screening.values(), *self._waiting, *self._late]
+        return [*self._screening.values(), *self._waiting, *self._late, *self._wanted]
 
     def _end_screen(self, task: Task) -> bool:
         """False if the task was not in flight."""
@@ -219,7 +221,7 @@ class Explorer:
         return task and self._start_screen(task)
 
     def _screens_to_come(self) -> int:
-        if self.spent >= self.budget or (self._is_dry() and not self._waiting):
+        if self.spent >= self.budget or (self._is_dry() and not self._waiting and not self._wanted):
             return len(self._screening) + len(self._late) + len(self._waiting) * self._owes_first()
         return self.budget - self.spent
 
@@ -252,6 +254,9 @@ class Explorer:
         return None
 
     def _next_proposal(self) -> Task | None:
+        while self._wanted:
+            if task := self._start_screen(self._wanted.popleft()):
+                return task
         rivals = self._current_rivals()
         if self._is_dry() or (genome := self.proposer.propose()) is None:
             return None

@@ -122,3 +122,17 @@ async def test_a_users_wiring_that_the_search_screened_first_is_rechecked(world)
     await users.propose(world, campaign, worst, "vendor")
     await world.finished(campaign)
     assert [r["stage"] for r in saved if r["key"] == worst["key"]] == ["screen", "fine"]
+
+
+@simulated(screen_s=0.3, evaluators=8)
+async def test_a_worker_that_slept_through_a_cancel_takes_no_campaign_past_its_budget(world):
+    campaign, sleeper = await world.submit(campaign_named("slept", 200)), world.workers[0]
+    await asyncio.sleep(2)
+    sleeper.awake.clear()
+    await api_of(world).cancel(None, campaign)
+    await asyncio.sleep(8)
+    await api_of(world).extend(None, campaign, 200)
+    saved = world.store.results[campaign]
+    await world.until(lambda: sum(result["stage"] == "screen" for result in saved) >= 200)
+    sleeper.awake.set()
+    assert (await world.finished(campaign)).spent == 200

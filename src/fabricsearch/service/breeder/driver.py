@@ -8,6 +8,7 @@ from msgspec import Raw
 
 from fabricsearch.service.breeder.steps import EarlierPart, Outcome, Step, Stepper
 from fabricsearch.service.common.context import Context
+from fabricsearch.service.log.records import Control
 from fabricsearch.service.wire.protocol import Ask, Report, Tasks, ToBreeder
 
 _PROGRESS_S = 0.5
@@ -18,8 +19,8 @@ _STEP_S = 0.008
 class Driver:
     """Takes the breeder through its steps, one at a time."""
 
-    def __init__(self, context: Context, budget: int, stepper: Stepper) -> None:
-        self.budget = budget
+    def __init__(self, context: Context, control: Control, stepper: Stepper) -> None:
+        self.control = control
         self.caught_up = False
         self.wants_results = asyncio.Event()
         """Set if a worker was turned away. Each result frees a task."""
@@ -69,7 +70,8 @@ class Driver:
             self._asked.clear()
             step = Step(
                 now=self._context.clock.now(),
-                budget=self.budget,
+                budget=self.control.budget,
+                version=self.control.version,
                 results=results,
                 messages=self._messages,
                 left=self.left,

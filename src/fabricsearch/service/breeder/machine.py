@@ -55,6 +55,7 @@ class Breeder:
         self._caught_up = False
         self._leases: dict[str, _Lease] = {}
         self._granted = 0
+        self._version: int | None = None
         self._spares: deque[Task] = deque()
         self._outsourcing = Outsourcing(explorer.proposer)
         self._rivals: Rivals | None = None
@@ -73,6 +74,7 @@ class Breeder:
 
     def step(self, step: Step) -> Outcome:
         explorer = self._explorer
+        self._version = step.version
         if step.budget != explorer.budget:
             explorer.extend(step.budget)
         for result in _RESULTS.decode_lines(step.results):
@@ -227,6 +229,7 @@ class Breeder:
             screens,
             rivals=self._rivals if is_news else None,
             edition=self._edition,
+            leased_at=self._version,
             couples=self._outsourcing.couples(worker, len(screens), now) if self._caught_up else [],
         )
 

@@ -137,7 +137,7 @@ class BreederShell:
                     earlier_json = decode(found[0], bytes).decode() if found else ""
                 start = replace(start, inheritance=inheritance, earlier_json=earlier_json)
             try:
-                await self._breed(view, compactor, start, control.budget)
+                await self._breed(view, compactor, start, control)
             except* (EOFError, ConnectionError):
                 await self._note_loss()
                 raise
@@ -162,11 +162,13 @@ class BreederShell:
         puts = [(guard.key, encode(ended)), (self._progress_key, encode(notes))]
         await self._store.commit(Transaction([self._fence, guard], puts))
 
-    async def _breed(self, view: View, compactor: LogCompactor, start: Start, budget: int) -> None:
+    async def _breed(
+        self, view: View, compactor: LogCompactor, start: Start, control: Control
+    ) -> None:
         """Returns when the campaign is no longer running."""
         self._inherited, view.untold = self._progress, deque()
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
-            self._driver = driver = Driver(self._context, budget, stepper)
+            self._driver = driver = Driver(self._context, control, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
             if start.inheritance and not start.earlier_json:
                 helpers.append(group.create_task(_inherit_nothing(driver)))
@@ -213,7 +215,7 @@ class BreederShell:
             return False
         if guards and control.version != self._ending_in_doubt:
             compactor.told_to = [mark.next_sequence for mark in view.tally.marks]
-        driver.caught_up, driver.budget = True, control.budget
+        driver.caught_up, driver.control = True, control
         self._views.share(view)
         ending = changed(control, final_position=view.tally.position)
         is_due = (not self._noting or self._noting.done()) and driver.progress_is_due()

@@ -50,6 +50,8 @@ class Step(Struct, frozen=True, kw_only=True):
 
     now: float
     budget: int
+    version: int | None = None
+    """Of the control record that gives this budget."""
     results: bytes
     """The next saved results, as JSON lines."""
     messages: list[tuple[str, ToBreeder]]

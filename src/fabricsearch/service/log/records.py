@@ -108,6 +108,8 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     repacked: bool = False
     """Whether the summary and the stored index cover all but users' own results."""
     archived: bool = False
+    resumed: int = 0
+    """The version at which it last began to run again."""
     idle_s: float = 0
     """How long it lay ended before extensions."""
 

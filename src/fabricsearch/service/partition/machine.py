@@ -182,7 +182,7 @@ class Partition:
     def _turn_away(self, state: CampaignState) -> None:
         """Drop what the control record no longer admits."""
         for key, result in list(state.pending.items()):
-            if not (state.control and state.control.admits(result.user)):
+            if not (state.control and state.control.admits(result.user, result.leased_at)):
                 del state.pending[key]
                 state.claims.pop(key, None)
                 self.answers += [(w, Closed(attempt)) for attempt, w in result.waiters.items()]
@@ -244,8 +244,10 @@ class Partition:
         if key in state.pending:
             state.compare(state.pending[key].row, row)
             state.pending[key].waiters[submit.attempt] = worker
-        elif state.control.admits(user := result.source == "user"):
-            state.pending[key] = Pending(row, line, user, {submit.attempt: worker})
+        elif state.control.admits(user := result.source == "user", submit.leased_at):
+            state.pending[key] = Pending(
+                row, line, user, {submit.attempt: worker}, submit.leased_at
+            )
         else:
             return Closed(submit.attempt)
         return None

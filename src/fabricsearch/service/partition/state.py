@@ -30,8 +30,12 @@ class ControlGuard(NamedTuple):
     guard: Guard
     simulators: Simulators
 
-    def admits(self, user: bool) -> bool:
-        return self.record.state == "running" or (user and not self.record.archived)
+    def admits(self, user: bool, leased_at: int | None = None) -> bool:
+        """A resumed search has kept no room in its budget for leases from before it stopped."""
+        is_current = leased_at is None or leased_at >= self.record.resumed
+        return (self.record.state == "running" and is_current) or (
+            user and not self.record.archived
+        )
 
 
 class Holder(Struct, frozen=True, gc=False):
@@ -49,6 +53,7 @@ class Pending(Struct, frozen=True, gc=False):
     line: bytes
     user: bool
     waiters: dict[int, str]
+    leased_at: int | None
 
 
 @dataclass

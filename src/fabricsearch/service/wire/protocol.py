@@ -121,6 +121,8 @@ class Submit(_AboutKey, frozen=True):
     """To the partition: save this result. The answer is Stored, Invalid or Closed."""
 
     result: Raw
+    leased_at: int | None = None
+    """As its Tasks said."""
 
 
 class Owner(Struct, frozen=True):
@@ -167,6 +169,8 @@ class Tasks(_Message, frozen=True):
     """Further leases: results to price again, and to submit with these sources and no claim."""
     earlier: str = ""
     """The campaign that scored them, as JSON."""
+    leased_at: int | None = None
+    """The version of the campaign's control record."""
 
     def tasks(self, rivals: Rivals | None = None) -> dict[str, Task]:
         """Of all the leases. Rivals are saved results, so any edition of them will do."""

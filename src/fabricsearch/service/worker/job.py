@@ -35,6 +35,7 @@ class Job:
     """The task's, with the text of its cable list once that has come."""
     is_spare: bool
     """Whether it fills time that no other team wanted."""
+    leased_at: int | None = None
     earlier: Earlier | None = None
     """With this it is priced again, and not keyed. Only a user's own is claimed."""
     phase: Phase = Phase.WAITING
@@ -74,7 +75,7 @@ class Job:
         """What its partition must hear, again and again until the job moves on."""
         about = (self.campaign, self.task.stage, self.key, self.attempt)
         if self.phase is Phase.SUBMITTING:
-            return Submit(*about, msgspec.Raw(msgspec.json.encode(self.result)))
+            return Submit(*about, msgspec.Raw(msgspec.json.encode(self.result)), self.leased_at)
         if self.phase is Phase.CLAIMING:
             return Claim(*about, self.task.source == "user")
         return Hold(*about) if self.granted else None

@@ -229,6 +229,7 @@ class Worker:
             supply = self._demand.supply(tasks.campaign, tasks.team)
             attempt = next(self._attempts)
             job = Job(attempt, tasks.campaign, url, lease, task, task.design, turn is Turn.SPARE)
+            job.leased_at = tasks.leased_at
             supply.is_reusing = lease in tasks.reused
             if result := tasks.reused.get(lease):
                 job.earlier = Earlier(result, earlier_json)
