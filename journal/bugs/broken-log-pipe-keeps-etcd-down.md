@@ -1,6 +1,6 @@
 # A node whose log nobody reads deletes its store and stays down
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 Once the program that reads a node's log has ended, as in `fabricsearch node n1 2>&1 | tee log`, the node can never start
 etcd again. It takes that for damage, leaves the cluster and deletes its sound copy of the store.
@@ -13,3 +13,5 @@ There are two causes. `spawn` in `service/node/children.py` lets etcd inherit st
 ends on a broken pipe there. And `decide` takes any three ends of etcd in a row for a damaged store, whatever ended it.
 
 The test is in `tests/cli/test_operator_faults.py`.
+
+The fix gives etcd a pipe of its own, which a thread of the node passes on. On three nodes, n2 then served again and kept its store.

@@ -1,6 +1,6 @@
 # A node of 0.4.0 serves in a later era, with no results or wrong positions
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 After an outage that begins an era, the store's positions jump. A node that still runs 0.4.0 knows nothing of that, and nothing keeps
 it out. It answers 200 with no results for finished campaigns, and writes positions without the jump, so that the upgraded nodes
@@ -14,3 +14,6 @@ The cause is that an era's jump is only a key in the store (`begin_era` in `serv
 jump is in a plan of format 2, which releases that do not know it refuse.
 
 `validation/outage_in_an_upgrade.py` shows it. It needs 0.4.0's command, so it is no test.
+
+The fix makes no jump while a voter is not known to follow it, and after a jump a node's folder has a format that 0.4.0 refuses.
+The fifth node then served all 94 results, and 0.4.0 refused the lone node's folder. So an era in mid-upgrade may give lost positions again.

@@ -1,6 +1,6 @@
 # No worker starts where no kernel cache can be written
 
-Kind: crash. Status: open.
+Kind: crash. Status: fixed.
 
 No worker and no `run` starts if the kernel cache, the installation and the home folder are all read-only, even when
 the cache holds every kernel. That is a container with a read-only root, or a user whose home cannot be written.
@@ -13,3 +13,5 @@ The cause is `_compile` in `fabric/jit.py`. numba's locators accept only a folde
 `_Cache` raises if none does.
 
 The test is in `tests/cli/test_operator_faults.py`.
+
+The fix adds a last locator that only reads. Kernels that it lacks are compiled at each start.
