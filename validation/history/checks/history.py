@@ -10,8 +10,13 @@ from validation.history.record import ok
 STATUS_OPS = ("status", "submit", "cancel", "extend", "archive")
 
 
+def same(a, b):
+    """A later release may add a field, which an earlier one's results have as null."""
+    return a == b or all(a.get(name) == b.get(name) for name in {*a, *b})
+
+
 def same_but_source(a, b):
-    return a == b or {**a, "source": 0} == {**b, "source": 0}
+    return same({**a, "source": 0}, {**b, "source": 0})
 
 
 class History:
@@ -72,7 +77,7 @@ class History:
                     first = c.results.setdefault(name, r)
                     self.expect(
                         "durable",
-                        first is r or first == r,
+                        same(first, r),
                         "a result changed",
                         line,
                         key=r["key"],
