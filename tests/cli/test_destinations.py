@@ -9,6 +9,7 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import httpx
 import pytest
 
 from fabricsearch.cli.client.remote import Remote
@@ -110,6 +111,36 @@ def test_an_archive_s_fronts_cover_all_of_its_results(client, tmp_path, monkeypa
     with pytest.raises(Failure, match="Archive it again"):
         campaign.archive(tmp_path / "a.zip")
     assert campaign.archive(tmp_path / "a.zip").archived
+
+
+def test_a_client_that_would_leave_fields_out_drops_nothing(tmp_path, monkeypatch):
+    with service_in(tmp_path, workers=1) as service:
+        campaign = finished(service.client)
+        url, body = (
+            f"{service.url}/v1/campaigns/{campaign.id}/archive",
+            {"upto": campaign.front().upto},
+        )
+        token = {"Authorization": f"Bearer {service.admin_token}"}
+        as_of_old = httpx.post(url, content=json.dumps(body), headers=token, trust_env=False)
+        assert as_of_old.status_code == 409 and "Upgrade" in as_of_old.text
+        earlier = {"screen": "screen-1", "fine": "fine-1"}
+        monkeypatch.setattr("fabricsearch.cli.client.archive.SIMULATOR", earlier)
+        with pytest.raises(Failure, match="later release"):
+            campaign.archive(tmp_path / "a.zip")
+        assert not campaign.status().archived and not (tmp_path / "a.zip").exists()
+
+
+def test_an_archive_s_status_counts_all_of_its_results(client, tmp_path, monkeypatch):
+    campaign, question = finished(client), Remote.input
+
+    def score_and_tell(self):
+        monkeypatch.setattr(Remote, "input", question)
+        self.score(vendor_cable_list(tmp_path / "vendor.csv"))
+        return question(self)
+
+    monkeypatch.setattr(Remote, "input", score_and_tell)
+    with pytest.raises(Failure, match="Archive it again"):
+        campaign.archive(tmp_path / "a.zip")
 
 
 def test_an_archive_that_appears_during_an_export_stays(client, here, command, monkeypatch):

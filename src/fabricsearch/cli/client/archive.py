@@ -10,8 +10,9 @@ from fabricsearch.cli.client.saved import STATUS, Saved, write_records
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
+from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.files import atomic_path, pretty_json
-from fabricsearch.simulate.result import STAGES
+from fabricsearch.simulate.result import SIMULATOR, STAGES
 
 
 def write_archive(source: Source, path: Path) -> int:
@@ -33,6 +34,11 @@ def write_archive(source: Source, path: Path) -> int:
         fronts = [Saved(unfinished).front(stage) for stage in STAGES]
         if any(each.upto != written or each.saved != status.saved[each.stage] for each in fronts):
             raise Failure(f"Campaign {status.id} gained a result meanwhile. Archive it again.")
+        if is_older(SIMULATOR, {each.stage: each.simulator for each in fronts}):
+            raise Failure(
+                f"Campaign {status.id} is of a later release, whose results may have fields that"
+                " this one would leave out. Upgrade it first."
+            )
     return _last_position(path, status.id)
 
 

@@ -73,7 +73,7 @@ class Transport:
         self._patience_s = patience_s
         uses_tls = any(server.startswith("https") for server in self._servers)
         self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
+            headers={"Authorization": f"Bearer {token}", "User-Agent": "fabricsearch"},
             # Loading the system's authorities is slow, so plain HTTP gets a context with none.
             verify=_trust(ca) if uses_tls else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             trust_env=False,

@@ -46,8 +46,8 @@ _READ_BYTES = 2**20
 class Manifest(msgspec.Struct, kw_only=True):
     """What a backup says of itself."""
 
-    format: Literal[1, 2] = 1
-    """2 if there are jumps, which 0.3.0 would ignore."""
+    format: Literal[1, 2, 3] = 1
+    """2 if there are jumps, which 0.3.0 would ignore, and 3 for those that 0.4.0 would."""
     cluster: str
     partitions: int
     jumps: tuple[Jump, ...] = ()
@@ -119,7 +119,7 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
     with nameless(admin.folder) as (database, path):
         with nameless(admin.folder) as (scratch, _):
             agreed = read(spool := Spool(scratch))
-            jumps = in_order([*plan.jumps, *_jumps_of_eras(agreed, spool)])
+            of_eras = list(_jumps_of_eras(agreed, spool))
             pairs = ((change.name, spool.read(change)) for change in agreed.changes)
             history.write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
         written = history.history_in(history.tree_in(database))
@@ -127,12 +127,12 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
         if digests != [(change.name, change.digest) for change in agreed.changes]:
             raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
         manifest = Manifest(
-            format=2 if plan.jumps else 1,
+            format=3 if of_eras or agreed.last_kept else 2 if plan.jumps else 1,
             cluster=plan.cluster,
             partitions=plan.partitions,
             jumps=plan.jumps,
             revision=agreed.revision,
-            position=jumped(jumps, agreed.revision),
+            position=jumped(in_order([*plan.jumps, *of_eras]), agreed.revision),
             term=agreed.term,
             last_kept=agreed.last_kept,
             doubts=agreed.doubts,
@@ -151,7 +151,8 @@ def _jumps_of_eras(agreed: Agreed, spool: Spool) -> Iterator[Jump]:
         if change.key.startswith(ERAS.encode()):
             value = KeyValue.FromString(spool.read(change)).value
             with contextlib.suppress(msgspec.DecodeError):
-                yield Jump(change.revision - 1, msgspec.json.decode(value, type=EraRecord).to)
+                if to := msgspec.json.decode(value, type=EraRecord).to:
+                    yield Jump(change.revision - 1, to)
 
 
 def _append_checksum(database: Path) -> None:
