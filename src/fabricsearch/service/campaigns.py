@@ -186,6 +186,7 @@ class Campaigns(Readers):
                 budget=budget,
                 idle_s=control.idle_s + max(0, now - (control.finished_at or now)),
                 summary=control.summary,
+                resumed=control.resumed if control.state == "running" else control.version + 1,
             )
 
         await self._context.room.check_for_new_work()
