@@ -28,5 +28,5 @@ reads it too. A result has one more field. None of this was timed.
 
 ## Left as it was
 
-Screen scores, running campaigns and campaigns that are archived on a service weigh only the front, the textbook designs and users' own.
+Screen scores of over 10,000 wirings, running campaigns and campaigns that are archived on a service weigh only the front, the textbook designs and users' own.
 With a GPU price the recommendation says so.

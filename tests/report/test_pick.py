@@ -150,7 +150,7 @@ def test_the_least_training_cost_may_be_off_the_front():
     rates = RATES.model_copy(update={"port_failover": False})
     two_ports, one_port = homed(1, 2, cost=990), homed(2, 1, cost=1000)
     seen = dataclasses.replace(
-        overview([two_ports], rates=rates, gpu_price=160), rechecked=[two_ports, one_port]
+        overview([two_ports], rates=rates, gpu_price=160), every_result=[two_ports, one_port]
     )
     assert pick_rows(seen)[0].point.result == one_port
     assert "00000001 beats it on the front's scores, but loses more" in words(seen)

@@ -5,6 +5,9 @@ import pytest
 
 from fabricsearch.cli.client.saved import FRONTS
 from fabricsearch.client import Saved
+from fabricsearch.report.filters import Filters
+from fabricsearch.report.pick import pick_rows
+from fabricsearch.search.front import front_of
 from tests.report import samples
 
 NOTHING = "Nothing found so far beats it"
@@ -96,6 +99,25 @@ def test_an_old_simulator_s_scores_are_marked_in_place_of_its_verdict(said):
     text = said("done", [samples.result(1, 100, 2.0, 0.5, simulator="fine-2")], [])
     assert "fine-2, an old simulator with known mistakes" in text
     assert "old simulator" not in said("done", [OURS], [])
+
+
+ARCHIVED = pytest.mark.xfail(strict=True, reason="archiving drops a pick that is off the front")
+
+
+@pytest.mark.parametrize(
+    ("stage", "archived"),
+    [("fine", False), ("screen", False), pytest.param("fine", True, marks=ARCHIVED)],
+)
+def test_a_saved_wiring_off_the_front_is_weighed(tmp_path, stage, archived):
+    scores = [(1, 100, 1.0, 0.5), (2, 110, 1.0, 0.5)]
+    results = {
+        each: [samples.result(*s, stage=each, position=s[0], watts=200 - s[1]) for s in scores]
+        for each in ("fine", "screen")
+    }
+    folder_of(tmp_path, "done", *results.values(), front_of=front_of)
+    (tmp_path / "status.json").write_bytes(msgspec.json.encode(samples.status(archived=archived)))
+    rows = pick_rows(Saved(tmp_path).overview(stage), Filters(max_watts=95))
+    assert [row.point.result for row in rows] == results[stage][1:]
 
 
 def test_the_knee_of_an_unfinished_search_comes_with_a_warning(tmp_path, capfd):

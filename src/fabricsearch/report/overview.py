@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
 OWN_WIRINGS_SHOWN = 10
 NAMES_SHOWN = 3
+MOST_SCREENS_WEIGHED = 10_000
 
 
 @dataclass(frozen=True)
@@ -37,8 +38,8 @@ class Overview:
     """Its members, if `needs_screen_front`."""
     proposals: Sequence[Proposal] = ()
     """Newest first."""
-    rechecked: Sequence[Result] = ()
-    """Every fine result, if `weighs_all`. One that is off the front may still be the best buy."""
+    every_result: Sequence[Result] = ()
+    """Of that stage, if `weighs_all`. One that is off the front may still be the best buy."""
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""
@@ -72,7 +73,7 @@ class Overview:
         """What judges the front's members, and every other wiring that is at hand."""
         from fabricsearch.report.ranking import Ranking  # It loads numpy.
 
-        results = {r.key: r for r in (*self.rechecked, *self.front.members, *self.marked)}
+        results = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
         return Ranking(self.campaign, self.points(results.values()))
 
     def at_gpu_price(self, price: float) -> "Overview":
@@ -83,7 +84,7 @@ class Overview:
     @cached_property
     def _latest(self) -> list[Result]:
         scored_at = {proposal.key: proposal.scored_at for proposal in reversed(self.proposals)}
-        here = {r.key: r for r in (*self.rechecked, *self.front.members, *self.marked)}
+        here = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
         keys = {r.key: r for r in (*self.other_marked, *self.marked) if r.source == "user"}
         own = [here.get(key, result) for key, result in keys.items()]
         own.sort(key=lambda result: (-scored_at.get(result.key, 0), -result.position))
@@ -99,8 +100,9 @@ class Overview:
 
 
 def weighs_all(status: Status, stage: Stage) -> bool:
-    """Whether an overview has every result of its stage. Screens are too many to read."""
-    return stage == "fine" and not status.active and not status.archived
+    """Whether an overview has every result of its stage. Screens can be too many to rank."""
+    are_few = stage == "fine" or status.saved[stage] <= MOST_SCREENS_WEIGHED
+    return are_few and not status.active and not status.archived
 
 
 def needs_screen_front(status: Status, stage: Stage, proposals: Sequence[Proposal]) -> bool:

@@ -92,7 +92,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
 def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
     if (price := overview.ranking.gpu_price) is not None:
         whole = text.money(overview.campaign.cluster.gpus * price + pick.cost)
-        among = "" if overview.rechecked else " of the front, the textbook designs and your own"
+        among = "" if overview.every_result else " of the front, the textbook designs and your own"
         return [
             f"It has the least training cost{among}: the price of the whole cluster ({whole}, at "
             f"{text.money(price)} a GPU) times the step time, with what failures lose.",

@@ -75,7 +75,7 @@ class Source(ABC):
             other_marked=self.marked("screen" if stage == "fine" else "fine"),
             screen_front=self.front("screen").members if needs_screen else [],
             proposals=proposals,
-            rechecked=list(self.results(stage)) if weighs_all(status, stage) else [],
+            every_result=list(self.results(stage)) if weighs_all(status, stage) else [],
         )
 
     def whole_overview(self, stage: Stage = "fine") -> "Overview":

@@ -22,7 +22,7 @@ from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.proposals import proposals_of
 from fabricsearch.service.api.shapes import StageQuery
-from fabricsearch.service.web.sources import Rechecks, Sources, read_sources
+from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
 from fabricsearch.simulate.result import Result, Stage
 
 T = TypeVar("T")
@@ -59,8 +59,8 @@ class Designs:
     One team's always leave a process to the others.
     """
 
-    def __init__(self, rechecks: Rechecks) -> None:
-        self._rechecks = rechecks
+    def __init__(self, logs: WholeLogs) -> None:
+        self._logs = logs
         self._offload = Offload(_STUDY_PROCESSES)
         self._kept: OrderedDict[Hashable, Any] = OrderedDict()
 
@@ -83,7 +83,7 @@ class Designs:
         bounds = zip(typed, (False, True, True, False), strict=True)
         filters = Filters(*(figure(each, small) if each else None for each, small in bounds))
         team = call.grant.team
-        sources = await read_sources(call.backend, self._rechecks, call.id, stage)
+        sources = await read_sources(call.backend, self._logs, call.id, stage)
         tried = await self._offload.run_for(team, _trials, sources, filters)
         results = [await _whole(call, result) for result in tried[0].results] if tried else []
         screens = []

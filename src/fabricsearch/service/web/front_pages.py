@@ -14,7 +14,7 @@ from aiohttp import web
 from fabricsearch.report import pages
 from fabricsearch.service.api.call import Backend, Call, reply
 from fabricsearch.service.reader.coalesced import Coalesced
-from fabricsearch.service.web.sources import Rechecks, Sources, read_sources
+from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
 from fabricsearch.simulate.result import Stage
 
 T = TypeVar("T")
@@ -54,9 +54,9 @@ class _Page:
     """After `refresh`, it shows everything that was saved before the call."""
 
     def __init__(
-        self, backend: Backend, rechecks: Rechecks, campaign: str, stage: Stage | None
+        self, backend: Backend, logs: WholeLogs, campaign: str, stage: Stage | None
     ) -> None:
-        self._rechecks = rechecks
+        self._logs = logs
         self.refresh = Coalesced(partial(self._refresh, backend, campaign, stage))
         self._made: _Made
         self._name = ""
@@ -103,7 +103,7 @@ class _Page:
         self._current_at_s = began_s
 
     async def _remake(self, backend: Backend, campaign: str, stage: Stage | None) -> None:
-        sources = await read_sources(backend, self._rechecks, campaign, stage)
+        sources = await read_sources(backend, self._logs, campaign, stage)
         # Fronts are megabytes, and say at their start which prefix they are of.
         fronts = sources.front[:1000], sources.screen_front[:1000]
         prefixes = [each.partition(b'"members":')[0] for each in fronts]
@@ -123,8 +123,8 @@ class _Page:
 class FrontPages:
     """The pages that were asked for last."""
 
-    def __init__(self, backend: Backend, rechecks: Rechecks) -> None:
-        self._page = lru_cache(_PAGES)(partial(_Page, backend, rechecks))
+    def __init__(self, backend: Backend, logs: WholeLogs) -> None:
+        self._page = lru_cache(_PAGES)(partial(_Page, backend, logs))
 
     async def answer(self, request: web.Request) -> web.Response:
         call = Call(request)

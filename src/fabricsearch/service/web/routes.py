@@ -16,7 +16,7 @@ from fabricsearch.service.api.relay import RELAY
 from fabricsearch.service.api.shapes import StageQuery
 from fabricsearch.service.web.designs import Designs, download
 from fabricsearch.service.web.front_pages import FrontPages, in_proportion
-from fabricsearch.service.web.sources import Rechecks
+from fabricsearch.service.web.sources import WholeLogs
 
 _STATIC = Path(__file__).with_name("static")
 _ASSETS = {path.name: path for path in pages.ASSETS} | {
@@ -39,13 +39,13 @@ class _Listed(msgspec.Struct, frozen=True):
 
 def add_pages(app: web.Application) -> None:
     """Add the pages' routes to the API's application."""
-    rechecks = Rechecks(app[BACKEND])
-    designs = Designs(rechecks)
+    logs = WholeLogs(app[BACKEND])
+    designs = Designs(logs)
     campaign = "/ui/campaigns/{id}"
     app.router.add_get("/", _index)
     app.router.add_get("/static/{name}", _asset)
     app.router.add_get("/ui/campaigns", _listing)
-    app.router.add_get(campaign, FrontPages(app[BACKEND], rechecks).answer)
+    app.router.add_get(campaign, FrontPages(app[BACKEND], logs).answer)
     app.router.add_get(campaign + "/front.csv", _front_csv)
     app.router.add_get(campaign + "/firmness", designs.firmness)
     app.router.add_get(campaign + "/designs/{key}", designs.page)

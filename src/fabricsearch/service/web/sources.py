@@ -25,7 +25,7 @@ class Sources(NamedTuple):
     marked: bytes
     other_marked: bytes
     screen_front: bytes
-    rechecked: bytes
+    every_result: bytes
 
     def overview(self) -> Overview:
         screen = self.screen_front
@@ -37,32 +37,32 @@ class Sources(NamedTuple):
             other_marked=msgspec.json.decode(self.other_marked, type=list[Result]),
             screen_front=msgspec.json.decode(screen, type=Front).members if screen else [],
             proposals=self.proposals,
-            rechecked=msgspec.json.Decoder(Result).decode_lines(self.rechecked),
+            every_result=msgspec.json.Decoder(Result).decode_lines(self.every_result),
         )
 
 
-class Rechecks:
-    """Ended campaigns' fine results, which take a whole log's reading to find."""
+class WholeLogs:
+    """Ended campaigns' results of one stage, which take a whole log's reading to find."""
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._kept: OrderedDict[str, tuple[object, bytes]] = OrderedDict()
+        self._kept: OrderedDict[tuple[str, Stage], tuple[object, bytes]] = OrderedDict()
 
-    async def of(self, status: Status) -> bytes:
+    async def of(self, status: Status, stage: Stage) -> bytes:
         """As JSON lines."""
-        state = status.finished_at, status.saved["fine"]
-        kept_for, lines = self._kept.get(status.id, (None, b""))
+        name, state = (status.id, stage), (status.finished_at, status.saved[stage])
+        kept_for, lines = self._kept.get(name, (None, b""))
         if kept_for != state:
-            pages = self._backend.campaigns.results(None, status.id, "fine")
+            pages = self._backend.campaigns.results(None, status.id, stage)
             lines = b"".join([page async for page in pages])
-            self._kept[status.id] = state, lines
+            self._kept[name] = state, lines
             if len(self._kept) > _CAMPAIGNS_KEPT:
                 self._kept.popitem(last=False)
         return lines
 
 
 async def read_sources(
-    backend: Backend, rechecks: Rechecks, campaign: str, stage: Stage | None
+    backend: Backend, logs: WholeLogs, campaign: str, stage: Stage | None
 ) -> Sources:
     """Unless a stage is asked for, the fine one as soon as it has a result. It checks no team."""
     campaigns = backend.campaigns
@@ -72,10 +72,10 @@ async def read_sources(
     marked = await marked_results(backend, None, campaign, stage)
     other: Stage = "screen" if stage == "fine" else "fine"
     other_marked = await marked_results(backend, None, campaign, other)
-    proposals, screen, rechecked = await proposals_of(backend, None, campaign), b"", b""
+    proposals, screen, every_result = await proposals_of(backend, None, campaign), b"", b""
     if needs_screen_front(status, stage, proposals):
         screen = await campaigns.front(None, campaign, "screen")
     if weighs_all(status, stage):
-        rechecked = await rechecks.of(status)
+        every_result = await logs.of(status, stage)
     question = await campaigns.campaign(None, campaign)
-    return Sources(question, status, proposals, front, marked, other_marked, screen, rechecked)
+    return Sources(question, status, proposals, front, marked, other_marked, screen, every_result)
