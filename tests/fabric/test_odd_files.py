@@ -67,6 +67,9 @@ READ = {
     ),
     "a header far down": as_workbook({"A": [HEADER, *DOWN], "B": [["x"]] * 30 + [HEADER, *UP]}),
     "a second header": sheet([*DOWN, ["Leaf", "Uplink", "Spine", "Downlink"], *UP]),
+    "free second ports": sheet(
+        [r for a, p, *far in DOWN for r in ([a, p, *far], [a, f"{p}b"] + [""] * 2)] + UP
+    ),
     "a first column Name": sheet([["cable", *row] for row in ROWS], ["Name", *HEADER]),
     "ends with colons": sheet([[f"{a}:{p}", f"{b}:{q}"] for a, p, b, q in ROWS], ["From", "To"]),
     "slot and port": sheet(
@@ -175,6 +178,41 @@ REFUSED = {
     "a cable on another leaf": (
         sheet([[*DOWN[0][:2], "lf1", "swp40"], *ROWS[1:]]),
         "'lf1' .* more links from below",
+    ),
+    "a far end shown once": (
+        sheet(DOWN + [row if at % 2 == 0 else [*row[:2], "", ""] for at, row in enumerate(UP)]),
+        "has no device at one end",
+    ),
+    "a quantity shown once": (
+        as_workbook(
+            COUNTED
+            | {
+                "Up": [
+                    ["Leaf", "Spine", "Qty"],
+                    *([a, b, 3 if b == "sp0" else ""] for a, b, _ in PAIRS),
+                ]
+            }
+        ),
+        "line 3 of 'Up' has no quantity",
+    ),
+    "a quantity in a heading": (
+        sheet([*DOWN, ["Uplinks, 3 each"], *([a, "", b, ""] for a, b, _ in PAIRS)]),
+        "may give its quantity",
+    ),
+    "rows left to the reader": (sheet([*ROWS, ["and likewise for sp12"]]), "line 98 seems to have"),
+    "a row for each fibre": (
+        sheet(
+            DOWN + [[a, f"{p} {way}", b, f"{q} {way}"] for a, p, b, q in UP for way in ("Tx", "Rx")]
+        ),
+        "one fibre of a cable",
+    ),
+    "both ends by other numbers": (
+        sheet(ROWS + [[b, f"{q}00", a, f"{p}00"] for a, p, b, q in UP]),
+        "listed from both ends",
+    ),
+    "one slower uplink": (
+        sheet([[*row, 200 if row == UP[0] else 400] for row in ROWS], [*HEADER, "Speed"]),
+        "'lf0' .* 4,600G of links where its like have 4,800G",
     ),
     "too many edges": ("graph {{ {{{}}} -- {{{}}} }}".format(*WIDE).encode(), "2,097,152 links"),
     "endless quotes": (b"graph {" + b'\\"' * 200_000 + b"}", "not valid DOT"),

@@ -78,11 +78,13 @@ class _Switches:
         self._names = {node: name for node, name in names.items() if tiers[node] > 0}
         self._below: dict[int, Counter[int]] = defaultdict(Counter)
         self._above: dict[int, Counter[int]] = defaultdict(Counter)
-        for a, b, _, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
+        self._gbps: Counter[int] = Counter()
+        for a, b, gbps, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
             for node, peer in (a, b), (b, a):
                 if node >= graph.gpus:
                     side = self._below if tiers[peer] < tiers[node] else self._above
                     side[node][peer] += links
+                    self._gbps[node] += gbps * links
         self._tiers: dict[int, dict[tuple[str, ...], list[int]]] = defaultdict(dict)
         for node, name in self._names.items():
             self._tiers[tiers[node]].setdefault(family(name), []).append(node)
@@ -198,6 +200,10 @@ class _Switches:
             for peer in self._above[kind[0]]:
                 sharing[peer].append(kind)
         for kind in twins.values():
+            [(gbps, times)] = Counter(map(self._gbps.__getitem__, kind)).most_common(1)
+            for node in kind if times > _USUAL_SHARE * len(kind) else ():
+                if self._gbps[node] != gbps:
+                    yield node, f"has {self._gbps[node]:,}G of links where its like have {gbps:,}G"
             own = self._above[kind[0]]
             usual = max((sharing[peer][0] for peer in own), key=len, default=kind)
             fuller = (

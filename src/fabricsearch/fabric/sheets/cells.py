@@ -11,6 +11,7 @@ from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.sheets.tables import Cable
 
 DATE_MARK = "#DATE!"
+NIC_STEMS = ("mlx", "ens", "enp", "ibp", "ibs", "hca", "bnxtre", "rocep", "rdma")
 
 _FAILED = re.compile(r"#[¡¿]?[^\W\d_][^\sa-z]*|Err:[0-9]+|#{2,}|#(Error|Name)\W*")
 _MONTHS = (

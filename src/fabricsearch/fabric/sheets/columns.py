@@ -41,7 +41,7 @@ EXPORTED_RANK = "fabricsearch_gpu"
 _ENDS = {"a", "b", "z", "from", "to", "src", "source", "dst", "dest", "destination", "target"}
 _ENDS |= {"local", "remote", "peer", "neighbor", "neighbour", "near", "far", "start"}
 _DEVICES = {"device", "node", "host", "hostname", "server", "system", "name", "nodename"}
-_DEVICES |= {"switch", "sw", "leaf", "spine", "core", "tor", "equipment"}
+_DEVICES |= {"switch", "sw", "leaf", "spine", "core", "tor", "equipment", "endpoint"}
 _PORTS = {"port", "ports", "interface", "intf", "iface", "if", "ifname", "nic", "hca"}
 _PORTS |= {"termination", "cage", "adapter"}
 _WAYS = {"uplink", "downlink"}
@@ -52,6 +52,7 @@ _OF_END = _OF_DEVICE | _PORTS
 _OF_PORT = {"slot", "module", "card", "lane", "sub", "subport", "breakout", "split", "leg"}
 _SPEEDS = {"speed", "rate", "bandwidth", "bw", "capacity"}
 _OF_SPEED = _SPEEDS | _OF_END | {"link", "cable", "line", "data", "per", "in", "each", "active"}
+_OF_SPEED |= {"negotiated", "oper", "operational", "actual", "current", "configured"}
 _STATES = {"status", "state", "action", "change", "lifecycle", "installed", "enabled", "used"}
 _NETWORKS = {"protocol", "network", "fabric", "net", "purpose", "function", "usage", "traffic"}
 _PARTS = {"cable", "part", "description", "medium", "media", "link"}
@@ -154,8 +155,10 @@ def role_of(title: str) -> Role:
 def is_inventory(cells: Sequence[str]) -> bool:
     """Whether a row heads a list of devices and their places or models, with no cables."""
     titles = [cell[:_SHORT] for cell in cells if cell.strip()]
-    others = [title for title in titles if role_of(title) not in ("harmless", "note", "part")]
-    kinds = [words_of(title) for title in others if words_of(title) - {"role", "type"}]
+    others = [
+        title for title in titles if role_of(title) not in ("harmless", "note", "part", "status")
+    ]
+    kinds = [words_of(title) for title in others if not words_of(title) & {"role", "type"}]
     is_header = len(titles) > 1 and not any(title.strip()[-1].isdigit() for title in titles)
     return is_header and len(kinds) == 1 and kinds[0] <= _OF_DEVICE
 
@@ -202,6 +205,10 @@ def _by_words(words: dict[int, frozenset[str]]) -> list[int]:
     ports = [at for at, each in words.items() if each & _PORTS and each <= _OF_END | _NUMBERS]
     if not ports and len(ways := [at for at, each in words.items() if each and each <= _WAYS]) == 2:
         ports = ways
+    if len(devices) < 2:
+        devices = [
+            at for at, each in words.items() if each & _DEVICES and each <= _OF_DEVICE | _NUMBERS
+        ]
     if len(devices) > 2:
         plain = [at for at in devices if words[at] in ({"a"}, {"b"})]
         devices = plain if len(plain) == 2 else [at for at in devices if at + 1 in ports]

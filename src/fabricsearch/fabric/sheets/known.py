@@ -29,6 +29,11 @@ class KnownDevices:
         """Whether a device's name differs from the cell only in its numbers."""
         return _shape(self._key(cell)) in self._shapes
 
+    def lacks_one_in(self, cell: str) -> bool:
+        """Whether some word is like a device's name, and is none."""
+        words = (word.rstrip(".") for word in _TOKEN.findall(cell[:2000]))
+        return any(len(word) > 3 and self.has_like(word) and not self.has(word) for word in words)
+
     def _named_in(self, cell: str) -> frozenset[str]:
         words = [cell, *_TOKEN.findall(cell[:2000])]
         words += [found[1] + found[2] for found in map(_FIRST_OF_SEVERAL.match, words) if found]

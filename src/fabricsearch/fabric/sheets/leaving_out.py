@@ -4,15 +4,16 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable
 from functools import cache
+from itertools import groupby
 
 import numpy as np
 
-from fabricsearch.fabric.cable_evidence import without_domain
+from fabricsearch.fabric.cable_evidence import HOST_WORD, without_domain
 from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import components
-from fabricsearch.fabric.sheets.cells import stem_of
+from fabricsearch.fabric.sheets.cells import NIC_STEMS, stem_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
 from fabricsearch.fabric.sheets.marks import MANAGEMENT, is_gone, is_other_network
 from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
@@ -30,6 +31,7 @@ _MANAGEMENT_GBPS = 10
 _DITTO = ("", '"', "''", "〃", "↑", "^")
 _DIGIT = re.compile(r"[0-9]")
 _MOST_OWN_CABLES = 2
+_FEW_RUNS = 4
 _MANAGING, _OTHER = "management links", "links of another network"
 _ONE_END, _SLOW = "they have one end", "they are slower than the catalogue's cables"
 
@@ -179,7 +181,9 @@ class LeftOut:
                         )
             return _ONE_END
 
-        return self.without(cables, why)
+        kept = self.without(cables, why)
+        _check_blanks(cables)
+        return kept
 
     def only_joined(self, cables: list[Cable], hosts: set[str]) -> list[Cable]:
         """Without switches that only cables which are left out joined to the hosts."""
@@ -234,4 +238,23 @@ class LeftOut:
             "row if it is a cable of the fabric. If not, leave it out",
             "ignore",
             [*self._mapping.ignore, *(sorted(ends)[:100] or [f"{cable.a}:{cable.a_port}"])],
+        )
+
+
+def _is_of_a_host(row: Cable) -> bool:
+    """Every other port of a host may well be free."""
+    is_nic = stem_of(row.a_port or row.b_port) in (*NIC_STEMS, "ib", "nic", "gpu")
+    return is_nic or bool(HOST_WORD.search(plain_name(row.a or row.b)))
+
+
+def _check_blanks(cables: list[Cable]) -> None:
+    """Free ports come in long runs. Blanks after each single whole row stand for merged cells."""
+    rows = (cable for cable in cables if cable.a_port or cable.b_port)
+    runs = [[*run] for _, run in groupby(rows, lambda cable: bool(cable.a and cable.b))]
+    blanks = [at for at, run in enumerate(runs) if at and not (run[0].a and run[0].b)]
+    after_one = [at for at in blanks if len(runs[at - 1]) == 1 and not _is_of_a_host(runs[at][0])]
+    if len(after_one) > max(_FEW_RUNS, len(blanks) // 2):
+        raise refusal(
+            f"line {runs[after_one[0]][0].line} has no device at one end, as rows have all through "
+            f"the table. Fill in the name on every row, or write {NOTHING} if there is no cable"
         )

@@ -6,6 +6,7 @@ from fabricsearch.fabric.cable_list import NOTHING, CheckedLinks, Link, some, sp
 from fabricsearch.fabric.cable_rows import Row, shown
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.sheets.hosts import Hosts
+from fabricsearch.fabric.sheets.speeds import UNSTATED
 
 _MAPPING = "in a mapping, the file NAME.mapping.yaml"
 
@@ -58,6 +59,8 @@ class NewLinks(CheckedLinks):
             for at, name in enumerate(names)
             if (why := self._odd_ports.get(name))
         }
+        if UNSTATED in graph.gbps:
+            graph = graph._replace(gbps=graph.gbps * 0)
         by_names, by_pattern = unproven_switches(graph, names, self._mentioned)
         return next(filter(None, map(self._unless_known, (by_ports | by_names, by_pattern))), [])
 

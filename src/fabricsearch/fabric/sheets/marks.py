@@ -28,7 +28,9 @@ _MAYBE_GONE = _any_of(
     r"disconnected|unplugged|disabled|dropped|deprecated|withdrawn|duplicate|ignore|reserved|"
     r"(not|never|no longer|don't) (be |to be |yet )?(use|in|connect|cabl|order|buy|need|requir)\w*"
 )
-_GONE_IF_SHORT = _any_of(r"old|spares?|option|later")
+_GONE_IF_SHORT = _any_of(
+    r"old|spares?|option|later|(proposal|variant|scenario|alt|offer) ?[0-9a-d]"
+)
 _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"

@@ -3,7 +3,7 @@
 import re
 from collections import defaultdict
 from functools import cache
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name
@@ -19,7 +19,7 @@ _MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
 _FREE: tuple[Role, ...] = (*_MARKS, "harmless", "device")
 _MANY = r"([2-9]|[1-9][0-9])"
 _COUNT = re.compile(
-    rf"(?<![\w.]){_MANY} ?(?:x(?![a-z])|\xd7|pcs|(?:up)?links|cables|runs|times)"
+    rf"(?<![\w.]){_MANY} ?(?:x(?![a-z])|\xd7|pcs|(?:up)?links|cables|runs|times|each)"
     rf"|(?<!\w)(?:[x\xd7]|qty:?) ?{_MANY}(?!\w)|\({_MANY}\)",
     re.I,
 )
@@ -98,6 +98,18 @@ class OtherColumns:
         """A row without ports may stand for several cables."""
         header = table.header
         uncounted = [each for each in cables if not (each.a_port or each.b_port or each.quantity)]
+        if "heading" not in map(plain_name, self._mapping.skip_columns):
+            for heading, cable in {each.row.heading: each for each in uncounted[::-1]}.items():
+                if _COUNT.search(heading[:200]):
+                    raise refusal(
+                        f"line {cable.line} is under the heading {shown(heading)}, which may give "
+                        "its quantity. Put that in a column Quantity"
+                    )
+        if uncounted and (first := _quantity_shown_once(cables)):
+            raise refusal(
+                f"line {first.line} has no quantity, and the row above has one, as if their cells "
+                "had been merged. Give each row its own"
+            )
         for column in header.having(*_FREE, "odd quantity", "of a port", "lanes"):
             role, title = header.roles[column], header.name(column).lower()
             among = cables if role == "odd quantity" else uncounted
@@ -208,6 +220,14 @@ def _may_count(cell: str, role: Role) -> bool:
         if role in ("part", "note")
         else role in ("odd quantity", "of a port") and has_number(cell)
     )
+
+
+def _quantity_shown_once(cables: list[Cable]) -> Cable | None:
+    """A row with no quantity, if each device of several has one above 1 on its first row alone."""
+    runs = ([*run] for _, run in groupby(cables, lambda cable: cable.a))
+    counted = [run for run in runs if any(cable.quantity not in ("", "1") for cable in run)]
+    are_once = all(run[1:] and not any(cable.quantity for cable in run[1:]) for run in counted)
+    return counted[0][1] if are_once and len(counted) > 1 else None
 
 
 def _is_constant(cables: list[Cable], column: int) -> bool:

@@ -155,12 +155,15 @@ class OtherRows:
             lists_devices |= is_inventory(cells)
             if not is_read and gives_ranks(cells):
                 return line
+            if is_read and len(cells) == 1 and self._known.lacks_one_in(cells[0]):
+                return line
             if not (named := frozenset().union(*map(self._known.named_in, cells))):
                 continue
             whole = {cell for cell in cells if self._known.has(cell.partition(":")[0])}
             if len(set(map(family, named))) > 1 or len(whole) > 1:
                 return line
-            if len(cells) > 1 and sum(map(has_number, cells)) > 1 and not lists_devices:
+            is_prose = all(cell.count(" ") > 2 for cell in cells if self._known.named_in(cell))
+            if sum(map(has_number, cells)) > 1 and not (lists_devices or is_prose):
                 return line
             is_row = not is_read or re.search(r"[,;\t|:]|--|->", cells[0])
             if len(cells) == 1 and is_row and len(re.findall(r"\d\b", cells[0][:2000])) > 2:

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.cells import Merged, links_of, stem_of
+from fabricsearch.fabric.sheets.cells import NIC_STEMS, Merged, links_of, stem_of
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
 from fabricsearch.fabric.sheets.tables import Cable
 
@@ -16,9 +16,10 @@ _BOND = re.compile(
     r"bridge-aggregation|team|peerlink|vlan|irb|lo|loopback)[-_ .]?[0-9.]*"
 )
 _PART = re.compile(r"(.*[0-9])(s|[./:])([0-9]{1,9})")
+_STRAND = re.compile(r"(?<![a-z])[tr]x(?![a-z])", re.I)
+_FEW_WAYS = 6
 _MOST_LANES = 16
 _PANEL = ("front", "rear", "back", "in", "out")
-_NICS = ("mlx", "ens", "enp", "ibp", "ibs", "hca", "bnxtre", "rocep", "rdma")
 
 
 def physical_cables(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
@@ -84,6 +85,7 @@ def _may_be_one(port: str, other: str) -> bool:
 def _without_logical(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
     name, port = cache(plain_name), cache(plain_port)
     is_bond, part_of = cache(_BOND.fullmatch), cache(_PART.fullmatch)
+    is_strand = cache(_STRAND.search)
     peers, cabled = {}, set()
     for cable in cables:
         a, b, one, other = name(cable.a), name(cable.b), port(cable.a_port), port(cable.b_port)
@@ -94,7 +96,9 @@ def _without_logical(cables: list[Cable], left_out: LeftOut) -> list[Cable]:
     def why(cable: Cable) -> str:
         for (device, at), (peer, _) in cable.ends, cable.ends[::-1]:
             problem = ""
-            if is_bond(port(at)):
+            if is_strand(at):
+                problem = "is one fibre of a cable. Give each cable one row"
+            elif is_bond(port(at)):
                 if frozenset((name(device), name(peer))) in cabled:
                     return "they are bonds or subinterfaces of other rows"
                 if not cable.quantity:
@@ -147,11 +151,20 @@ def odd_ports(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
                 toward[name(peer)][name(device)][stem] += 1
     unnamed = [device for device, own in stems.items() if set(own) == {None}]
     doubts = {}
+    ways = Counter((name(cable.a), name(cable.b)) for cable in cables)
+    uplinks = {pair: rows for pair, rows in ways.items() if stems.keys() >= set(pair)}
+    if len(uplinks) > _FEW_WAYS and all(ways[b, a] == rows for (a, b), rows in uplinks.items()):
+        doubts[next(iter(uplinks))[0]] = (
+            "has each neighbour in both directions, as every switch has, but on other ports, so "
+            "the cables may be listed from both ends"
+        )
     for device, own in stems.items():
         peers = toward[device]
         mixed = (peer for peer, each in peers.items() if len(each.keys() - {None}) > 1)
-        if kind := next((stem for stem in own if stem in _PANEL + _NICS), None):
-            doubts[device] = f"has a port `{kind}`, as a {'host' if kind in _NICS else 'panel'} has"
+        if kind := next((stem for stem in own if stem in _PANEL + NIC_STEMS), None):
+            doubts[device] = (
+                f"has a port `{kind}`, as a {'host' if kind in NIC_STEMS else 'panel'} has"
+            )
         elif peer := next(mixed, ""):
             kinds = " and ".join(shown(f"{stem}…") for stem in peers[peer] if stem is not None)
             doubts[device] = (

@@ -1,0 +1,11 @@
+# A stored list with a speed such as `+400` does not open
+
+Kind: broken promise. Status: fixed.
+
+Found by the tester of the operator's tools. This round's new parser of speeds caused it, and it was never released.
+
+The cause: stored lists were read by the new, narrower rule.
+
+The fix: they are read by 0.4.0's rule first.
+
+The test is `tests/fabric/test_stored_speeds.py`.

@@ -1,0 +1,11 @@
+# An uncabled spare server is refused with words about forwarding
+
+Kind: broken promise. Status: fixed.
+
+Found by the tester of vendors' files. The message named two GPUs and `limits.gpu_forwarding`.
+
+The cause: it was one more pair with no route.
+
+The fix: the message names the server, and says that a scattered job may run on it.
+
+The test is `test_a_spare_server_with_no_cable_is_named` in `tests/fabric/test_odd_files.py`.

@@ -1,0 +1,11 @@
+# An unknown field in a design is ignored
+
+Kind: wrong answer. Status: fixed.
+
+Found by the tester of clients. `mappings` for `mapping` scored another wiring.
+
+The cause: the upload's type allowed unknown fields.
+
+The fix: it forbids them, but for `literal`, which saved designs have.
+
+The test is `test_a_design_with_an_unknown_field_is_refused` in `tests/fabric/test_odd_files.py`.
