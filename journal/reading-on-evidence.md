@@ -20,7 +20,7 @@ Putting the checks in `cable_list.py` would have made results that 0.4.0 saved i
 
 ## Wrong guesses
 
-- That passing the known cases meant the kinds were covered. A first version passed all but three of them, and misread about 50 of
+- That passing the known cases meant the kinds were covered. A first version passed nearly all of them, and misread about half of
   some 110 other spellings. Most were then caught by rules about structure, with no words: a mark that is on all rows of a few
   switches, two numbers that rise in step, a name that holds another's, and leaves that are left with no uplinks.
 - That a usual number of uplinks is a pattern. It refused random graphs and a dragonfly with an odd port left. A row is
