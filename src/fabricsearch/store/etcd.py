@@ -27,7 +27,7 @@ from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_member import EtcdConfig, out_of_space
 from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
-from fabricsearch.store.etcd_witnesses import Witnesses
+from fabricsearch.store.etcd_witnesses import Witnesses, drop
 from fabricsearch.store.jumps import jumped
 
 READS_AT_ONCE = 3
@@ -45,6 +45,7 @@ values before 3.4.42, 3.5.28 and 3.6.9. See journal/etcd-bugs.md.
 DOUBTED = b"~doubted/"
 """With a member's id, the key of a note to its node: a key at which its store seems to differ."""
 _DOUBT_AGAIN_S = 2.0
+_NO_KEY = Span(b"~")
 log = logging.getLogger(__name__)
 
 
@@ -181,23 +182,33 @@ class EtcdStore:
         return await self._try_reading(spans, revision)
 
     async def _try_reading(self, spans: Sequence[Span], revision: int) -> _FirstPages:
-        request = reading(spans, revision, serializable=False)
-        if not revision:  # A read at a named revision is right, or is refused.
-            request |= THROUGH_THE_LOG
-        first = Copy.of(await self._failover.call("Txn", request, repeatable=True), revision)
-        if revision or not (second := await self._witnesses.second(first.member, spans, 0)):
-            return await self._confirm(first, spans)
-        if second.pages == first.pages and second.revision >= first.revision:
-            return await self._agreed(first, second, spans)
-        # A member that alone refused the last commit is right about every revision that it has.
-        return await self._confirm(max(first, second, key=lambda copy: copy.revision), spans)
+        if revision:  # A read at a named revision is right, or is refused.
+            reply = await self._failover.call(
+                "Txn", reading(spans, revision, False), repeatable=True
+            )
+            return await self._confirm(Copy.of(reply, revision), spans)
+        first, other = await self._read_newest(spans)
+        if other and other.revision > first.revision:
+            first = await self._witnesses.second(first.member, spans, 0) or first
+        return await self._confirm(first, spans)
+
+    async def _read_newest(self, spans: Sequence[Span]) -> tuple[Copy, Copy | None]:
+        """Also how far another voter is: one that alone refused a commit is right up to there."""
+        request = reading(spans, 0, serializable=False) | THROUGH_THE_LOG
+        ask_another = partial(self._witnesses.second, spans=[_NO_KEY], revision=0)
+        expected = self._failover.member
+        asking = [asyncio.create_task(ask_another(expected))] if expected else []
+        try:
+            first = Copy.of(await self._failover.call("Txn", request, repeatable=True))
+            return first, await (
+                asking[0] if first.member == expected else ask_another(first.member)
+            )
+        finally:
+            drop(asking)
 
     async def _confirm(self, first: Copy, spans: Sequence[Span]) -> _FirstPages:
         """The pages at its revision."""
         second = await self._witnesses.second(first.member, spans, first.revision)
-        return await self._agreed(first, second, spans)
-
-    async def _agreed(self, first: Copy, second: Copy | None, spans: Sequence[Span]) -> _FirstPages:
         pages = first.pages
         if second and (second.pages != pages or broken(pages, self._witnesses.is_whole)):
             verdict = await self._verdict([first, second], spans, first.revision)

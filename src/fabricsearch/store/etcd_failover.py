@@ -52,7 +52,7 @@ class Failover:
         """The longest that an answer has taken lately."""
         self._trouble = ""
         self._revision = 0
-        self._endpoint_of: dict[int, str] = {}
+        self._members_at: dict[str, int] = {}
         self._shunned_until: dict[str, float] = {}
 
     async def call(
@@ -81,9 +81,14 @@ class Failover:
                 return await self._ask(self._route.endpoint, "Txn", request, self._late_s())
         return None
 
+    @property
+    def member(self) -> int:
+        """The id of the one in use, or 0 if it has yet to answer."""
+        return self._members_at.get(self._route.endpoint, 0)
+
     def shun(self, member: int, confirmed: int) -> None:
         """Leave a member whose store is not the others'. Only `confirmed` is surely a revision."""
-        if endpoint := self._endpoint_of.get(member):
+        for endpoint in [at for at, each in self._members_at.items() if each == member]:
             self._shunned_until[endpoint] = self._loop.time() + SHUNNED_S
             if endpoint == self._route.endpoint:
                 self._revision = confirmed
@@ -140,7 +145,7 @@ class Failover:
         """A member whose revision has fallen counts as failed, so no further call goes to it."""
         seen = self._revision
         reply = await self._members.call(endpoint, method, request, timeout_s)
-        self._endpoint_of[reply.header.member_id] = endpoint
+        self._members_at[endpoint] = reply.header.member_id
         if method == "Txn" and not self._is_shunned(endpoint):  # A status may lag.
             if reply.header.revision < seen:
                 raise WentBack(seen, reply.header.revision)

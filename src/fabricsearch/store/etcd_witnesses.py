@@ -9,7 +9,7 @@ import contextlib
 import math
 from collections.abc import Collection, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd_copies import Copy, IsWhole, Verdict, broken, judge
@@ -24,6 +24,7 @@ LATE_S = 0.05
 """The least wait before a further voter is asked. It is longer while answers are slow."""
 POLL_S = 1.5
 """The wait for a voter that would only add to a verdict."""
+_PAUSES_S = 0.001, 0.003, 0.01, 0.03, 0.06, 0.1, 0.1
 
 
 class Voter(NamedTuple):
@@ -91,7 +92,7 @@ class Witnesses:
                 if not done:
                     break
         finally:
-            _drop(asked)
+            drop(asked)
         return copies
 
     async def verdict(self, known: Sequence[Copy], spans: Sequence[Span], revision: int) -> Verdict:
@@ -102,16 +103,17 @@ class Witnesses:
         return verdict
 
     async def ask(self, voter: Voter, spans: Sequence[Span], revision: int) -> Copy:
-        """A member that lags is asked again in the way that makes it catch up first."""
+        """A member that lags is asked again, at last in the slow way that makes it catch up."""
         if not voter.endpoint:
             raise Unavailable("a new node has yet to start")
         call = partial(self._members.call, voter.endpoint, "Txn", timeout_s=LONGEST_S)
-        for serializable in (True, False) if revision else (False,):
+        for pause_s in (*_PAUSES_S, 0) if revision else (0,):
             with contextlib.suppress(NotReached):
-                copy = Copy.of(await call(reading(spans, revision, serializable)), revision)
+                copy = Copy.of(await call(reading(spans, revision, bool(pause_s))), revision)
                 if copy.member != voter.id:
                     raise Unavailable(f"another member answers at {voter.endpoint}")
                 return copy
+            await asyncio.sleep(pause_s)
         return Copy(voter.id, revision, None)
 
     async def _list(self) -> None:
@@ -140,7 +142,7 @@ class Witnesses:
                         return self._note(copy := task.result(), sent_at[copy.member])
                 trouble = next(iter(errors), trouble)
         finally:
-            _drop(asked)
+            drop(asked)
         assert trouble
         raise trouble
 
@@ -161,7 +163,8 @@ async def _next_done(asked: _Asked, timeout_s: float | None) -> tuple[_Asked, _A
     return await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
 
 
-def _drop(asked: Collection[asyncio.Task[Copy]]) -> None:
+def drop(asked: Collection[asyncio.Task[Any]]) -> None:
+    """Cancel calls whose answers and errors nobody wants."""
     for task in asked:
         task.cancel()
         task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
