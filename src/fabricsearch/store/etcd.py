@@ -30,10 +30,10 @@ from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
 from fabricsearch.store.etcd_witnesses import Witnesses, drop
 from fabricsearch.store.jumps import jumped
 
-READS_AT_ONCE = 3
+READS_AT_ONCE = 5
 """Further reads wait, and then go in one call. So each costs less as the machines get busier."""
 BUSY_S = 0.1
-"""While answers take longer, one read is under way at a time, which leaves more to commits."""
+"""While a call that needs no disk takes longer, reads go one at a time, and leave commits room."""
 FIRST_PAGE_ENTRIES = 256
 PAGE_BYTES = 2 * 1024 * 1024
 THROUGH_THE_LOG = {"failure": [{"request_delete_range": {"key": b"~"}}]}
@@ -148,7 +148,7 @@ class EtcdStore:
 
     def _spare_readers(self) -> int:
         self._readers = {reader for reader in self._readers if not reader.done()}
-        return (1 if self._failover.slowest_s > BUSY_S else READS_AT_ONCE) - len(self._readers)
+        return (1 if self._witnesses.listing_s > BUSY_S else READS_AT_ONCE) - len(self._readers)
 
     async def _read_waiting(self) -> None:
         """Each call is sent after all of its reads were asked for, so none of them is stale."""

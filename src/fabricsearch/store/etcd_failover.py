@@ -82,6 +82,11 @@ class Failover:
         return None
 
     @property
+    def endpoint(self) -> str:
+        """The one in use."""
+        return self._route.endpoint
+
+    @property
     def member(self) -> int:
         """The id of the one in use, or 0 if it has yet to answer."""
         return self._members_at.get(self._route.endpoint, 0)

@@ -37,6 +37,8 @@ class Witnesses:
 
     def __init__(self, members: Members, failover: Failover, is_whole: IsWhole) -> None:
         self.is_whole = is_whole
+        self.listing_s = math.inf
+        """How long the last list of the voters took. That needs neither a disk nor a majority."""
         self._members = members
         self._failover = failover
         self._loop = asyncio.get_running_loop()
@@ -117,8 +119,9 @@ class Witnesses:
         return Copy(voter.id, revision, None)
 
     async def _list(self) -> None:
-        self._listed_at = self._loop.time()
-        reply = await self._failover.call("MemberList", {}, repeatable=True)
+        self._listed_at = began = self._loop.time()
+        reply = await self._members.call(self._failover.endpoint, "MemberList", {}, LONGEST_S)
+        self.listing_s = self._loop.time() - began
         listed = [each for each in reply.members if not each.is_learner]
         voters = [Voter(each.id, next(iter(each.client_urls), "")) for each in listed]
         ranks = {voter: rank for rank, voter in enumerate(self._voters)}
