@@ -18,18 +18,19 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import children, decide, etcd_command
 from fabricsearch.service.node.address import Address, Member
-from fabricsearch.service.node.bundle import NodeBundle, founders
+from fabricsearch.service.node.bundle import founders
 from fabricsearch.service.node.decide import Step, View
 from fabricsearch.service.node.disk import Disk, read_ahead
-from fabricsearch.service.node.eras import Numbering, era_of
+from fabricsearch.service.node.eras import Numbering
 from fabricsearch.service.node.etcd_log import segments, store_file
 from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.presence import Presence
-from fabricsearch.service.node.raft_log import RaftLog, read_log
+from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.recovery import Recovery
 from fabricsearch.service.node.remote import Agreement, Remote
 from fabricsearch.service.node.report import Report, Roster
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.standing import Standing
 from fabricsearch.service.node.sync_timer import SyncTimer
 from fabricsearch.service.system.files import sync
 from fabricsearch.store.base import Unavailable
@@ -63,6 +64,7 @@ class MemberKeeper:
         self.disk = Disk(site, Roster(0, self._founders))
         self.presence = Presence(site, remote)
         self._recovery = Recovery(site, remote, self.disk)
+        self._standing = Standing(site, remote, self.disk)
         self.numbering: Numbering | None = None
         """How the store's revisions count, once this node has served."""
         self.serving = False
@@ -221,21 +223,10 @@ class MemberKeeper:
         await self._stop()
 
     async def _serve(self, own: Agreement) -> None:
-        self._stepped_at, era = time.monotonic(), era_of(own.term)
-        recorded = max((each.number for each in own.roster.eras), default=0)
-        is_restored = bool(self._site.plan.jumps and self._site.plan.seed_sha256)
-        if era > recorded or (is_restored and not own.roster.eras):  # Seeds may be used twice.
-            own = await self._begin_era(own, recorded)
-        if own.roster.outdates(self.disk.roster):
-            await self._remote.settle(self._site.nearest)
-            await asyncio.to_thread(self.disk.remember, own.roster)
+        self._stepped_at, known = time.monotonic(), self.disk.roster
+        self.numbering = await self._standing.follow(own, self.presence.peers)
+        if self.disk.roster != known:
             self.presence.heard_of.clear()
-        if self.numbering is None:
-            await self._ledger(own.via).note_knows_eras(self._site.name)
-        if (numbering := Numbering(era, own.jumps)) != self.numbering:
-            if own.jumps != self._site.plan.jumps:
-                await asyncio.to_thread(NodeBundle.shut_out_older_releases, self._site.folder)
-            self.numbering = numbering
         if not self.serving:
             log.info("this node has caught up, and votes")
             self.serving, self._led, self._awaiting, self._view = True, True, "", None
@@ -244,32 +235,6 @@ class MemberKeeper:
             await asyncio.to_thread(self.disk.drop_old_data)
         if time.monotonic() > self._serving_since + STEADY_S:
             self._failures, self._has_refetched = 0, False
-        await self._check_is_no_offshoot(own)
-
-    async def _check_is_no_offshoot(self, own: Agreement) -> None:
-        for peer in self.presence.peers:
-            if not decide.is_offshoot(own.roster, peer):
-                continue
-            if peer.name not in await self._ledger(own.via).retired(own.roster.retired):
-                self.disk.disown()
-                raise InputError(
-                    f"the cluster has grown since this node's disk or seed was made: {peer.name} "
-                    "holds its later history. Move this node's data folder away, and start it "
-                    f"again. To go on from this disk instead, stop {peer.name} for good"
-                )
-
-    async def _begin_era(self, own: Agreement, recorded: int) -> Agreement:
-        """It began with the first entry of a term that is later than the eras on record."""
-        kept = own.roster.position
-        if own_log := await asyncio.to_thread(read_log, self.disk.etcd):
-            firsts = [at for term, at in own_log.terms.items() if era_of(term) > recorded]
-            if not own_log.snapshot or era_of(own_log.snapshot.end.term) <= recorded:
-                kept = min(firsts, default=kept + 1) - 1
-        await self._ledger(own.via).begin_era(era_of(own.term), kept, own.roster.voters)
-        return await self._remote.confirm(own.via)
-
-    def _ledger(self, via: Address) -> Ledger:
-        return Ledger(self._remote, self._site.plan.cluster, via)
 
     async def _look(self) -> tuple[View, Agreement | None]:
         fetched = self._recovery.is_fresh()  # However long the survey takes.
@@ -317,7 +282,8 @@ class MemberKeeper:
             peers |= await self._remote.reports([learner.address])
             if (found := peers.get(learner.address)) and (found.joining or not found.held):
                 self._learner_seen_at = time.monotonic()
-        return replace(agreed, retired=await self._ledger(agreement.via).retired(agreed.retired))
+        ledger = Ledger(self._remote, self._site.plan.cluster, agreement.via)
+        return replace(agreed, retired=await ledger.retired(agreed.retired))
 
     async def _member_answers(self) -> bool:
         """etcd serves only once it has applied an entry that it proposed after starting."""

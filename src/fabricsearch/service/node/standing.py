@@ -1,0 +1,62 @@
+"""What a voting node keeps in step with the cluster: its members, and how its revisions count."""
+
+import asyncio
+from collections.abc import Iterable
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.bundle import NodeBundle
+from fabricsearch.service.node.decide import is_offshoot
+from fabricsearch.service.node.disk import Disk
+from fabricsearch.service.node.eras import Numbering, era_of
+from fabricsearch.service.node.ledger import Ledger
+from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.report import Report
+from fabricsearch.service.node.site import Site
+
+
+class Standing:
+    """Works through the node's own member."""
+
+    def __init__(self, site: Site, remote: Remote, disk: Disk) -> None:
+        self._site, self._remote, self._disk = site, remote, disk
+        self._ledger = Ledger(remote, site.plan.cluster, site.nearest)
+        self._numbering: Numbering | None = None
+
+    async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
+        """Raises InputError if a peer shows that this is not the cluster's true history."""
+        site, plan = self._site, self._site.plan
+        await self._check_is_no_offshoot(own, peers)
+        if self._numbering is None:
+            await self._ledger.note_knows_eras(site.name)
+        recorded = max((each.number for each in own.roster.eras), default=0)
+        is_restored = bool(plan.jumps and plan.seed_sha256)  # Its seeds may be used twice.
+        if era_of(own.term) > recorded or (is_restored and not own.roster.eras):
+            own = await self._begin_era(own, recorded)
+        if own.roster.outdates(self._disk.roster):
+            await self._remote.settle(site.nearest)
+            await asyncio.to_thread(self._disk.remember, own.roster)
+        numbering = Numbering(era_of(own.term), own.jumps)
+        if numbering != self._numbering and own.jumps != plan.jumps:
+            await asyncio.to_thread(NodeBundle.shut_out_older_releases, site.folder)
+        self._numbering = numbering
+        return numbering
+
+    async def _check_is_no_offshoot(self, own: Agreement, peers: Iterable[Report]) -> None:
+        for name in [peer.name for peer in peers if is_offshoot(own.roster, peer)]:
+            if name not in await self._ledger.retired(own.roster.retired):
+                self._disk.disown()
+                raise InputError(
+                    f"the cluster has grown since this node's disk or seed was made: {name} "
+                    "holds its later history. Move this node's data folder away, and start it "
+                    f"again. To go on from this disk instead, stop {name} for good"
+                )
+
+    async def _begin_era(self, own: Agreement, recorded: int) -> Agreement:
+        """It began with the first entry of a term that is later than the eras on record."""
+        kept, log = own.roster.position, await asyncio.to_thread(read_log, self._disk.etcd)
+        if log and (not log.snapshot or era_of(log.snapshot.end.term) <= recorded):
+            firsts = [at for term, at in log.terms.items() if era_of(term) > recorded]
+            kept = min(firsts, default=kept + 1) - 1
+        await self._ledger.begin_era(era_of(own.term), kept, own.roster.voters)
+        return await self._remote.confirm(own.via)
