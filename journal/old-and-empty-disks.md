@@ -1,5 +1,7 @@
 # When a member may vote
 
+This tells of 0.4.0 and earlier. [keeping-a-member-s-identity.md](keeping-a-member-s-identity.md) has what replaced removing a member to rejoin.
+
 ## The problem
 
 Raft assumes that a disk keeps what it confirmed. In the prototype, C lagged, A and B acknowledged

@@ -1,5 +1,7 @@
 # Bringing a node back at peak load
 
+This tells of 0.4.0 and earlier. [keeping-a-member-s-identity.md](keeping-a-member-s-identity.md) has what replaced removing a member to rejoin.
+
 ## The problem
 
 On five machines with 1,000 evaluators, a node of 0.3.0 that lost power did not vote for eight minutes, until the

@@ -13,7 +13,7 @@ node upgraded too, there were none. A lone node begins an era at every reboot, a
 The cause is that an era's jump is only a key in the store (`begin_era` in `service/node/ledger.py`), which 0.4.0 ignores. A restore's
 jump is in a plan of format 2, which releases that do not know it refuse.
 
-`validation/outage_in_an_upgrade.py` shows it. It needs 0.4.0's command, so it is no test.
+Fix: An era has a jump only if every voter is known to have run a release that follows it. After a jump, a node's `node.json` takes format 3,
+which 0.4.0 refuses. The cost is that a wrong `cluster trust` in the middle of an upgrade can still give a position twice.
 
-The fix makes no jump while a voter is not known to follow it, and after a jump a node's folder has a format that 0.4.0 refuses.
-The fifth node then served all 94 results, and 0.4.0 refused the lone node's folder. So an era in mid-upgrade may give lost positions again.
+Test: `tests/service/node/test_outages.py`. `validation/outage_in_an_upgrade.py`, which needs 0.4.0's command, showed it and passes.

@@ -1,0 +1,14 @@
+# With all its disks replaced, a restored cluster can come back as itself, on the old backup
+
+Kind: loss. Status: open.
+
+Found by the tester of the operator's tools. It lacked 1,112 of 1,367 results, and nothing said so.
+
+Cause: Unused seeds on new machines look just like a first start. Nothing that survived says otherwise.
+
+Fix: Only in part. Any command that reaches the cluster deletes the operator's seeds, a machine that has served never founds
+again, and each founding of a restored cluster jumps to fresh positions. It remains if all machines are new and their folders are
+from before any such command. A founding command that the operator must run would close it, but every script that follows 0.4.0's
+manual would then hang, so it was not done.
+
+Test: `tests/service/node/test_members.py`, expected to fail.

@@ -1,0 +1,13 @@
+# A disk rolled back to a snapshot of its last 0.1 s passes as current
+
+Kind: loss. Status: open.
+
+Found by the project's own journal, and shown by a tester. An acknowledged campaign was gone.
+
+Cause: The mark follows etcd's log by up to 0.1 s, and the supervisor was killed with etcd.
+
+Fix: Only in part. If the supervisor outlives etcd, as at any SIGTERM, it notes just where the log ends. Otherwise the mark would
+have to move before etcd confirms, which etcd has no hook for. Going by the log file's change time would pass the tester's script,
+which rewrites files, but not catch a volume's snapshot, so it was not done.
+
+Test: `tests/service/node/test_proof.py`, expected to fail.

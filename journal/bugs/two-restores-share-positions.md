@@ -1,0 +1,13 @@
+# Two clusters that are restored at nearly the same time can share positions
+
+Kind: wrong answer. Status: open.
+
+Found by the project's own journal, and shown by a tester. `after` with a position of one skipped 525 of the other's 866 results.
+
+Cause: Only the clock's microseconds tell restores apart, and each commit uses one up.
+
+Fix: None that is whole. A restored cluster jumps again as it first starts, which only moves the coincidence there. Two restores
+know nothing of each other, so a random offset could make it rare but not impossible, and would give up that later restores have
+higher positions. The cure is for a position to name its cluster, which changes the API.
+
+Test: `tests/service/node/test_restores.py`, expected to fail.
