@@ -35,6 +35,7 @@ came back at that moment.
   peers all run 0.3.0 waits for one to be upgraded.
 - **A fetched member votes before any comparison.** The comparison of hashes before voting is gone. Values are checked as they are fetched, no
   answer rests on one member, and the stores are compared once the node serves.
+- **A full store cannot record an era,** and yet must be served: [bugs/era-in-a-full-store-moves-positions.md](bugs/era-in-a-full-store-moves-positions.md).
 - **Nodes of 0.4.0 ignore a jump in the store:** [bugs/old-node-serves-in-a-later-era.md](bugs/old-node-serves-in-a-later-era.md).
 
 ## The model
@@ -70,7 +71,22 @@ etcd and brings the check, or sends it a copy over them.
 
 ## The cost
 
-@COST@
+`python -m benchmarks.recovery --store-mib 1000 --repeats 3`, on three nodes under writes. Other work kept the machine's 32 cores at a load of 47 to
+59, so only large differences mean anything. The second column includes every other change since 0.4.0, such as the second voter's confirmation.
+
+| Seconds, median and worst | 0.4.0 | With this design |
+| --- | --- | --- |
+| A restarted node serves | 3.7, 5.8 | 4.9, 7.1 |
+| A rebooted node serves | 3.6, 10.6 | 4.2, 14.8 |
+| All serve, after all were killed | 3.5, 6.0 | 5.5, 7.2 |
+| All serve, after all rebooted | 6.4, 14.6 | 7.3, 8.3 |
+| Writes resume, after all rebooted | 3.4, 6.0 | 4.1, 7.4 |
+
+Four nodes of five take 13 s, since they wait 10 s for the fifth instead of 4. A restart waits up to 2 s for silent peers. An outage needs room for a
+copy of the store. Peak load on separate machines was not measured again.
+
+`python -m validation.disks` lost none of 12,853 writes in 50 rounds on three nodes and 35 on five, and no round needed an operator. The fault
+`change_under_faults` replaces nodes over TLS across cut links, with a loss of power and an old disk, and kept every promise.
 
 A cluster of 0.4.0 whose nodes had each rejoined was upgraded one node at a time while campaigns ran, one of them with a reboot. In between, an old
 node rebooted and a new one was emptied. None of 652 results was lost.

@@ -19,6 +19,7 @@ from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.store.base import Store
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.tls import Tls
+from fabricsearch.store.until import UntilWritten
 
 
 async def serve_until_told(
@@ -57,7 +58,9 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
     )
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
     listener = socket.create_server((config.listen_host, config.listen_port), family=family)
-    store = EtcdStore(config.etcd, is_whole)
+    store: Store = EtcdStore(config.etcd, is_whole)
+    if config.until_key:
+        store = UntilWritten(store, config.until_key)
     await serve_until_told(store, settings, config, listener, breeders, config.tls)
 
 

@@ -16,7 +16,7 @@ from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.disk import MARKS_VARIABLE
 from fabricsearch.service.node.remote import Remote
-from fabricsearch.store.base import Transaction, prefix
+from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually, pause
@@ -179,6 +179,20 @@ class Nodes:
                 key = b"t/%05d" % len(self.saved)
                 write = Transaction(puts=[(key, key)])
                 self.saved[key] = await patiently(lambda write=write: store.commit(write))
+
+    async def fill(self):
+        """Write under `big/` until the store refuses."""
+        async with self.store() as store:
+
+            async def is_full():
+                try:
+                    await store.commit(
+                        Transaction(puts=[(b"big/" + os.urandom(8), bytes(500_000))])
+                    )
+                except Unavailable as error:
+                    return isinstance(error, StoreFull)
+
+            await eventually(is_full)
 
     async def check(self):
         """Every node serves, and has every acknowledged write."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import re
 import shutil
 import socket
@@ -18,7 +17,6 @@ from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
-from fabricsearch.store.base import StoreFull, Transaction, Unavailable
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import own_status
@@ -105,15 +103,7 @@ async def test_a_node_that_is_retired_as_it_joins_gets_no_vote(cluster):
 async def test_a_lost_node_is_replaced_while_the_store_is_full(cluster):
     nodes = await cluster(quota_mib=8)
     nodes.kill("n3")
-    async with nodes.store() as store:
-
-        async def is_full():
-            try:
-                await store.commit(Transaction(puts=[(b"big/" + os.urandom(8), bytes(500_000))]))
-            except Unavailable as error:
-                return isinstance(error, StoreFull)
-
-        await eventually(is_full)
+    await nodes.fill()
     nodes.start(await nodes.admin(Admin.replace, "n3", nodes.spare_address()), "n3")
     assert "was removed" in await nodes.ends("n3")
     await nodes.check()

@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import signal
 import subprocess
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,11 +15,14 @@ from fabricsearch.service.node.bundle import NodeBundle
 from fabricsearch.service.node.etcd_log import segments, store_file
 from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Remote
-from fabricsearch.store.base import Transaction, Unavailable
+from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.standing import Standing
+from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Reply
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.test_fetching import own_status
 from tests.service.node.test_joining import members_of
+from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
 
@@ -252,3 +256,31 @@ async def test_positions_do_not_jump_while_an_absent_node_may_be_of_an_older_rel
     agreement = await nodes.agreement()
     assert (len(agreement.roster.eras), agreement.jumps) == (1, ())
     assert NodeBundle.load(nodes.folder / "n2").format == 1
+
+
+async def test_servers_that_start_in_a_full_store_answer_only_until_the_era_is_on_record(cluster):
+    nodes = await cluster(1, quota_mib=8)
+    await nodes.fill()
+    nodes.cut_power()
+    nodes.start()
+    await nodes.check()
+    site = Site.load(nodes.folder / "n1")
+    async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:
+        standing = Standing(site, remote, Mock(roster=(await nodes.agreement()).roster))
+
+        async def server_config():
+            numbering = await patiently(lambda: follow(standing, remote, site))
+            return site.server_configs((), numbering)[0]
+
+        before = await server_config()
+        async with nodes.store() as store:
+            await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"big/")])))
+            await nodes.save(1)
+            after = await server_config()
+            (record,) = (await patiently(lambda: store.read(Span(before.until_key)))).spans[0]
+    assert (before.etcd.jumps, after.until_key) == ((), b"")
+    assert [jump.last_kept for jump in after.etcd.jumps] == [record.revision - 1]
+
+
+async def follow(standing, remote, site):
+    return await standing.follow(await remote.confirm(site.nearest), ())

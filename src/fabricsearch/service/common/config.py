@@ -29,6 +29,8 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """Belongs to the first team, and manages the other teams' tokens."""
     worker_token: str
     partitions: int
+    until_key: bytes = b""
+    """The key of a jump that a full store has yet to take. It ends this server's answers."""
 
 
 class EmbeddedConfig(msgspec.Struct, frozen=True, kw_only=True):

@@ -29,6 +29,8 @@ class Numbering(NamedTuple):
 
     era: int
     jumps: tuple[Jump, ...]
+    until_key: bytes = b""
+    """That of the era's record, while the store is too full to take it."""
 
     @property
     def last_term(self) -> int:

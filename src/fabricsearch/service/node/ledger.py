@@ -60,8 +60,11 @@ class Ledger:
         if name not in await self._roles(_KNOWS_ERAS):
             await self._add_role(_KNOWS_ERAS, name)
 
+    def era_key(self, number: int) -> bytes:
+        return f"{ERAS}{self._cluster}/{number}".encode()
+
     async def begin_era(self, number: int, kept: int, members: Iterable[Member]) -> None:
-        """The first node to do so sets its jump. A full store gives out no position meanwhile.
+        """The first node to do so sets its jump. A full store takes no record.
 
         There is none while a node may still be of 0.4.0, whose servers would not follow it.
         """
@@ -70,7 +73,7 @@ class Ledger:
         reports = await self._remote.reports(unknown)
         all_follow = all(at in reports and reports[at].run for at in unknown)
         to = jump_target() if all_follow else 0
-        key = f"{ERAS}{self._cluster}/{number}".encode()
+        key = self.era_key(number)
         put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, to))}
         is_new = {"key": key, "target": "VERSION"}
         with contextlib.suppress(StoreFull):

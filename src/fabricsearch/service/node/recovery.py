@@ -54,7 +54,8 @@ class Recovery:
                 await self._fetcher.go_round(donor, helpers)
             except Withheld as error:
                 self._shunned_until[donor] = time.monotonic() + SHUNNED_S
-                raise Withheld(f"{error}: it runs 0.3.0, or its data is damaged") from error
+                advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
+                raise Withheld(f"{error}: {advice}") from error
 
     async def inherit(
         self,

@@ -84,6 +84,7 @@ class Site:
                 admin_token=plan.admin_token,
                 worker_token=plan.worker_token,
                 partitions=plan.partitions,
+                until_key=numbering.until_key,
             )
             for number, offset in enumerate(server_offsets(plan.servers), 1)
         ]

@@ -29,18 +29,23 @@ class Standing:
         await self._check_is_no_offshoot(own, peers)
         if self._numbering is None:
             await self._ledger.note_knows_eras(site.name)
-        recorded = max((each.number for each in own.roster.eras), default=0)
-        is_restored = bool(plan.jumps and plan.seed_sha256)  # Its seeds may be used twice.
-        if era_of(own.term) > recorded or (is_restored and not own.roster.eras):
-            own = await self._begin_era(own, recorded)
+        if self._lacks_record(own):
+            own = await self._begin_era(own)
         if own.roster.outdates(self._disk.roster):
             await self._remote.settle(site.nearest)
             await asyncio.to_thread(self._disk.remember, own.roster)
-        numbering = Numbering(era_of(own.term), own.jumps)
+        era = era_of(own.term)
+        until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
+        numbering = Numbering(era, own.jumps, until_key)
         if numbering != self._numbering and own.jumps != plan.jumps:
             await asyncio.to_thread(NodeBundle.shut_out_older_releases, site.folder)
         self._numbering = numbering
         return numbering
+
+    def _lacks_record(self, own: Agreement) -> bool:
+        plan, era = self._site.plan, era_of(own.term)
+        is_restored = plan.jumps and plan.seed_sha256  # Its seeds may be used twice.
+        return bool(era or is_restored) and all(each.number < era for each in own.roster.eras)
 
     async def _check_is_no_offshoot(self, own: Agreement, peers: Iterable[Report]) -> None:
         for name in [peer.name for peer in peers if is_offshoot(own.roster, peer)]:
@@ -52,8 +57,9 @@ class Standing:
                     f"again. To go on from this disk instead, stop {name} for good"
                 )
 
-    async def _begin_era(self, own: Agreement, recorded: int) -> Agreement:
+    async def _begin_era(self, own: Agreement) -> Agreement:
         """It began with the first entry of a term that is later than the eras on record."""
+        recorded = max((each.number for each in own.roster.eras), default=0)
         kept, log = own.roster.position, await asyncio.to_thread(read_log, self._disk.etcd)
         if log and (not log.snapshot or era_of(log.snapshot.end.term) <= recorded):
             firsts = [at for term, at in log.terms.items() if era_of(term) > recorded]
