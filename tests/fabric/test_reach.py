@@ -17,7 +17,7 @@ from fabricsearch.fabric.islands import contacts_of
 from fabricsearch.fabric.portable import compile_loops
 from fabricsearch.fabric.reach import Reach, connectivity
 from tests.fabric.campaigns import campaign, random_graph
-from validation.screen.rules import servers_lost
+from validation.screen.rules import fewest_to_lose, servers_lost
 
 
 def server_sets(graph, server_gpus, forwarding, failed=None):
@@ -34,6 +34,11 @@ def server_sets(graph, server_gpus, forwarding, failed=None):
 
 def all_reach(islands, servers):
     return all(any({*p} <= island for island in islands) for p in combinations(range(servers), 2))
+
+
+def lost_by_server(islands, servers):
+    pairs = combinations(range(servers), 2)
+    return fewest_to_lose(nx.Graph(p for p in pairs if not any({*p} <= one for one in islands)))
 
 
 def scattered_graph(rng, gpus):
@@ -61,8 +66,7 @@ def test_reach_and_cut_off_equal_failing_every_switch_in_turn(draw, forwarding):
         expected = []
         for switch in range(graph.gpus, graph.gpus + graph.switches):
             islands = server_sets(graph, server_gpus, forwarding, switch)
-            kept = servers if all_reach(islands, servers) else max([1, *map(len, islands)])
-            expected.append((servers - kept) * server_gpus)
+            expected.append(lost_by_server(islands, servers) * server_gpus)
         assert reach.cut_off().tolist() == expected
         connected += 1
         fragile += any(expected)
@@ -77,7 +81,7 @@ def test_servers_lost_with_their_ports_equal_failing_every_switch_in_turn(draw, 
         size, servers = int(rng.choice([1, 2, 4])), int(rng.integers(1, 7))
         graph = draw(rng, size * servers)
         switches = range(graph.gpus, graph.gpus + graph.switches)
-        expected = [size * len(servers_lost(graph, size, forwarding, down)) for down in switches]
+        expected = [size * servers_lost(graph, size, forwarding, down) for down in switches]
         assert Reach(compact_of(graph, size), forwarding).cut_off_by_port().tolist() == expected
         harmless, harmful = harmless + expected.count(0), harmful + np.count_nonzero(expected)
     assert min(harmless, harmful) > 50
@@ -126,11 +130,40 @@ def test_deep_trees_with_more_kinds_of_server_than_a_word_has_bits(planes, ports
     by_server, by_port = reach.cut_off(), reach.cut_off_by_port()
     for down in switches[::planes]:
         islands = server_sets(graph, 1, False, down)
-        kept = servers if all_reach(islands, servers) else max(map(len, islands))
-        assert by_server[down - servers] == servers - kept
-        # The twin spares a GPU on a small piece if all who needed its plane to reach it are there.
-        lost = len(servers_lost(graph, 1, False, down))
-        assert by_port[down - servers] == lost if planes <= 3 else by_port[down - servers] >= lost
+        assert by_server[down - servers] == lost_by_server(islands, servers)
+        assert by_port[down - servers] == servers_lost(graph, 1, False, down)
+
+
+def wired(gpus, rows):
+    """From pairs of a GPU's number or a switch's name, and a switch's name."""
+    names = {name: gpus + place for place, name in enumerate(dict.fromkeys(b for _, b in rows))}
+    a, b = np.array([[names.get(end, end) for end in row] for row in rows]).T
+    return graph_of_links(gpus, np.minimum(a, b), np.maximum(a, b), np.full(len(a), 400))
+
+
+def two_planes(gpus, size):
+    rails = [(gpu, f"{plane}{gpu % size}") for plane in "ab" for gpu in range(gpus)]
+    return rails + [(f"{p}{r}", f"{p}-{s}") for p in "ab" for r in range(size) for s in (0, 1)]
+
+
+def test_one_missing_cable_risks_one_server():
+    graph = wired(256, [row for row in two_planes(256, 8) if row != (5, "b5")])
+    assert Reach(compact_of(graph, 8), False).cut_off_by_port().max() == 8
+
+
+def test_the_piece_with_the_most_whole_servers_carries_on():
+    rows = [(gpu, f"leaf{gpu % 8 // 4 if gpu < 48 else 2}") for gpu in range(64)]
+    graph = wired(64, rows + [(f"leaf{leaf}", "spine") for leaf in range(3)])
+    assert Reach(compact_of(graph, 8), False).cut_off_by_port().tolist() == [48, 48, 16, 48]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_planes_that_lack_some_cables_lose_the_fewest_servers(seed):
+    rng, rows = np.random.default_rng(seed), two_planes(64, 4)
+    missing = rng.choice(128, 1 + seed, replace=False)
+    graph = wired(64, [row for place, row in enumerate(rows) if place not in missing])
+    expected = [4 * servers_lost(graph, 4, False, 64 + down) for down in range(graph.switches)]
+    assert Reach(compact_of(graph, 4), False).cut_off_by_port().tolist() == expected
 
 
 def test_no_pass_over_all_servers_for_each_of_a_thousand_splitting_switches(monkeypatch):

@@ -43,19 +43,26 @@ def stock_route_exists(apart, live, size, message, group):
 
 
 def servers_lost(graph, size, forwarding, failed):
-    """The servers that a failed switch takes with it under `nic_failover: port`."""
-    if graph.gpus == size:
-        return set()
-    before, after = _islands(graph, forwarding, None), _islands(graph, forwarding, failed)
-    home = next(switches for switches in before if failed in switches)
-    pieces = sorted((switches for switches in after if switches <= home), key=min)
-    kept = max((after[piece] for piece in pieces), key=len, default=set())
+    """How many servers a failed switch takes with it under `nic_failover: port`.
 
-    def peers(islands, gpu):
-        return set().union(*(gpus for gpus in islands.values() if gpu in gpus))
+    The most carry on among whose GPUs every route that there was remains.
+    """
+    servers = graph.gpus // size
+    if servers == 1:
+        return 0
+    before, after = (
+        {(a, b) for gpus in _islands(graph, forwarding, down) for a in gpus for b in gpus}
+        for down in (None, failed)
+    )
+    parted = nx.Graph((a // size, b // size) for a, b in before - after)
+    return fewest_to_lose(parted)
 
-    strays = before[home] - kept
-    return {gpu // size for gpu in strays if peers(after, gpu) != peers(before, gpu)}
+
+def fewest_to_lose(parted):
+    """The fewest nodes of a graph without which it has no edge."""
+    lost = set(nx.nodes_with_selfloops(parted))
+    rest = nx.Graph(edge for edge in parted.edges if not lost.intersection(edge))
+    return len(lost) + len(rest) - nx.max_weight_clique(nx.complement(rest), None)[1]
 
 
 def _upwards(size, gpu):
@@ -67,14 +74,12 @@ def _stand_in(live, size, gpu):
 
 
 def _islands(graph, forwarding, failed):
-    """Each connected set of switches, and the GPUs that have a port on it."""
+    """For each connected set of switches, the GPUs that have a port on it."""
     links = zip(graph.a.tolist(), graph.b.tolist(), strict=True)
     links = [link for link in links if failed not in link]
     fabric = nx.Graph(link for link in links if forwarding or link[0] >= graph.gpus)
     fabric.add_nodes_from({*range(graph.gpus, graph.gpus + graph.switches)} - {failed})
-    return {
-        frozenset(node for node in island if node >= graph.gpus): {
-            a for a, b in links if a < graph.gpus and b in island
-        }
+    return [
+        {a for a, b in links if a < graph.gpus and b in island}
         for island in nx.connected_components(fabric)
-    }
+    ]

@@ -50,7 +50,7 @@ def differences(case):
         gaps["worst failure"] = _gap([worst.step_s], [worst_s])
     if cluster.nic_failover == "port":
         size, every = cluster.gpus_per_server, range(graph.gpus, graph.gpus + graph.switches)
-        lost = [size * len(servers_lost(graph, size, forwarding, switch)) for switch in every]
+        lost = [size * servers_lost(graph, size, forwarding, switch) for switch in every]
         gaps["cut off"] = float(cut_off.tolist() != lost)
     return gaps
 

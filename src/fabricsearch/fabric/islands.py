@@ -237,16 +237,11 @@ def needed_islands(contacts: Contacts, everyone: int) -> Int32s:
 
 
 @loop
-def sole_members(
-    members: Members, island: Int32s, contacts: Contacts, needed: Int32s
-) -> tuple[Int32s, Int32s]:
-    """Two counts for each switch, of the members whose only way into its island it is.
-
-    The first is their number. The second is the servers with one that `needed` that island.
-    """
+def sole_members(members: Members, island: Int32s, contacts: Contacts, needed: Int32s) -> Int32s:
+    """By switch: the servers with a member that needs its island, and has no other way in."""
     first, leaf, count, a_class = members
-    lost, harmed, last = zeros(len(island)), zeros(len(island)), zeros(len(island))
-    way_in = zeros(len(island))
+    harmed: Int32s = zeros(len(island))
+    last, way_in = zeros(len(island)), zeros(len(island))
     for each in range(len(count) // a_class):
         for member in range(each * a_class, (each + 1) * a_class):
             for row in range(first[member], first[member + 1]):
@@ -258,8 +253,6 @@ def sole_members(
             for at in range(kind * contacts.width, (kind + 1) * contacts.width):
                 if contacts.islands[at] >= 0:
                     switch, way_in[contacts.islands[at]] = way_in[contacts.islands[at]] - 1, 0
-                    if switch >= 0:
-                        lost[switch] += count[member]
-                        if needed[at] and last[switch] <= each:
-                            harmed[switch], last[switch] = harmed[switch] + count[member], each + 1
-    return lost, harmed
+                    if switch >= 0 and needed[at] and last[switch] <= each:
+                        harmed[switch], last[switch] = harmed[switch] + count[member], each + 1
+    return harmed

@@ -5,7 +5,7 @@ Forwarding GPUs join islands. Under `nic_failover: server` a GPU may also take o
 each end of a path, so it is enough that their servers do.
 """
 
-from functools import cached_property
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +17,7 @@ from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.islands import (
     Contacts,
     Islands,
+    Members,
     contacts_of,
     first_parted,
     gpu_members,
@@ -26,6 +27,7 @@ from fabricsearch.fabric.islands import (
     server_members,
     sole_members,
 )
+from fabricsearch.fabric.losses import Losses, doubtful_leaves, is_doubtful_split
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.portable import Int32s
 from fabricsearch.fabric.splitting import splits_of
@@ -112,48 +114,33 @@ class Reach:
     def cut_off(self) -> Integers:
         """For each switch, the GPUs that its failure cuts off under `nic_failover: server`.
 
-        That is none if all GPUs still reach each other, and otherwise all but those whose servers
-        touch the island with the most servers. With every switch up, all must reach each other.
+        They are those of the fewest servers without which all the rest reach each other.
         """
-        servers, members, contacts = self._servers, server_members(self.compact), self.of_servers
-        island, sizes = self.islands.of, contacts.size
-        if servers == 1 or (sizes == servers).sum() > 1:
-            return np.zeros(len(island), np.int64)
-        needed = needed_islands(contacts, servers)
-        lost, harmed = sole_members(members, island, contacts, needed)
-        if not (harmed.any() or self.islands.splits.max() > 0):
-            return np.zeros(len(island), np.int64)
-        second, largest = sorted([1, 1, *sizes[sizes > 1].tolist()])[-2:]
-        kept = np.where(sizes[island] == largest, np.maximum(largest - lost, second), largest)
-        cut_off = np.where(harmed, servers - kept, 0).astype(np.int64)
-        for switch, left in splits_of(self.islands, members, contacts, needed):
-            is_parted = first_parted(members, left.of, left.strays) >= 0
-            cut_off[switch] = servers - max(1, left.size.max()) if is_parted else 0
-        return cut_off * self.compact.server_gpus
+        lost = self._servers_lost(server_members(self.compact), self.of_servers)
+        return np.minimum(lost, self._servers - 1) * self.compact.server_gpus
 
     def cut_off_by_port(self) -> Integers:
-        """The same under `nic_failover: port`, where a server that loses a GPU is lost.
+        """The same under `nic_failover: port`, where each GPU must reach all that it did."""
+        lost = self._servers_lost(gpu_members(self.compact), self.of_gpus)
+        return lost * self.compact.server_gpus
 
-        Of what is left of a switch's island, the piece with the most GPUs carries on. A GPU with
-        no port there is lost, unless its other ports still reach all that it did.
-        """
-        gpus, size, _, servers, _ = self.compact
-        members, contacts, island = gpu_members(self.compact), self.of_gpus, self.islands.of
-        if self._servers == 1 or (contacts.size == gpus).sum() > 1:
+    def _servers_lost(self, members: Members, contacts: Contacts) -> Integers:
+        island, everyone = self.islands.of, self._servers * members.a_class
+        if self._servers == 1 or (contacts.size == everyone).sum() > 1:
             return np.zeros(len(island), np.int64)
-        needed = needed_islands(contacts, gpus)
-        cut_off = sole_members(members, island, contacts, needed)[1].astype(np.int64)
+        needed, losses = needed_islands(contacts, everyone), cache(lambda: Losses(members, island))
+        lost = sole_members(members, island, contacts, needed)
+        doubtful = doubtful_leaves(members, island, contacts, needed, lost)
         for switch, (left, sizes, strays) in splits_of(self.islands, members, contacts, needed):
-            piece = left[(sizes[left] * ((island == island[switch]) & (left >= 0))).argmax()]
-            if piece != island[switch]:  # The heaviest piece need not have the most GPUs.
-                at_risk = _of_members(contacts, (contacts.islands == island[switch]) & (needed > 0))
-                after = contacts_of(members, left)
-                is_stray = at_risk & ~_of_members(after, after.islands == piece)
-                strays = np.flatnonzero(is_stray).astype(np.int32)
-            is_lost = np.zeros(len(servers.size), np.bool_)
-            is_lost[strays // size] = True
-            cut_off[switch] = servers.size[is_lost].sum()
-        return cut_off * size
+            is_lost = np.zeros(len(self.compact.servers.size), np.bool_)
+            is_lost[strays // members.a_class] = True
+            most = int(self.compact.servers.size[is_lost].sum())
+            if is_doubtful_split(members, island, left, sizes, switch, strays, most):
+                most = losses().least(switch, most, left, strays.tolist())
+            lost[switch], doubtful[switch] = most, False
+        for switch in np.flatnonzero(doubtful).tolist():
+            lost[switch] = losses().least(switch, int(lost[switch]), island)
+        return lost.astype(np.int64)
 
 
 def _of_members(contacts: Contacts, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:

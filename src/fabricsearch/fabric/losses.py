@@ -1,0 +1,173 @@
+"""The fewest servers that a job must do without, once a switch has failed.
+
+Two members are *parted* if they shared an island and share none without the switch, and a member
+with no link left is parted from itself. A server of each parted pair must go. Every such pair has
+a *stray*, which has lost its way into the bulk of the switch's island, so it is enough to lose the
+strays' servers. Nearly always that is plainly the least. Otherwise the least is searched for.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import cache, reduce
+from operator import or_
+
+import numpy as np
+
+from fabricsearch.fabric.islands import Contacts, Members
+from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+
+_LEAST_LOOKS, _LOOKS_A_RIFT = 20_000, 8
+"""The problem is NP-hard, so a search looks at only so many rifts, and gives the least it found."""
+
+
+@inner
+def _share(members: Members, island: Int32s, down: int, one: int, other: int) -> bool:
+    """Whether two members touch one island by switches other than `down`."""
+    first, leaf = members.first, members.leaf
+    for row in range(first[one], first[one + 1]):
+        for far in range(first[other], first[other + 1]):
+            if leaf[row] != down and leaf[far] != down and island[leaf[row]] == island[leaf[far]]:
+                return True
+    return False
+
+
+@inner
+def _is_past_saving(
+    members: Members, before: Int32s, after: Int32s, size: Int32s, down: int, stray: int, lost: int
+) -> bool:
+    """Whether a stray is parted within its own server, or from `lost` servers or more."""
+    foes, mates = size[before[down]], stray - stray % members.a_class
+    if not _share(members, after, down, stray, stray):
+        return True
+    for row in range(members.first[stray], members.first[stray + 1]):
+        foes -= (members.leaf[row] != down) * size[after[members.leaf[row]]]
+    if foes >= lost * members.a_class:
+        return True
+    for mate in range(mates, mates + members.a_class):
+        if _share(members, before, -1, stray, mate) and not _share(
+            members, after, down, stray, mate
+        ):
+            return True
+    return False
+
+
+@loop
+def doubtful_leaves(
+    members: Members, island: Int32s, contacts: Contacts, needed: Int32s, lost: Int32s
+) -> Int32s:
+    """For each switch, if it splits nothing: whether fewer than its `lost` servers might do."""
+    first, leaf = members.first, members.leaf
+    doubtful: Int32s = zeros(len(island))
+    for member in range(len(members.size)):
+        start = contacts.kind[member] * contacts.width
+        for row in range(first[member], first[member + 1]):
+            down, is_stray = leaf[row], False
+            if doubtful[down] or not lost[down]:
+                continue
+            for at in range(start, start + contacts.width):
+                is_stray |= contacts.islands[at] == island[down] and needed[at] > 0
+            for other in range(first[member], first[member + 1]):
+                is_stray &= leaf[other] == down or island[leaf[other]] != island[down]
+            if is_stray and not _is_past_saving(
+                members, island, island, contacts.size, down, member, lost[down]
+            ):
+                doubtful[down] = 1
+    return doubtful
+
+
+@loop
+def is_doubtful_split(
+    members: Members,
+    before: Int32s,
+    after: Int32s,
+    size: Int32s,
+    down: int,
+    strays: Int32s,
+    lost: int,
+) -> bool:
+    """Whether fewer might do than the `lost` servers of a `Split`'s strays."""
+    sure = 0
+    while sure < len(strays) and _is_past_saving(
+        members, before, after, size, down, strays[sure], lost
+    ):
+        sure += 1
+    return sure < len(strays)
+
+
+class Losses:
+    """One wiring's members as sets of bits. Bit `j * servers + s` is member j of a server s.
+
+    Servers are numbered class by class.
+    """
+
+    def __init__(self, members: Members, island: Int32s) -> None:
+        self._a_class, self._island = members.a_class, island
+        sizes = members.size[:: members.a_class]
+        self._servers, self._sizes = int(sizes.sum()), sizes.tolist()
+        self._starts = (sizes.cumsum() - sizes).tolist()
+        self._first, self._leaf = members.first.tolist(), members.leaf.tolist()
+        self._seated: dict[int, list[int]] = defaultdict(list)
+        for member in range(len(members.size)):
+            for leaf in self._leaves(member):
+                self._seated[leaf].append(member)
+        self._on_switch = cache(self._gather_switch)
+        self._on_island = cache(lambda home: self._gather(island, home))
+
+    def least(self, down: int, lost: int, after: Int32s, strays: Iterable[int] = ()) -> int:
+        """The servers that `down` costs, where `lost` would do. `after` is each switch's island.
+
+        The strays on the switch itself need not be given.
+        """
+        home, rifts = self._island[down], defaultdict[int, int](int)
+        on_piece = cache(lambda piece: self._gather(after, piece))
+        for member in sorted({*strays, *self._seated[down]}):
+            left = [leaf for leaf in self._leaves(member) if leaf != down]
+            if any(after[leaf] == home for leaf in left):
+                continue
+            parted = self._on_island(home)
+            for leaf in left:
+                gathered = on_piece if self._island[leaf] == home else self._on_island
+                parted &= ~gathered(after[leaf])
+            rifts[parted] |= self._servers_of(member)
+        sides = [(own, self._folded(parted)) for parted, own in rifts.items() if parted]
+        return self._servers - _most_kept(sides, self._servers, self._servers - lost)
+
+    def _leaves(self, member: int) -> list[int]:
+        leaves: list[int] = self._leaf[self._first[member] : self._first[member + 1]]
+        return leaves
+
+    def _servers_of(self, member: int) -> int:
+        own = member // self._a_class
+        return int((1 << self._sizes[own]) - 1 << self._starts[own])
+
+    def _gather_switch(self, switch: int) -> int:
+        bits = (
+            self._servers_of(m) << m % self._a_class * self._servers for m in self._seated[switch]
+        )
+        return reduce(or_, bits, 0)
+
+    def _gather(self, island: Int32s, home: int) -> int:
+        return reduce(or_, map(self._on_switch, np.flatnonzero(island == home).tolist()), 0)
+
+    def _folded(self, members: int) -> int:
+        """The servers that have one of them."""
+        shifted = (members >> place * self._servers for place in range(self._a_class))
+        return reduce(or_, shifted) & (1 << self._servers) - 1
+
+
+def _most_kept(rifts: list[tuple[int, int]], servers: int, kept: int) -> int:
+    """A *rift* is two sets of servers, of which one must go whole. So many can surely be `kept`."""
+    alive = (1 << servers) - 1
+    for one, other in rifts:
+        alive &= ~(one & other)
+    choices, looks = [(alive, 0)], _LEAST_LOOKS + _LOOKS_A_RIFT * len(rifts)
+    while choices and looks:
+        (alive, place), looks = choices.pop(), looks - 1
+        if alive.bit_count() <= kept:
+            continue
+        if place == len(rifts):
+            kept = alive.bit_count()
+            continue
+        left = sorted((alive & ~side for side in rifts[place]), key=int.bit_count)
+        choices += [(each, place + 1) for each in ([alive] if alive in left else left)]
+    return kept
