@@ -3,9 +3,12 @@
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import FineStage
+from tests.attack.jobs import heavy_case
+from tests.fabric.campaigns import cable_list
 from validation.attack.campaigns import TEAMS, write_unseeded
 from validation.fine.cases import small_campaign
 from validation.fine.failures import overstated_resilience
@@ -46,3 +49,10 @@ def test_a_later_stage_is_failed_if_the_screens_worst_proves_mild(group, rings):
     campaign = small_campaign(1152, workload, radix=64, gpu="gb200", scattered_share=0)
     design = Genome((Attached(200, group, copies=2, dimensions=(rings,)),))
     assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.01
+
+
+@pytest.mark.parametrize("seed", [seed for seed in range(170, 200) if seed % 3])
+def test_no_switch_of_a_random_wiring_is_worse_than_those_that_are_failed(seed):
+    campaign, graph = heavy_case(seed)
+    design = CableList(cable_list(graph))
+    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.003

@@ -128,8 +128,9 @@ def test_the_objectives_follow_from_the_workloads():
 
 def test_a_switch_that_cuts_gpus_off_makes_resilience_negative():
     result = scored(campaign_of(RELAYING, MOE), TOP_OF_RACK)
-    assert (result.resilience, result.gpus_cut_off, result.failure_slowdown) == (-0.25, 16, None)
-    assert result.workloads["moe"].failure_s is None
+    assert (result.resilience, result.gpus_cut_off) == (-0.25, 16)
+    moe = result.workloads["moe"]
+    assert result.failure_slowdown == moe.failure_s / moe.packed_s > 1
 
 
 def test_with_no_scattered_share_only_the_packed_job_counts():

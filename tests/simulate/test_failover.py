@@ -116,7 +116,7 @@ def test_a_job_is_refused_exactly_if_one_of_its_messages_has_no_route():
     assert 3 <= sum(verdicts) <= len(verdicts) - 3
 
 
-def test_a_re_check_reports_the_worst_failure_that_loses_no_server():
+def test_both_stages_report_the_worst_failure_that_loses_no_server():
     campaign = job(256, 8)
     evaluator = Evaluator(campaign)
     candidate = evaluator.prepare(RAIL_OPTIMIZED)
@@ -125,7 +125,8 @@ def test_a_re_check_reports_the_worst_failure_that_loses_no_server():
     network, ports = network_and_ports(candidate.wiring.graph, campaign)
     spine = FineStage(campaign).times(network, ports, "0", [{network.leaves: 2}]).workloads[0]
     assert fine.failure_slowdown == pytest.approx(spine.failure_s / spine.packed_s)
-    assert fine.failure_slowdown > 1 and screen.failure_slowdown is None
+    assert fine.failure_slowdown > 1
+    assert screen.failure_slowdown - 1 == pytest.approx(fine.failure_slowdown - 1, rel=0.2)
     assert text.harm(1.25, 64) == "64 GPUs cut off, or 25.0% slower"
     *leaves, other = evaluator.explain(candidate).workloads["job"].worst_failures
     assert {leaf.gpus_cut_off for leaf in leaves} == {64}

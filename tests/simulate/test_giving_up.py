@@ -53,7 +53,7 @@ def test_a_dear_wiring_is_given_up_only_if_even_its_best_case_is_beaten():
     exact = scored(campaign, UNEVEN)
     cost, step_s, resilience = exact.cost, exact.step_time_s, exact.resilience
     ideal_share = Evaluator(campaign).placed.ideal_s / step_s
-    step_margin, margin = (min(0.02, 0.1 * (1 - share)) for share in (ideal_share, resilience))
+    step_margin, margin = ((1 - share) / 3 for share in (ideal_share, resilience))
     assert step_margin > 1e-3
     near_misses = (
         (cost + 1, 0, 1),
@@ -61,18 +61,19 @@ def test_a_dear_wiring_is_given_up_only_if_even_its_best_case_is_beaten():
         (0, 0, resilience * (1 + 0.99 * margin)),
     )
     assert scored(campaign, UNEVEN, near_misses) == exact
-    assert refusal(campaign, UNEVEN, ((cost, step_s / 1.021, 1),)) == "beaten"
+    assert refusal(campaign, UNEVEN, ((cost, step_s / (1 + 1.01 * step_margin), 1),)) == "beaten"
     when_healthy = resilience * exact.failure_slowdown
-    assert refusal(campaign, UNEVEN, ((cost, 0, when_healthy),)) == "beaten"
+    beyond = when_healthy * (1 + 1.01 * (1 - when_healthy) / 3)
+    assert refusal(campaign, UNEVEN, ((cost, 0, beyond),)) == "beaten"
 
 
 @pytest.mark.usefixtures("impatient")
-def test_the_dearest_wirings_are_given_up_by_a_smaller_margin_but_never_by_none(monkeypatch):
+def test_no_wiring_is_given_up_for_a_rival_that_the_fine_stage_would_find_slower():
+    """On racks, the fine stage may add a quarter to a rival's delay."""
     campaign = campaign_of(RELAYING, MOE)
-    exact = scored(campaign, UNEVEN)
-    monkeypatch.setattr(giving_up, "MARGIN_UP_TO_S", 1e-12)
-    assert refusal(campaign, UNEVEN, ((exact.cost, exact.step_time_s / 1.001, 1),)) == "beaten"
-    assert scored(campaign, UNEVEN, ((exact.cost, exact.step_time_s, 1),)) == exact
+    exact, ideal_s = scored(campaign, UNEVEN), Evaluator(campaign).placed.ideal_s
+    rival_s = ideal_s + (exact.step_time_s - ideal_s) / 1.25
+    assert scored(campaign, UNEVEN, ((exact.cost, rival_s, 1),)) == exact
 
 
 @pytest.mark.usefixtures("impatient")

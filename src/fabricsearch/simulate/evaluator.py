@@ -93,17 +93,17 @@ class Evaluator:
     def _screened(
         self, candidate: Candidate, reach: Connectivity, rivals: Rivals | None
     ) -> list[WorkloadScore]:
-        """No failure is simulated if some switch cuts GPUs off."""
+        """Every switch is failed that cuts no GPU off."""
         lost = int(reach.gpus_cut_off.max()) / self.campaign.cluster.gpus
         race = Race(self.agenda, rivals, candidate.bill.cost, lost, self._spread)
         screen = self._screen(candidate, reach, race.spread)
         if not race.may_give_up:
             screen.route(load for job in self.agenda.jobs for load in job.loads)
         race.before_failures(screen)
-        jobs, failed_s = [job.on(screen.pace) for job in self.placed.packed], []
-        if not lost:
-            warn = partial(race.during_failures, screen) if race.may_give_up else None
-            failed_s = [found[0].step_s for found in worst_failures(screen, jobs, warn)]
+        jobs = [job.on(screen.pace) for job in self.placed.packed]
+        warn = partial(race.during_failures, screen) if race.may_give_up else None
+        failures = worst_failures(screen, jobs, warn, cut_off=reach.gpus_cut_off)
+        failed_s = [found[0].step_s for found in failures if found]
         race.after_failures(screen, failed_s)
         packed_s = [job.healthy_s for job in jobs]
         scattered_s = [job.on(screen.pace).healthy_s for job in self.placed.scattered]

@@ -26,11 +26,9 @@ GLANCE_S = 0.001
 """On a dear wiring, a load that promises more gets a glance before it is routed."""
 TOGETHER_S = 0.25
 """If each load promises more, the rest are routed in one round of pieces, and not in one each."""
-MARGIN, DELAY_MARGIN = 0.02, 0.1
-"""The fine stage might yet prefer a wiring that is close. So a rival must win by the first share of
-step time and of resilience, or if that is less, by the second of what the fabric costs in each."""
-MARGIN_UP_TO_S = 0.25
-"""Beyond so much work, the margin halves as the work quadruples."""
+DELAY_MARGIN = 1 / 3
+"""The stages differ in what the fabric costs, in step time and in resilience. Between two wirings
+of a campaign that gap has varied by up to 0.29 of the cost, so a rival must win by this share."""
 NEWS_S = 0.001
 """Bounds are worked out again only around so much work."""
 _FAILURES = 6.0
@@ -156,11 +154,9 @@ class Race:
             return False
         if self._rivals and self._unjudged_s + next_s > NEWS_S:
             self._unjudged_s, (step_s, resilience) = 0.0, self.best_case()
-            sure_s = max(next_s, self._failures_s, done_s)
-            share = math.sqrt(MARGIN_UP_TO_S / max(sure_s, MARGIN_UP_TO_S))
-            step_s /= 1 + share * _margin(self._agenda.placed.ideal_s / step_s)
+            step_s /= 1 + _margin(self._agenda.placed.ideal_s / step_s)
             if not self._lost:  # Both stages agree on the servers that are lost.
-                resilience *= 1 + share * _margin(resilience)
+                resilience *= 1 + _margin(resilience)
             if any(s <= step_s and r >= resilience for s, r in self._rivals):
                 raise Unbuildable("beaten", "even at best, a known wiring beats it")
         return True
@@ -168,4 +164,4 @@ class Race:
 
 def _margin(ideal_share: float) -> float:
     """For a step of which so much would remain on an infinitely fast fabric."""
-    return min(MARGIN, DELAY_MARGIN * max(0.0, 1 - ideal_share))
+    return DELAY_MARGIN * max(0.0, 1 - ideal_share)

@@ -30,14 +30,14 @@ NO_FRONT = Rivals(most_s=10.0)
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
-PROOF = "03184a1ead2c57dce89ad351c0085638"
+PROOF = "2ef313861d2e76dc6e88759e6ce82f72"
 """What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
 
 class WorkloadScore(Struct, frozen=True, gc=False):
     """One workload's step times. `failure_s` is under the worst failure that cuts no GPU off.
 
-    It is None if every failure does, and in the screen if any does.
+    It is None if every failure does.
     """
 
     packed_s: float

@@ -2,7 +2,7 @@
 
 The screen may rank two failures wrongly, and a front collects the wirings on which it does. So the
 screen's worst is never the only suspect. It errs most on small fabrics, where a switch serves
-several stages, and there more can be afforded.
+several stages. There every switch is a suspect that is not like another.
 """
 
 from collections.abc import Sequence
@@ -11,6 +11,7 @@ from math import inf
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.failures.jobs import NEAR, Failure, few_unlike
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
@@ -20,6 +21,8 @@ _CLOSE = 0.01
 """The screen's runner-up is always failed if its step time is within this share of the worst."""
 _MOST_NEAR, _NEAR_GPUS = 8, 16_384
 """Of those `NEAR` it, up to so many are, while that number times the GPUs is within the second."""
+_SMALL_GPUS, _SMALL_SWITCHES, _ALL_GPUS = 4096, 512, 65_536
+"""A fabric of up to so many has its unlike switches failed, as many as the last over its GPUs."""
 _DIGITS = 9
 _NEXT_STAGES, _DOUBT = 3, 0.5
 """Leaves of so many stages after the first are expected to cause this share of the worst delay."""
@@ -35,14 +38,17 @@ def suspects(
     if not failures:
         return {}
     healthy_s = job.step_s(screen.pace)
-    slowdowns = {failure.node: failure.step_s / healthy_s for failure in few_unlike(failures)}
     doubted = 1 + _DOUBT * (failures[0].step_s / healthy_s - 1)
-    for leaf in _next_leaves(screen, cut_off, job):
-        slowdowns[leaf] = max(doubted, slowdowns.get(leaf, 0.0))
-    close = _close(screen, failures)
-    if screen.cluster.gpus * _MOST_NEAR <= _NEAR_GPUS and not cut_off.any():
-        close += [failure.node for failure in few_unlike(failures)]
-    return slowdowns | dict.fromkeys([*close, *_first_leaves(screen, cut_off, job, close)], inf)
+    sure = [*(failure.node for failure in few_unlike(failures)), *_close(screen, failures)]
+    gpus = screen.cluster.gpus
+    if gpus <= _SMALL_GPUS and len(cut_off) <= _SMALL_SWITCHES:
+        sure += _unlike(screen, job, screen.fabric.node_of[cut_off == 0], sure)[: _ALL_GPUS // gpus]
+    first_leaves = np.intersect1d(screen.fabric.ports.leaf[0], screen.fabric.node_of[cut_off == 0])
+    # The first GPU's stage ends the step, so nothing hides the loss of its leaves.
+    slowdowns = dict.fromkeys([*sure, *_unlike(screen, job, first_leaves, sure)], inf)
+    return slowdowns | {
+        n: doubted for n in _next_leaves(screen, cut_off, job) if n not in slowdowns
+    }
 
 
 def _close(screen: Screen, failures: Sequence[Failure]) -> list[int]:
@@ -64,18 +70,17 @@ def _next_leaves(screen: Screen, cut_off: Integers, job: ScreenedJob) -> list[in
     return [*map(int, np.intersect1d(fabric.ports.leaf[gpus], fabric.node_of[cut_off == 0]))]
 
 
-def _first_leaves(
-    screen: Screen, cut_off: Integers, job: ScreenedJob, preferred: list[int]
-) -> list[int]:
-    """The unlike leaves of the first GPU. Its stage ends the step, so nothing hides their loss."""
-    leaves = np.intersect1d(screen.fabric.ports.leaf[0], screen.fabric.node_of[cut_off == 0])
-    if not job.loads or not len(leaves):
+def _unlike(screen: Screen, job: ScreenedJob, nodes: Indices, preferred: list[int]) -> list[int]:
+    """One of each set of switches without which the job has the same paces. The worst are first."""
+    if not job.loads or not len(nodes):
         return []
-    each = np.arange(len(leaves), dtype=np.int32)
-    paces = screen.paces_without(leaves, dict.fromkeys(job.loads, each))
-    steps_s = job.steps_s(paces.__getitem__, len(leaves)).round(_DIGITS)
-    unlike: dict[float, int] = {}
-    for step_s, leaf in zip(steps_s.tolist(), leaves.tolist(), strict=True):
-        if step_s not in unlike or leaf in preferred:
-            unlike[step_s] = leaf
+    nodes, each = np.sort(nodes), np.arange(len(nodes), dtype=np.int32)
+    paces = screen.paces_without(nodes, dict.fromkeys(job.loads, each))
+    table = job.table(paces.__getitem__, len(nodes))
+    unlike: dict[bytes, int] = {}
+    for row in np.argsort(-job.steps_of(table).round(_DIGITS), kind="stable").tolist():
+        if (key := table[row].astype(np.float32).tobytes()) not in unlike or nodes[
+            row
+        ] in preferred:
+            unlike[key] = int(nodes[row])
     return list(unlike.values())

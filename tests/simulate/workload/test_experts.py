@@ -11,7 +11,7 @@ from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.parallelism.experts import copies_kept
 from fabricsearch.simulate.workload.summary import summarize
 from fabricsearch.simulate.workload.traffic import placement, rank_grid, shuffled_gpus
-from tests.simulate.workload.test_job import TINY, pairs, workload_and_cluster
+from tests.simulate.workload.test_job import TINY, pairs, passes_s, workload_and_cluster
 from validation.fine.cases import small_campaign
 
 
@@ -78,7 +78,7 @@ def test_sharded_experts_spread_a_group_and_split_its_weights():
     one, four = workload_costs(*whole), workload_costs(*sharded)
     assert four.expert_gradient_bytes == pytest.approx(one.expert_gradient_bytes / 4)
     gathered_bytes = 24 * 2 * 3 * (1024 / 4 * 2 * 1024 * 2)
-    added_s = job.program.step.passes_s()[0] - place_job(*whole).program.step.passes_s()[0]
+    added_s = passes_s(job)[0] - passes_s(place_job(*whole))[0]
     assert added_s == pytest.approx(2 * whole[0].micro_batches * gathered_bytes / 450e9)
 
 

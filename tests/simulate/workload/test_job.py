@@ -13,6 +13,16 @@ GPT3 = {"layers": 96, "hidden": 12288, "seq_len": 2048}
 TINY = {"layers": 24, "hidden": 1024, "seq_len": 1024, "vocab": 1}
 
 
+def passes_s(job):
+    """By stage: the computation in all its passes."""
+    totals_s = [0.0] * job.workload.parallel.pp
+    for (stage, stretches, kind), count in job.program.step.counted_works():
+        totals_s[stage] += (
+            count * sum(s.compute_s * s.repeats for s in stretches) * (kind == "pass")
+        )
+    return totals_s
+
+
 def workload_and_cluster(gpus, model, parallel, gpus_per_server=8, **more):
     workload = {"model": model, "parallel": parallel, "global_batch": gpus, **more}
     campaign = small_campaign(gpus, workload, gpus_per_server=gpus_per_server)
@@ -75,7 +85,7 @@ def test_any_number_of_micro_batches_goes_through_every_chunk_both_ways(pp, virt
 def test_the_bubble_is_the_textbook_one(pp, virtual, micro_batches):
     parallel = {"tp": 8, "pp": pp, "virtual_stages": virtual}
     job = place_job(*workload_and_cluster(8 * pp, TINY, parallel, global_batch=micro_batches))
-    busy_s = sum(job.program.step.passes_s()) / pp
+    busy_s = sum(passes_s(job)) / pp
     bubble = (pp - 1) / (virtual * micro_batches)
     assert job.program.least_s == pytest.approx(busy_s * (1 + bubble), rel=1e-3)
 
@@ -157,7 +167,7 @@ def test_the_shuffle_is_fixed_and_keeps_servers_whole():
 def test_overlap_hides_communication_only_behind_computation():
     model = {**TINY, "experts": 16, "top_k": 2}
     job = place_job(*workload_and_cluster(16, model, {"ep": 16}, ep_overlap=1, dp_overlap=1))
-    [compute_s], step_s = job.program.step.passes_s(), job.program.step_s
+    [compute_s], step_s = passes_s(job), job.program.step_s
     assert step_s(all_reduce=1e-4, all_to_all=1e-6) == pytest.approx(compute_s)
     assert step_s(all_to_all=1.0) == pytest.approx(4 * TINY["layers"])
 
@@ -176,5 +186,5 @@ def test_the_weights_gather_hides_only_behind_the_first_forward_pass():
     """FP32 gradients are two thirds of the bytes, and BF16 weights the rest."""
     workload, cluster = workload_and_cluster(2, TINY, {}, 1, dp_overlap=1, global_batch=6)
     job = place_job(workload, cluster)
-    between_s = 2 / 3 * job.program.step.passes_s()[0]
+    between_s = 2 / 3 * passes_s(job)[0]
     assert job.program.step_s(all_reduce=3.0) == pytest.approx(1.0 + between_s + 2.0, rel=1e-9)

@@ -28,9 +28,12 @@ _FIRST_SKETCHES, _FIRST_SKETCHES_SHARE = 24, 0.125
 _SKETCHES_A_SEED = 2
 """Sketches are used only if so many take less work than pacing a seed."""
 _UNSEEN, _DOUBT = 0.01, 0.005
-"""Of paced times, as shares of the step. See `Level.estimate`."""
+"""Of paced times, as shares of the step. See `Level.estimate`. What one more collision would cost
+takes the place of the first, if it is more."""
 _UNSEEN_REPLAYED = 0.5
 """As a share of the replays' correction, or of the spread of the paced times if that is less."""
+_SHORT_CUTS = 0.15
+"""The error of a replay in less than the finest detail, as a share of its correction of pacing."""
 _FULL_WEIGHT, _LEAST_EFFORT = 0.1, 0.14
 """A run of less weight gets less checking and detail, in proportion, down to a share."""
 
@@ -53,6 +56,7 @@ class Run:
         self._lengths, self._job, self._first_seed, self._weight = lengths, job, first_seed, weight
         self._effort = min(1.0, max(weight / _FULL_WEIGHT, _LEAST_EFFORT))
         self._choices = choices(lengths, job.transfers, self._effort)
+        self._is_coarse = False
         self._first = Trial(lengths, job, first_seed, self._effort)
         self.levels, self._seeds, self._spent_s = (Level(), Level(), Level()), 1, 0.0
         self._unseen = _UNSEEN if job.hashed_hops.any() else 0.0
@@ -62,12 +66,18 @@ class Run:
         if _SKETCHES_A_SEED * self.levels[SKETCHED].work_s > self._first.work_s:
             self._is_sketched, sketched_s, self.levels = False, 0.0, (Level(), Level(), Level())
         self.levels[PACED].add(paced_s, sketched_s, self._first.work_s)
+        sketched = self._wanted & self._is_sketched
+        self._collision_s = self._first.collision_s(self._sketch, sketched)
+        self._paced_unseen = max(
+            self._unseen, self._first.collision_s(lengths, ~sketched) / paced_s
+        )
 
     def replay_first(self) -> None:
         """Later seeds are replayed in the same detail, or else in less."""
         trial = self._first
         del self._first  # Its loads can be large.
         self.levels[REPLAYED].add(trial.replayed_s(self._choices), trial.paced_s(), trial.work_s)
+        self._is_coarse = trial.choice != self._choices[0]
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
 
     def paced(self) -> Estimate:
@@ -75,8 +85,8 @@ class Run:
         sketched, paced = self.levels[SKETCHED], self.levels[PACED]
         step_s, below = mean(paced.own_s), Estimate(0.0, (0.0,))
         if self._is_sketched:
-            below = sketched.estimate(Estimate(0.0), 0.0, 0.0, 0.0)
-        return paced.estimate(below, self._unseen * step_s, 1.0, _DOUBT * step_s)
+            below = sketched.estimate(Estimate(0.0), self._collision_s, 0.0, 0.0)
+        return paced.estimate(below, self._paced_unseen * step_s, 1.0, _DOUBT * step_s)
 
     def estimate(self) -> Estimate:
         """Replays keep in proportion to pacing, unless they correct it by more than it varies."""
@@ -89,6 +99,12 @@ class Run:
         unseen_s = _UNSEEN_REPLAYED * min(correction_s, math.sqrt(variance))
         doubt_s = _DOUBT * below_s + 2 * variance / max(correction_s, _DOUBT * _DOUBT * below_s)
         return replayed.estimate(self.paced(), unseen_s, own_s / below_s, doubt_s)
+
+    def whole_error(self) -> float:
+        """That of the seeds and of the replays' short cuts, as a share of the mean."""
+        found = self.estimate()
+        own = _SHORT_CUTS * (1 - self.paced().mean_s / found.mean_s) * self._is_coarse
+        return math.sqrt(found.error * found.error + own * own)
 
     def refine(self, aim: Aim, unless_below_s: float = 0.0) -> Estimate:
         """Add seeds where they remove the most variance for their work.

@@ -153,7 +153,7 @@ class Recheck:
             return Outcome(0.0, 0.0, 0.0)
         self._marked(run.replay_first)
         found = run.refine(aim)
-        return Outcome(found.mean_s, found.error, run.paced().mean_s)
+        return Outcome(found.mean_s, run.whole_error(), run.paced().mean_s)
 
     def _marked(self, step: Callable[[], T]) -> T:
         """The end of a part shows that a long run is getting on."""

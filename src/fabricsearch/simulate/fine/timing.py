@@ -86,6 +86,17 @@ class Trial:
                 return whole_s + change * (whole_s - lengths.least_s)
         return whole_s
 
+    def collision_s(self, lengths: Lengths, among: np.ndarray) -> float:
+        """What a step would lose to one more flow on the busiest link of each of some transfers."""
+        job, alone_s = self._job, self.pacer.contention.alone_s
+        if not (among := among & (job.hashed_hops > 0)).any():
+            return 0.0
+        links, transfers = job.fabric.bytes_per_s[: job.fabric.first_own - 1], job.transfers
+        flow_s = transfers.message_bytes / transfers.flows_per_pair / links[links > 0].min()
+        (plan, least_s), added_s = lengths.halvings[0], among * np.minimum(flow_s, alone_s)
+        lost_s = self.pacer.slowed(added_s).bound_s(plan) - self.pacer.bound_s(plan)
+        return lost_s * lengths.least_s / least_s
+
     def _pace(self, place: int, peaks: bool) -> Paced:
         paced = self._paced.get((place, True)) or self._paced.get((place, peaks))
         if not paced:

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.simulate.screen.covers import opening_cover, whole_cover
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.transfers import Transfer
 from fabricsearch.simulate.workload.costs import Floats
@@ -22,6 +23,9 @@ from fabricsearch.simulate.workload.traffic import Timing
 _USUAL, _FIRST, _LAST = map(int, Moment)
 _BETWEEN, _IN_PASSES, _AFTER = map(int, Timing)
 _MIXED = len(Timing)
+_TOGETHER, _ALONE, _REDUCED, _OPENING, _WHOLE, _IDLE = range(_SUMS := 6)
+"""Rows of sums. By rule: J and A. By stage: the all-reduce's J, each cover's time, and the
+computation that outlasts the sends beside it."""
 _REFINEMENTS = 3
 _TINY = 1e-30
 
@@ -31,16 +35,19 @@ def _record(places: str, numbers: str) -> np.dtype[np.void]:
     return np.dtype([*fields, *((name, np.float64) for name in numbers.split())], align=True)
 
 
-_TERM = _record("rule together alone standing longest pooled", "gigabits latency_s")
+_TERM = _record("rule together alone standing longest pooled", "gigabits latency_s opening whole")
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
 sending; the lone stage's that stands for it, and that stage's with all sending; the longest route;
-and all stages' in one lane, or 0 if there is none."""
-_RULE = _record("timing collective stage", "least_s busy compute_s hidden closing most_held")
+and all stages' in one lane, or 0 if there is none. Last come its gigabits in `covers`."""
+_RULE = _record(
+    "timing collective stage", "least_s busy count compute_s free_s hidden closing most_held"
+)
 """One stage's part in a collective. `least_s` is its time within servers.
 
 In passes, `busy` is the share of the step that the average stage spends in them, `compute_s` the
-computation that falls on one send, and `most_held` the share of the all-reduce that is sent while
-one of the last sends is. After them, `closing` is the share that ends the step."""
+computation that goes with each of its `count` sends, `free_s` all that goes with no send, and
+`most_held` the share of the all-reduce that is sent while one of the last sends is.
+ After them, `closing` is the share that ends the step."""
 _MEETING = _record("rule", "sends sends_latency_s mixed own others")
 """What a transfer's term is to a rule in the passes: its gigabits and latency between passes that
 fall on one send; and its gigabits as the mix, as the rule's part of that, and as another part."""
@@ -79,6 +86,13 @@ class Staggering:
             for load, stage, like in transfer.alone:
                 terms["alone"][like] = columns[load].start + transfer.lane[stage]
                 terms["standing"][like] = together[stage]
+        rows = [transfer.collective for transfer in transfers]
+        self._terms["opening"] = opening_cover(job)[rows] * self._terms["gigabits"]
+        self._terms["whole"] = whole_cover(job)[rows] * self._terms["gigabits"]
+        self._at_once = [
+            *(index for index, one in enumerate(job.collectives) if one.timing == _AFTER),
+            len(job.collectives),
+        ]
         meeting = [
             index
             for index, one in enumerate(job.collectives)
@@ -102,7 +116,8 @@ class Staggering:
         job = self._terms, self._rules, self._meetings, self._leading, self._least_s
         _write_times(*job, healthy, kindest, paces, times_s)
         if self._side_by_side:  # Only the last stage's time is that of all stages together.
-            times_s[:, :, _FIRST] = times_s[:, :, _FIRST].max(axis=2, keepdims=True)
+            rows = self._at_once
+            times_s[:, rows, _FIRST] = times_s[:, rows, _FIRST].max(axis=2, keepdims=True)
         return times_s
 
 
@@ -115,12 +130,21 @@ def _rules_of(job: Job) -> NDArray[np.void]:
     rules["least_s"] = program.least_times_s[:, _USUAL]
     passes = program.micro_batches * job.workload.parallel.virtual_stages
     rows = dict(zip((one.name for one in job.collectives), rules, strict=False))
-    for stage, stretch, send, _ in program.step.sends():
-        rows[send.collective]["hidden"][stage] = stretch.hidden
+    for work, nodes in program.step.counted_works():
+        for compute_s, send, hidden, repeats in work.stretches if work.kind == "pass" else ():
+            if send:
+                rows[send.collective]["compute_s"][work.stage] += nodes * repeats * compute_s
+                rows[send.collective]["hidden"][work.stage] += nodes * repeats * send.share * hidden
+            else:
+                rules["free_s"][:, work.stage] += nodes * repeats * compute_s
     for row, times in zip(rules, program.times_sent, strict=False):
         count = times.sum(axis=0)
         row["busy"] = passes / (passes + stages - 1) * count.mean() / max(count.max(), _TINY)
-        row["compute_s"] = program.step.passes_s() / np.maximum(count, 1)
+        row["count"] = np.maximum(count, _TINY)
+        row["compute_s"], row["hidden"] = (
+            row["compute_s"] / row["count"],
+            row["hidden"] / row["count"],
+        )
         row["closing"] = np.maximum(times[_USUAL] + times[_LAST], _TINY)
     return rules.ravel()
 
@@ -169,7 +193,7 @@ def _write_times(
     It is the time of the `leading` stretches. If sends meet, that is in a healthy step that has the
     lead of an infinitely fast fabric.
     """
-    fitted, sums_s = len(healthy) > 0 and not kindest, np.empty((3, len(rules)))
+    fitted, sums_s = len(healthy) > 0 and not kindest, np.empty((_SUMS, len(rules)))
     stagger = _Stagger(
         np.empty(terms.shape),
         np.zeros(len(rules)),
@@ -274,36 +298,55 @@ def _stagger(
 
     After the passes, the last stage starts a lead L before the first, so it takes max(A, J - L).
     So does the mix. The unluckiest stage has a lead of L / 2 on average. The weights' gather has
-    none, since it starts on all stages at once.
+    none, since it starts on all stages at once. The covers set the least that it and the step take.
     """
     likeness, sends_s, held_up, unlucky_s = stagger
-    for place in range(len(rules)):
-        sums_s[0, place] = sums_s[1, place] = sums_s[2, place] = 0.0
+    for row in range(_SUMS):
+        for place in range(len(rules)):
+            sums_s[row, place] = 0.0
     for row in range(len(terms)):
         for stage in range(terms.shape[1]):
             term = terms[row, stage]
             crowded = paces[term["together"]]
             lone = min(crowded, paces[term["alone"]] * likeness[row, stage])
             wait_s = paces[term["longest"]] * term["latency_s"]
-            sums_s[0, term["rule"]] += crowded * term["gigabits"] + wait_s
-            sums_s[1, term["rule"]] += lone * term["gigabits"] + wait_s
+            sums_s[_TOGETHER, term["rule"]] += crowded * term["gigabits"] + wait_s
+            sums_s[_ALONE, term["rule"]] += lone * term["gigabits"] + wait_s
+            sums_s[_OPENING, stage] += lone * term["opening"]
+            sums_s[_WHOLE, stage] += lone * term["whole"]
             if rules[term["rule"]]["timing"] == _AFTER:
-                sums_s[2, stage] += crowded * term["gigabits"] + wait_s
+                sums_s[_REDUCED, stage] += crowded * term["gigabits"] + wait_s
     for place in range(len(rules)):
-        rule, together_s, alone_s = rules[place], sums_s[0, place], sums_s[1, place]
+        sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, place)
+    for place in range(len(rules)):
+        rule, together_s, alone_s = rules[place], sums_s[_TOGETHER, place], sums_s[_ALONE, place]
         time_s, collective, stage = together_s, rule["collective"], rule["stage"]
         if rule["timing"] == _MIXED:
+            times_s[collective, _USUAL, stage] = sums_s[_WHOLE, stage]
+            times_s[collective, _FIRST, stage] = sums_s[_OPENING, stage]
             times_s[collective, _LAST, stage] = max(alone_s, together_s - lead_s)
             continue
         if rule["timing"] == _AFTER:
             own_s = lead_s / rule["closing"]  # Only that share has to fit into the lead.
             time_s = max(alone_s, together_s - own_s) + max(0.0, unlucky_s - own_s / 2)
         elif rule["timing"] == _IN_PASSES and time_s:
+            quiet_s = rule["free_s"] + (sums_s[_IDLE, stage] - _idle_s(rules, sums_s, place))
             for _ in range(_REFINEMENTS):
                 hidden_s = rule["hidden"] * time_s
-                share = time_s / (max(rule["compute_s"], hidden_s) + time_s - hidden_s)
+                stretch_s = max(rule["compute_s"], hidden_s) + time_s - hidden_s
+                share = time_s / (stretch_s + quiet_s / rule["count"])
                 time_s = alone_s + (together_s - alone_s + sends_s[place]) * rule["busy"] * share
         time_s = max(time_s, rule["least_s"])
         times_s[collective, _USUAL, stage] = time_s
-        times_s[collective, _FIRST, stage] = max(time_s, together_s)
-        times_s[collective, _LAST, stage] = time_s + held_up[place] * sums_s[2, stage]
+        at_once_s = together_s if rule["timing"] == _AFTER else 0.0
+        times_s[collective, _FIRST, stage] = max(time_s, at_once_s)
+        times_s[collective, _LAST, stage] = time_s + held_up[place] * sums_s[_REDUCED, stage]
+
+
+@inner_kernel
+def _idle_s(rules: NDArray[np.void], sums_s: Floats, place: int) -> float:
+    """In a step, the computation that goes with a rule's sends while none of them is under way."""
+    rule = rules[place]
+    hidden_s = rule["hidden"] * max(sums_s[_TOGETHER, place], rule["least_s"])
+    idle_s: float = rule["count"] * max(0.0, rule["compute_s"] - hidden_s)
+    return idle_s

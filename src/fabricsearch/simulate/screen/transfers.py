@@ -103,25 +103,35 @@ class Transfers:
             yield Alone(self._load_of((traffic.of_stage(stage), 1.0)), stage, like)
 
     def _mixed(self) -> Iterator[Transfer]:
-        """The early part of the all-reduce, with the last micro-batch's sends and all-to-alls."""
+        """The early part of the all-reduce, with the last micro-batch's sends and all-to-alls.
+
+        Each part is as large as on the stage that sends most of it, but for a lone stage that
+        stands for no other.
+        """
         job, size_of = self._job, _mean_bytes if self._side_by_side else _most_bytes
-        last_times = job.program.times_sent[:, Moment.LAST].max(axis=1).tolist()
+        last_times = job.program.times_sent[:, Moment.LAST]
         sent = [
-            (collective.timing, traffic, size_of(traffic) * (steps * times))
+            (collective.timing, traffic, steps * times)
             for collective, times in zip(job.collectives, last_times, strict=True)
             for traffic, steps in collective.rounds
-            if times
+            if times.any()
         ]
         reduced = [traffic for timing, traffic, _ in sent if timing == Timing.AFTER_PASSES]
         if not reduced:
             return
-        most_bytes = max(size_bytes for _, _, size_bytes in sent)
-        parts = [(traffic, size_bytes / most_bytes) for _, traffic, size_bytes in sent]
+        sizes_bytes = [size_of(traffic) * float(times.max()) for _, traffic, times in sent]
+        most_bytes = max(sizes_bytes)
+        parts = [(one[1], size / most_bytes) for one, size in zip(sent, sizes_bytes, strict=True)]
         alone: tuple[Alone, ...] = ()
         if self._stages > 1:
-            first = int(reduced[0].stage[0])
-            own = [(one.of_stage(first), size) for one, size in parts if first in one.stage]
-            like = slice(None) if job.shuffled or self._side_by_side else slice(first, first + 1)
+            first, stands_in = int(reduced[0].stage[0]), job.shuffled or self._side_by_side
+            own = []
+            for (traffic, size), (_, _, times) in zip(parts, sent, strict=True):
+                if first in traffic.stage and (stands_in or times[first]):
+                    one = traffic.of_stage(first)
+                    own_size = _most_bytes(one) * float(times[first]) / most_bytes
+                    own.append((one, size if stands_in else own_size))
+            like = slice(None) if stands_in else slice(first, first + 1)
             alone = (Alone(self._load_of(*own), first, like),)
         gigabits = np.full(self._stages, most_bytes * _GIGABITS_PER_BYTE)
         load, lane = self._load_of(*parts), lane_of_stage(self._stages)

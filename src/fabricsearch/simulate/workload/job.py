@@ -59,10 +59,12 @@ class Program:
         """The graph."""
         schedule = pipeline_schedule(self.kinds[0].workload.parallel, self.micro_batches)
         draft, chunks, gradients = Draft(), len(self._costs.layers), schedule.first_gradients
-        sorts = (False, Moment.USUAL), (True, Moment.USUAL), (True, Moment.LAST)
+        sorts = [*product([False], (Moment.USUAL, Moment.FIRST))]
+        sorts += product([True], (Moment.USUAL, Moment.LAST))
         works = draft.numbers(self._pass(c, *sort) for sort, c in product(sorts, range(chunks)))
-        last = np.arange(schedule.chunk.shape[1]) >= gradients[:, None]
-        sort = schedule.backward * (1 + last)
+        turn = np.arange(schedule.chunk.shape[1])
+        first, last = turn <= schedule.last_weights[:, None], turn >= gradients[:, None]
+        sort = np.where(schedule.backward, 2 + last, first)
         node = draft.add(works[sort * chunks + schedule.chunk], START)
         draft.after[node[:, 1:]] = node[:, :-1, None]
         passes = Passes(schedule, node, node[:, -1].copy())

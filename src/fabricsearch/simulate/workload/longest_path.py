@@ -15,13 +15,15 @@ _STRETCH = np.dtype(
         ("work", np.uint32),
         ("time", np.uint32),
         ("floor", np.uint32),
+        ("floored", np.float64),
         ("compute_s", np.float64),
         ("hidden", np.float64),
         ("exposed", np.float64),
     ],
     align=True,
 )
-"""With all its repeats. `time` and `floor` are places in a table of times."""
+"""With all its repeats. `time` and `floor` are places in a table of times. `floored` is 1 if
+the work lasts at least that floor, and else 0."""
 _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", "end")])
 """Places in the arrays of durations and of ends, where each number has `DOUBLES` cases."""
 
@@ -29,24 +31,25 @@ _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", 
 class LongestPath:
     """One step, ready for tables of times. A table is indexed by collective, `Moment` and stage.
 
-    It has one more row after the collectives. At `Moment.LAST`, that is the least time of work
-    that runs beside the passes, and it is otherwise 0. No result falls when a time rises.
+    It has one more row after the collectives. That is the least time of work that runs beside the
+    first or the last passes, and at `Moment.USUAL` of the whole step. No result falls when a
+    time rises.
     """
 
     def __init__(self, step: Step, collectives: Sequence[str]) -> None:
         self.shape = len(collectives) + 1, len(Moment), step.stages
         """Of a table."""
         place = np.arange(np.prod(self.shape)).reshape(self.shape).tolist()
-        rows, nothing = dict(zip(collectives, place, strict=False)), place[-1][Moment.USUAL][0]
-        stretches = []
+        rows, stretches = dict(zip(collectives, place, strict=False)), []
         for number, (stage, own, kind) in enumerate(step.works):
-            floor = place[-1][Moment.LAST][stage] if kind == "beside passes" else nothing
+            moments = (one.send.moment for one in own if one.send and kind == "beside passes")
+            floor = next((place[-1][moment][stage] for moment in moments), 0)
             for index, (compute_s, send, hidden, repeats) in enumerate(own, 1):
-                time = rows[send.collective][send.moment][stage] if send else nothing
+                time = rows[send.collective][send.moment][stage] if send else 0
                 sent = repeats * send.share if send else 0.0
-                least = floor if index == len(own) else nothing
+                floored = kind == "beside passes" and index == len(own)
                 shares = hidden * sent, (1 - hidden) * sent
-                stretches.append((number, time, least, repeats * compute_s, *shares))
+                stretches.append((number, time, floor, floored, repeats * compute_s, *shares))
         self._stretches, self._works = np.array(stretches, _STRETCH), len(step.works)
         # An end is kept only until the last node that may wait for it, so the ends stay in cache.
         numbers = np.arange(len(step.work))
@@ -69,6 +72,7 @@ class LongestPath:
         """The step's time under each of some tables."""
         steps_s, tables = np.empty(len(times_s)), times_s.reshape(len(times_s), -1)
         _follow(self._stretches, self._nodes, self._works, self._kept, tables, steps_s)
+        np.maximum(steps_s, times_s[:, -1, Moment.USUAL].max(axis=1), out=steps_s)
         return steps_s
 
 
@@ -81,7 +85,7 @@ def add_durations(
     Under one flattened table, each work's is added to every `stride`th of `durations_s`.
     """
     for stretch in stretches:
-        send_s, floor_s = times_s[stretch["time"]], times_s[stretch["floor"]]
+        send_s, floor_s = times_s[stretch["time"]], stretch["floored"] * times_s[stretch["floor"]]
         hidden_s, compute_s = stretch["hidden"] * send_s, stretch["compute_s"]
         own_s = (hidden_s if hidden_s > compute_s else compute_s) + stretch["exposed"] * send_s
         own_s += durations_s[stretch["work"] * stride]

@@ -25,7 +25,7 @@ class Moment(IntEnum):
 
     USUAL = 0
     FIRST = 1
-    """As the step begins, on all stages at once."""
+    """As the step begins: the weights' gather, on all stages at once, and what runs beside it."""
     LAST = 2
     """Beside the stage's last backward passes."""
 
@@ -63,12 +63,7 @@ class Work(NamedTuple):
     stage: int
     stretches: tuple[Stretch, ...]
     kind: Literal["pass", "beside passes", "other"] = "other"
-    """Work beside the last passes shares the fabric with all that is sent at `Moment.LAST`."""
-
-    @property
-    def compute_s(self) -> float:
-        """In all."""
-        return sum(one.compute_s * one.repeats for one in self.stretches)
+    """Work beside passes shares the fabric with all that is sent at the same `Moment`."""
 
 
 class Step(NamedTuple):
@@ -100,13 +95,6 @@ class Step(NamedTuple):
                 if stretch.send:
                     times = count * stretch.repeats * stretch.send.share
                     yield work.stage, stretch, stretch.send, times
-
-    def passes_s(self) -> list[float]:
-        """By stage: the computation in all its passes."""
-        totals_s = [0.0] * self.stages
-        for work, count in self.counted_works():
-            totals_s[work.stage] += count * work.compute_s * (work.kind == "pass")
-        return totals_s
 
 
 class Draft:

@@ -1,5 +1,6 @@
 """The event loop in which all of a transfer's flows have one rate."""
 
+from copy import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -77,6 +78,12 @@ class Pacer:
     def bound_s(self, plan: Plan) -> float:
         """With no latency, and the fabric to itself for each transfer. No sharing beats this."""
         return self._run(plan, np.zeros_like(self.loads.latency_s), 0, 1.0, 0.0)[1][0]
+
+    def slowed(self, added_s: Floats) -> "Pacer":
+        """For `bound_s` alone: the same, with a step of each transfer so much longer."""
+        slower = copy(self)
+        slower.contention = self.contention._replace(alone_s=self.contention.alone_s + added_s)
+        return slower
 
     def _run(
         self, plan: Plan, latency_s: Floats, columns: int, least_s: float, checking: float

@@ -9,7 +9,7 @@ import numpy as np
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.kernels.arena import (
     Arena,
-    clear,
+    struct_at,
     zeros,
 )
 from fabricsearch.simulate.screen.kernels.calls import helper, inlined
@@ -19,7 +19,14 @@ from fabricsearch.simulate.screen.load import Pattern
 from fabricsearch.simulate.screen.loads.demands import add_demand
 from fabricsearch.simulate.screen.loads.drafting import Plan
 from fabricsearch.simulate.screen.loads.gathering import Gatherer, note_needs
-from fabricsearch.simulate.screen.loads.plans import Planner, forget_plans, is_full, plan_between
+from fabricsearch.simulate.screen.loads.plans import (
+    Planner,
+    forget_plans,
+    is_full,
+    plan_between,
+    plan_key,
+    sized_plan,
+)
 from fabricsearch.simulate.screen.loads.profiles import Profiles, add_loads, unloaded_profiles
 
 _MOST_PAIRS = 1 << 11
@@ -35,6 +42,7 @@ class _Pair(Struct):
     stages: Int32
     exchanges: int
     plan: Plan
+    """Unset if the cache has forgotten it."""
 
 
 @helper
@@ -53,32 +61,46 @@ def gather_exchanges(arena: Arena, gatherer: Gatherer) -> Profiles:
     for each in pattern.exchanges:
         source, target = class_of[each.source], class_of[each.target]
         pair = pairs[source * classes + target + 61 * each.motif & room - 1]
-        if (pair.source ^ source | pair.target ^ target | pair.motif ^ each.motif) or not pair.plan:
-            _add_demands(gatherer, pair)
-            if is_full(planner.cache):
-                _flush(gatherer, pairs)
-                forget_plans(planner)
+        differs = pair.source ^ source | pair.target ^ target | pair.motif ^ each.motif
+        if differs or not pair.exchanges:
+            _add_demands(gatherer, pairs, pair)
+            _make_room(planner, pairs)
             pair.source, pair.target, pair.motif, pair.stages = source, target, each.motif, 0
             pair.plan = plan_between(planner, source, target, pattern.motifs[each.motif])
+        elif not pair.plan:
+            _plan_again(gatherer, pairs, pair)
         pair.exchanges, pair.stages = pair.exchanges + 1, pair.stages | each.stages
         tokens[each.source] = plus(tokens[each.source], pair.plan.source.token, 1)
         tokens[each.target] = plus(tokens[each.target], pair.plan.target.token, 1)
-    _flush(gatherer, pairs)
+    for pair in pairs:
+        _add_demands(gatherer, pairs, pair)
     planner.workspace.work_ns += _EXCHANGE_NS * len(pattern.exchanges)
     return _profiles(arena, planner, pattern, tokens)
 
 
 @helper
-def _flush(gatherer: Gatherer, pairs: Vector[_Pair]) -> None:
-    for pair in pairs:
-        _add_demands(gatherer, pair)
-    clear(pairs)
+def _make_room(planner: Planner, pairs: Vector[_Pair]) -> None:
+    """When the cache fills depends on earlier wirings, so it must change no sum and no count."""
+    if is_full(planner.cache):
+        for pair in pairs:
+            pair.plan = struct_at(Plan, 0)
+        forget_plans(planner)
+
+
+@helper
+def _plan_again(gatherer: Gatherer, pairs: Vector[_Pair], pair: _Pair) -> None:
+    planner, motif = gatherer.planner, gatherer.circles.pattern.motifs[pair.motif]
+    _make_room(planner, pairs)
+    source, target = int(pair.source), int(pair.target)
+    pair.plan = sized_plan(planner, source, target, motif, plan_key(planner, source, target, motif))
 
 
 @inlined
-def _add_demands(gatherer: Gatherer, pair: _Pair) -> None:
+def _add_demands(gatherer: Gatherer, pairs: Vector[_Pair], pair: _Pair) -> None:
     if not pair.exchanges:
         return
+    if not pair.plan:
+        _plan_again(gatherer, pairs, pair)
     plan, classes, weight = pair.plan, gatherer.planner.servers.classes, gatherer.weight
     starts, ends = classes[pair.source].leaves, classes[pair.target].leaves
     for term in plan.terms:

@@ -160,7 +160,7 @@ def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> Pl
     key = plan_key(planner, source, target, motif)
     recent = recent_plan(planner, key)
     if recent.key != key or not recent.plan:
-        remember(planner, _sized_plan(planner, source, target, motif, key), key)
+        remember(planner, sized_plan(planner, source, target, motif, key), key)
     return recent.plan
 
 
@@ -217,7 +217,8 @@ def unit_key(motif: Motif, key: int) -> int:
 
 
 @helper
-def _sized_plan(planner: Planner, source: int, target: int, motif: Motif, key: int) -> Plan:
+def sized_plan(planner: Planner, source: int, target: int, motif: Motif, key: int) -> Plan:
+    """Find or make the plan that has a `plan_key`. No work is counted."""
     shelf = planner.cache.whole
     plan = shelved(shelf, key)
     if not plan:

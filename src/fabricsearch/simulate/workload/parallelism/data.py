@@ -33,7 +33,8 @@ class Data(Parallelism):
         if self.workload.splits_all_reduce:
             first = draft.add(draft.numbers(self._weights(s, 1 - overlap) for s in stages), START)
             draft.wait(passes.node[:, 0], first)
-            rest = draft.add(draft.numbers(self._weights(s, overlap) for s in stages), first)
+            beside = (self._weights(s, overlap)._replace(kind="beside passes") for s in stages)
+            rest = draft.add(draft.numbers(beside), first)
             draft.hold(passes.node[stages, passes.schedule.last_weights], rest)
         early = draft.add_beside(
             draft.numbers(self._gradients(s, overlap, Moment.LAST) for s in stages),

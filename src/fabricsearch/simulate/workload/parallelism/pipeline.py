@@ -38,15 +38,17 @@ class Pipeline(Parallelism):
             return
         works = draft.numbers(
             Work(stage, (Stretch(0.0, Send(name, "sends", moment=moment)),))
-            for stage, name, moment in product(range(stages), _NAMES, (Moment.USUAL, Moment.LAST))
-        ).reshape(stages, 2, 2)
+            for stage, name, moment in product(range(stages), _NAMES, Moment)
+        ).reshape(stages, len(_NAMES), len(Moment))
+        first = np.arange(node.shape[1]) < passes.schedule.last_weights[:, None]
         last = backward & (micro_batch == micro_batch.max())
+        moments = np.select([first, last], [Moment.FIRST, Moment.LAST], Moment.USUAL)
         passed = np.empty((2, chunks, micro_batch.max() + 1), np.int32)
         passed[backward.astype(np.intp), chunk, micro_batch] = node
         for way, step in enumerate((1, -1)):
             sends = (backward == way) & (chunk != (0 if way else chunks - 1))
             stage, turn = np.nonzero(sends)
-            sent = draft.add(works[stage, way, last[sends].astype(np.intp)], node[sends])
+            sent = draft.add(works[stage, way, moments[sends]], node[sends])
             draft.after[passed[way, chunk[sends] + step, micro_batch[sends]], 1] = sent
             queued = 1 + np.flatnonzero(stage[1:] == stage[:-1])
             draft.after[sent[queued], 1] = sent[queued - 1]

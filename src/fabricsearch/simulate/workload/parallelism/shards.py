@@ -49,12 +49,13 @@ class Shards(Parallelism):
         share = sum(send.share for send in sends)
         beside = math.floor(workload.dp_overlap * layers + _ROUNDING)
         within_s = share * self._reduction.within_s[chunk % len(self.grid)]
-        whole_s = sum(one.compute_s * one.repeats for one in stretches)
+        compute_s = float((self.costs.backward_s if backward else self.costs.forward_s)[chunk])
+        stretches = _held_back(stretches, compute_s, beside * within_s)
         kept = self._kept(stretches, beside * share * self._sent_bytes[_NAME])
-        taken_s = max(0.0, whole_s - sum(one.compute_s * one.repeats for one in kept))
+        taken_s = max(0.0, _whole_s(stretches) - _whole_s(kept))
         return [
             *kept,
-            Stretch(max(0.0, beside * within_s - whole_s) + (layers - beside) * within_s),
+            Stretch((layers - beside) * within_s),
             *(Stretch(0.0, send, 0.0, layers - beside) for send in sends if layers > beside),
             *(Stretch(taken_s * s.share / share / beside, s, 1.0, beside) for s in sends if beside),
         ]
@@ -99,3 +100,19 @@ class Shards(Parallelism):
         share = self._mean_bytes / self.workload.gradient_bytes / layers
         held = (one.of_each_copy() for one in replicas(self.workload, self.costs, self.grid))
         return Reduction([(groups, share * size) for groups, size in held], self.cluster)
+
+
+def _whole_s(stretches: list[Stretch]) -> float:
+    return sum(one.compute_s * one.repeats for one in stretches)
+
+
+def _held_back(stretches: list[Stretch], compute_s: float, least_s: float) -> list[Stretch]:
+    """A GPU that would outrun the weights on its scale-up link computes only as fast as they come.
+
+    Of the stretches' time, `compute_s` is arithmetic. The rest is in the first.
+    """
+    if (wait_s := least_s - _whole_s(stretches)) <= 0:
+        return stretches
+    first, *rest = stretches
+    rest = [one._replace(compute_s=one.compute_s * (1 + wait_s / compute_s)) for one in rest]
+    return [first._replace(compute_s=(least_s - _whole_s(rest)) / first.repeats), *rest]

@@ -1,0 +1,63 @@
+"""Laws that both stages keep when a job's traffic outweighs its computation."""
+
+import pytest
+
+from fabricsearch.simulate.result import STAGES
+from tests.attack.jobs import heavy_case, scored, through_ports_s, with_cluster
+from validation.fine.cases import small_campaign, textbook
+
+SEEDS = [*range(50), 85, 117, 142, 143, 308, 421]
+each_stage = pytest.mark.parametrize("stage", STAGES)
+
+
+def packed_s(campaign, graph, stage):
+    return scored(campaign, graph, stage).workloads["job"].packed_s
+
+
+def on_rails(gpus, workload, **cluster):
+    campaign = small_campaign(gpus, workload, 64, "spray", ((1, 400),), **cluster)
+    return campaign, textbook("rail-optimized", campaign).graph
+
+
+@each_stage
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_step_is_shorter_than_its_traffic_takes_to_leave_a_server(seed, stage):
+    case = heavy_case(seed)
+    assert packed_s(*case, stage) >= through_ports_s(*case) * 0.999
+
+
+@each_stage
+@pytest.mark.parametrize("seed", SEEDS)
+def test_faster_gpus_never_lengthen_the_step(seed, stage):
+    """The fine stage's tolerance is 0.5%."""
+    campaign, graph = heavy_case(seed)
+    faster = with_cluster(campaign, gpu_tflops=2 * campaign.cluster.gpu_tflops)
+    slack = 1.005 if stage == "fine" else 1.001
+    assert packed_s(faster, graph, stage) <= slack * packed_s(campaign, graph, stage)
+
+
+def test_the_weights_gather_shares_a_nic_with_the_first_all_to_alls():
+    model = {"layers": 16, "hidden": 6144, "seq_len": 4096, "experts": 64, "top_k": 4}
+    workload = {"model": model, "parallel": {"tp": 8, "ep": 64}, "global_batch": 8}
+    case = on_rails(64, workload, gpu_tflops=1500)
+    assert packed_s(*case, "screen") >= through_ports_s(*case) * 0.999
+    assert packed_s(*case, "screen") == pytest.approx(packed_s(*case, "fine"), rel=0.02)
+
+
+def test_sends_each_way_share_a_nic():
+    model = {"layers": 8, "hidden": 2048, "seq_len": 8192}
+    workload = {"model": model, "parallel": {"pp": 4, "virtual_stages": 2}, "global_batch": 512}
+    case = on_rails(32, workload, gpu_tflops=100_000)
+    assert packed_s(*case, "screen") >= through_ports_s(*case) * 0.999
+
+
+@each_stage
+@pytest.mark.parametrize("stages", [1, 2])
+def test_sharded_weights_wait_for_the_slower_link_and_not_for_both(stages, stage):
+    model = {"layers": 32, "hidden": 4096, "seq_len": 2048}
+    workload = {"model": model, "parallel": {"fsdp": 64, "pp": stages}, "global_batch": 64}
+    steps_s = [
+        packed_s(*on_rails(64 * stages, workload, gpu="h800", gpu_tflops=tflops), stage)
+        for tflops in (250, 500, 1000, 2000)
+    ]
+    assert steps_s == pytest.approx(sorted(steps_s, reverse=True), rel=1e-9)
