@@ -66,8 +66,8 @@ damaged store. Five planted mistakes of those kinds are kept as tests.
 
 The first waits, and the others go on. Evidence from outside would settle each: a witness, a hardware counter or the operator.
 
-A node that is running, and not starting, when it meets a later era is not asked first. Raft either refuses its conflicting commits, which ends
-etcd and brings the check, or sends it a copy over them.
+A member that is running when it meets a later era is stopped as soon as its supervisor hears of that. A small store's copy from the leader can
+arrive sooner, and then replaces the commits that the others went on without.
 
 ## The cost
 

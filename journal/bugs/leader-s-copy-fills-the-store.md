@@ -10,4 +10,4 @@ Fix: Only in part. Damaged fetches and peers of 0.3.0 do not lead to the copy an
 the leader's log moves on still takes it, after eight tries, since it has no other way back. That needs peak load and several GB,
 and was not reached here.
 
-Test: none that fails; `tests/service/node/test_fetching_faults.py` shows the fall back.
+Test: `tests/service/node/test_decide.py`, expected to fail; `tests/service/node/test_fetching_faults.py` shows the fall back.

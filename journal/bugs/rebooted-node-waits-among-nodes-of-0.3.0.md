@@ -11,3 +11,6 @@ node's upgrade. It served once all were upgraded, and nothing was lost. A node o
 0.4.0 fell back on a copy from etcd's leader. Recovery under one identity has no such way, since it needs a peer's log and store.
 
 `validation/reboot_in_an_upgrade.py` shows it. It needs the command of 0.3.0, so it is no test.
+
+It is not fixed. A voter on an empty log would vote for anyone, and making up a log from etcd's own snapshot would be code for 0.3.0 alone. The node
+says that its peer must be upgraded too, and rejoins once one is. `tests/service/node/test_fetching_faults.py` has a test that is expected to fail.

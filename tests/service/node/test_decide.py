@@ -218,6 +218,10 @@ def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
     assert "keeps that and stays out" in beside(agreed, node("a", 10)).reason
 
 
+def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits():
+    assert beside(roster("abc", 99, eras=(Era(1, 9),)), running("a", 10)) == Pause()
+
+
 def test_what_was_never_committed_is_no_fork():
     me = paused("a", 10, committed=9)
     assert beside(roster("abc", 99, eras=(Era(1, 9),)), me) == Start()
@@ -315,3 +319,9 @@ def test_four_of_five_never_start_on_logs_that_lack_what_the_fifth_has():
 @pytest.mark.xfail(strict=True, reason="a rebooted disk may have lost what the absent node has")
 def test_two_of_three_go_on_by_themselves_after_one_of_them_reboots():
     assert not isinstance(steps_of(held("a"), paused("b"), waited_s=3600)[0], Wait)
+
+
+@pytest.mark.xfail(strict=True, reason="the leader's file grows for as long as its copy lasts")
+def test_a_copy_from_the_leader_never_lasts_without_limit():
+    me, *others = map(serving, "abc")
+    assert beside(THREE, me, *others, copying_s=3600, may_refuse_copy=False) == Hold()

@@ -144,6 +144,16 @@ async def test_a_node_stays_out_until_one_of_its_peers_gives_data(cluster, odd):
     await nodes.check()
 
 
+@pytest.mark.xfail(strict=True, reason="it needs a peer's log, which nodes of 0.3.0 do not give")
+async def test_a_node_rejoins_peers_that_give_no_data(cluster, odd):
+    odd("withholding")
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    nodes.start("n3")
+    report = await nodes.reaches("n3", lambda each: each.serving or "0.3.0" in each.awaiting)
+    assert report.serving
+
+
 async def test_a_node_of_another_cluster_is_given_no_data(cluster):
     """Or it could join on a log that is not its cluster's."""
     nodes = await cluster(1)

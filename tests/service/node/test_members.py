@@ -36,6 +36,8 @@ async def test_working_nodes_keep_their_votes_until_those_that_replace_them_vote
     assert [*nodes.plan.nodes] == ["n1", "n4", "n5"]
     with pytest.raises(InputError, match="n4 is to take the place of n2"):
         await nodes.admin(Admin.replace, "n2", nodes.spare_address())
+    with pytest.raises(InputError, match="only planned node that votes"):
+        await nodes.admin(Admin.replace, "n1", nodes.spare_address())
     nodes.start("n4", "n5")
     for name in ("n2", "n3"):
         assert "was removed" in await nodes.ends(name)

@@ -92,11 +92,9 @@ class Admin:
     def replace(self, name: str, address: Address) -> str:
         """`add`, and `remove`. A node that works keeps its vote until the new one has its own."""
         with self._changing(name):
-            self._run(lambda remote: self._check_no_successor(remote, name))
+            self._run(lambda remote: self._check_replaceable(remote, name))
             rest, size = layout.without_node(self.plan, name), len(self.plan.nodes)
             layout.with_node(rest, address)
-            if not rest.nodes:
-                raise InputError(f"{name} is the only node: add the new one, and then remove it")
             if not (stays := self._run(lambda remote: self._can_stay(remote, name, address))):
                 self._run(lambda remote: self._remove(remote, name, rest, size))
             self._run(self._allot)
@@ -169,20 +167,23 @@ class Admin:
         )
 
     async def _can_stay(self, remote: Remote, name: str, successor: Address) -> bool:
-        """Whether a node that is to be replaced votes, and is not in its successor's way."""
+        """Whether a node to be replaced votes, and can run on. `cluster up` would stop it."""
         address = self.plan.nodes[name]
-        own = (
-            None
-            if successor.overlaps(address, self.plan.servers)
-            else await remote.agreement([address])
-        )
+        if self.plan.local or successor.overlaps(address, self.plan.servers):
+            return False
+        own = await remote.agreement([address])
         return own is not None and own.roster.find(name) in own.roster.voters
 
-    async def _check_no_successor(self, remote: Remote, name: str) -> None:
-        via = (await self._agreement(remote, self.plan)).via
+    async def _check_replaceable(self, remote: Remote, name: str) -> None:
+        """New nodes find the cluster through the plan, so that must keep one that votes."""
+        via, roster, *_ = await self._agreement(remote, self.plan)
         for old, new in await Ledger(remote, self.plan.cluster, via).successions():
             if old == name and new in self.plan.nodes:
                 raise InputError(f"{new} is to take the place of {name}: start it, or remove it")
+        if not any(each.name in {*self.plan.nodes} - {name} for each in roster.voters):
+            raise InputError(
+                f"{name} is the only planned node that votes: start a new one before it goes"
+            )
 
     async def _note_successor(self, remote: Remote, name: str, successor: str) -> None:
         via = (await self._agreement(remote, self.plan)).via

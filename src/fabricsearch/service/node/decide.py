@@ -252,7 +252,7 @@ def _is_ahead_of(me: Report, agreed: Roster) -> bool:
 
 def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     me = view.me
-    if member is None or member.peer_url != me.peer_url:
+    if member is None or member.peer_url != me.peer_url or _is_ahead_of(me, agreed):
         return Pause()
     if member.learner and view.caught_up:
         return Promote(member)

@@ -243,7 +243,8 @@ class MemberKeeper:
             rosters = (peer.roster, *peer.rosters)
             self.presence.heard_of |= {each.address for one in rosters for each in one.members}
         agreed = await self._look_closer(agreement, peers) if agreement else None
-        if self._etcd and not agreed and self.disk.changed():
+        is_in_doubt = not agreed or agreed.eras != self.disk.roster.eras
+        if self._etcd and is_in_doubt and self.disk.changed():
             await asyncio.to_thread(self.disk.peek)
         now, before = time.monotonic(), self._view.peers if self._view else ()
         if not agreed and {*(each.name for each in before)} != {*(p.name for p in peers.values())}:
