@@ -252,7 +252,8 @@ def _is_ahead_of(me: Report, agreed: Roster) -> bool:
 
 def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     me = view.me
-    if member is None or member.peer_url != me.peer_url or _is_ahead_of(me, agreed):
+    is_fork = me.log is not None and has_forked(me.log.term, me.committed, agreed.eras)
+    if member is None or member.peer_url != me.peer_url or is_fork:
         return Pause()
     if member.learner and view.caught_up:
         return Promote(member)
