@@ -141,14 +141,6 @@ def test_a_stream_that_keeps_breaking_is_an_error_and_not_a_short_answer(serve):
         list(client.campaign("c1").results())
 
 
-def test_a_deletion_that_got_through_before_its_answer_was_lost_succeeds(serve):
-    gone = serve(error(404, "no such campaign"))
-    with Client([serve(lambda handler: None), gone], "token") as client:
-        client.campaign("c1").delete()
-        with pytest.raises(ServiceError, match="no such campaign"):
-            client.campaign("c1").delete()
-
-
 def test_a_mistake_is_not_tried_again(serve):
     with (
         Client([serve(error(422, "one\ntwo")), serve(answer(200, STATUS))], "token") as client,

@@ -9,10 +9,6 @@ import pytest
 
 from fabricsearch.client import Client
 
-SHARED = pytest.mark.xfail(
-    strict=True, reason="a forked child uses its parent's open connection, so answers get swapped"
-)
-
 
 class NamesTheConnection(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
@@ -33,7 +29,7 @@ def url():
         server.shutdown()
 
 
-@pytest.mark.parametrize("inherits", [False, pytest.param(True, marks=SHARED)])
+@pytest.mark.parametrize("inherits", [False, True])
 def test_a_forked_child_has_a_connection_of_its_own(url, inherits):
     context = multiprocessing.get_context("fork")
     answers, sender = context.Pipe(duplex=False)

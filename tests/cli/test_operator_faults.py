@@ -81,7 +81,6 @@ def test_kernels_run_where_no_cache_can_be_written(tmp_path):
     assert done.stdout == "42\n", done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a monitor's token cannot be looked up, so it gets 503")
 def test_a_monitor_sees_that_the_store_is_down(command, folder):
     options = ["--workers", 0, "--servers", 1, "--timeout", 300, "--json"]
     cluster = command("cluster", "up", "--data", folder, *options).json

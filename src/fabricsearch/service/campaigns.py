@@ -1,6 +1,7 @@
 """Everything that a user can do with campaigns. The HTTP API is a thin layer over this."""
 
 import asyncio
+import contextlib
 import hashlib
 import time
 from collections.abc import Callable, Sequence
@@ -12,6 +13,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
 from fabricsearch.service.archiving import try_archiving
+from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.evaluations import UserEvaluations
@@ -36,10 +38,11 @@ from fabricsearch.service.reader.index import Wanted
 from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.restores import check_covers
 from fabricsearch.service.reader.view import View, Views
+from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import naming_an_heir, no_running_heir
 from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import Stage
-from fabricsearch.store.base import Guard, Span, Transaction, Unavailable, prefix
+from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
 
 _REPACK_WAIT_S = 20
 _CREATION_TRIES = 8
@@ -61,7 +64,7 @@ class Campaigns(Readers):
     def __init__(
         self, context: Context, views: Views, evaluations: UserEvaluations, assigned: asyncio.Event
     ) -> None:
-        super().__init__(context, views)
+        super().__init__(context._replace(store=ForCallers(context.store)), views)
         self._evaluations = evaluations
         self._assigned = assigned
         self._creating = Ratchet(self._store, context.settings.name)
@@ -72,10 +75,11 @@ class Campaigns(Readers):
         campaign: Campaign,
         idempotency_key: str | None = None,
         origin: Origin | None = None,
+        earlier: str = "",
     ) -> Status:
-        """Create a campaign."""
-        if earlier := await self.submitted(team, campaign, idempotency_key):
-            return earlier
+        """Create a campaign. `origin` is what it takes from the campaign `earlier`."""
+        if made := await self.submitted(team, campaign, idempotency_key, earlier):
+            return made
         await self._context.room.check_for_new_work()
         header = Header(
             name=campaign.name,
@@ -87,15 +91,16 @@ class Campaigns(Readers):
         )
         for _ in range(_CREATION_TRIES):
             name = await new_id(self._store, self._context.settings.partitions)
-            if await self._create(name, header, campaign, origin):
+            once = _submission(name, team, idempotency_key, earlier)
+            if await self._create(once, header, campaign, origin):
                 self._assigned.set()
                 return await self.status(team, name)
-            if earlier := await self.submitted(team, campaign, idempotency_key):
-                return earlier
+            if made := await self.submitted(team, campaign, idempotency_key, earlier):
+                return made
         raise Unavailable("the campaign was not created: submit it again")
 
     async def submitted(
-        self, team: str, sent: Campaign, idempotency_key: str | None
+        self, team: str, sent: Campaign, idempotency_key: str | None, earlier: str = ""
     ) -> Status | None:
         """The campaign that an earlier request with the same idempotency key created."""
         if idempotency_key is None:
@@ -106,6 +111,7 @@ class Campaigns(Readers):
         campaign, digest = decode(entries[0], tuple[str, bytes])
         if digest != _digest(sent):
             raise Conflict("this Idempotency-Key was used for a different campaign")
+        await _submission(campaign, team, idempotency_key, earlier).is_done(self._store)
         try:
             return await self.status(team, campaign)
         except NotFound:
@@ -158,7 +164,9 @@ class Campaigns(Readers):
         """A wiring's result as JSON, in a campaign that the caller is known to have access to."""
         return await self._find(campaign, Wanted.key(stage, key))
 
-    async def extend(self, team: str | None, campaign: str, budget: int) -> Status:
+    async def extend(
+        self, team: str | None, campaign: str, budget: int, idempotency_key: str | None = None
+    ) -> Status:
         """Set a larger total budget, and search on.
 
         A cancelled or failed campaign resumes, and may be finished on as little as it has spent.
@@ -189,10 +197,14 @@ class Campaigns(Readers):
                 resumed=control.resumed if control.state == "running" else control.version + 1,
             )
 
-        await self._context.room.check_for_new_work()
-        return await self._change(team, campaign, extended)
+        once = Once(campaign, team or "", idempotency_key, f"extend to {budget}")
+        if not await once.is_done(self._store):
+            await self._context.room.check_for_new_work()
+        return await self._change(team, once, extended)
 
-    async def cancel(self, team: str | None, campaign: str) -> Status:
+    async def cancel(
+        self, team: str | None, campaign: str, idempotency_key: str | None = None
+    ) -> Status:
         """Stop the search and keep its results. A finished campaign stays as it is."""
 
         def cancelled(control: Control) -> Control | None:
@@ -200,7 +212,8 @@ class Campaigns(Readers):
                 return None
             return changed(control, state="cancelled", finished_at=time.time())
 
-        return await self._change(team, campaign, cancelled)
+        once = Once(campaign, team or "", idempotency_key, "cancel")
+        return await self._change(team, once, cancelled)
 
     async def archive(self, team: str | None, campaign: str, upto: int) -> Status:
         """Drop the results, of which the caller has a copy up to `upto`. The fronts stay."""
@@ -234,8 +247,9 @@ class Campaigns(Readers):
             [headers] = (await self._store.read(records[0])).spans
 
     async def _create(
-        self, name: str, header: Header, campaign: Campaign, origin: Origin | None
+        self, once: Once, header: Header, campaign: Campaign, origin: Origin | None
     ) -> bool:
+        name = once.campaign
         guards, puts = creation(name, header, campaign)
         if origin:
             seeds = await blob_of_seeds(origin.seeds) if origin.seeds else None
@@ -246,27 +260,51 @@ class Campaigns(Readers):
         if origin and origin.inheritance:
             still_there, heirs = await naming_an_heir(self._store, name, origin.inheritance)
             guards, puts = guards + still_there, [*puts, heirs]
-        return await self._creating.landed(Transaction(guards, puts))
+        return await self._creating.landed(once.with_receipt(Transaction(guards, puts)))
 
     async def _change(
-        self, team: str | None, campaign: str, change: Callable[[Control], Control | None]
+        self, team: str | None, once: Once, change: Callable[[Control], Control | None]
     ) -> Status:
         """Change the control record, and see that the campaign then has an assignment."""
+        campaign = once.campaign
         header = await self.header(team, campaign)
         key, post = (layout.named(kind, campaign) for kind in (layout.CONTROLS, layout.BREEDERS))
         spans = Span(key), Span(post), Span(layout.stand_in(campaign))
-        while True:
+        while not await once.is_done(self._store):
             controls, posts, stand_ins = (await self._store.read(*spans)).spans
-            controls = controls or stand_ins
-            if not controls or (control := change(decode(controls[0], Control))) is None:
-                return await self.status(team, campaign)
+            if not (found := controls or stand_ins):
+                break
+            guards = [unchanged(key, controls), header.exists(campaign)]
+            try:
+                control = change(decode(found[0], Control))
+            except Conflict as refusal:
+                if await self._note_no_change(once, guards, str(refusal)):
+                    raise
+                continue
+            if control is None:
+                if await self._note_no_change(once, guards):
+                    break
+                continue
             puts = [(key, encode(control))]
             if not posts:
                 puts.append(_vacancy(campaign, header, control))
-            transaction = Transaction([Guard(key, controls[0].value)], puts, [spans[-1]])
-            if await landed(self._store, transaction):
+            if await landed(self._store, once.with_receipt(Transaction(guards, puts, [spans[-1]]))):
                 self._assigned.set()
-                return await self.status(team, campaign)
+                break
+        return await self.status(team, campaign)
+
+    async def _note_no_change(self, once: Once, guards: list[Guard], refusal: str = "") -> bool:
+        """Or a late copy of the request would find another state, and change that."""
+        if once.key is not None:
+            with contextlib.suppress(StoreFull):
+                self.check_room()
+                return await landed(self._store, once.with_receipt(Transaction(guards), refusal))
+        return True
+
+
+def _submission(campaign: str, team: str, idempotency_key: str | None, earlier: str) -> Once:
+    """Campaigns of release 0.4.0 and earlier have no receipt, so only their file is compared."""
+    return Once(campaign, team, idempotency_key, f"submit from {earlier}")
 
 
 def _digest(campaign: Campaign) -> bytes:

@@ -49,6 +49,9 @@ from fabricsearch.store.base import Span, Unavailable
 
 log = logging.getLogger(__name__)
 
+IS_TRUSTED = web.RequestKey[Callable[[], bool]]("is trusted")
+"""Whether the worker's token is known to be valid. If not, it can neither save nor read."""
+
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
 _ABOUT_LEASES = (Report, Ask, Renew, Children)
 _FRAME = msgspec.json.Decoder(ServerFrame)
@@ -71,7 +74,8 @@ class Hub:
         socket = web.WebSocketResponse(compress=False)
         await socket.prepare(request)
         if request.transport:
-            await _Conversation(self, self._context, request.transport).run()
+            is_trusted = request.get(IS_TRUSTED, lambda: True)
+            await _Conversation(self, self._context, request.transport, is_trusted).run()
         return socket
 
     @contextlib.contextmanager
@@ -164,8 +168,15 @@ class Hub:
 class _Conversation:
     """One connection: a Hello, and then frames."""
 
-    def __init__(self, hub: Hub, context: Context, transport: asyncio.Transport) -> None:
+    def __init__(
+        self,
+        hub: Hub,
+        context: Context,
+        transport: asyncio.Transport,
+        is_trusted: Callable[[], bool],
+    ) -> None:
         self._hub = hub
+        self._is_trusted = is_trusted
         self._cluster = context.settings.cluster
         self._channel = Channel(transport, self._take, is_client=False)
         self._leaving = contextlib.ExitStack()
@@ -184,7 +195,7 @@ class _Conversation:
             return
         frame = _FRAME.decode(unpacked(data))
         if self._hub.turnstile.passes(len(frame.messages)):
-            self._hub.receive(self._connection, frame)
+            self._pass_on(self._connection, frame)
         else:
             self._channel.hold()
             admit = partial(self._admit, self._connection, frame)
@@ -201,7 +212,18 @@ class _Conversation:
     def _admit(self, connection: Connection, frame: ServerFrame) -> None:
         self._channel.release()
         if self._channel.is_open:
-            self._hub.receive(connection, frame)
+            self._pass_on(connection, frame)
+
+    def _pass_on(self, connection: Connection, frame: ServerFrame) -> None:
+        """A worker repeats what is dropped here, so an outage of the store wastes no work."""
+        if not self._is_trusted():
+            kept = [
+                message
+                for message in frame.messages
+                if not isinstance(message, Submit | Need | Ask)
+            ]
+            frame = msgspec.structs.replace(frame, messages=kept)
+        self._hub.receive(connection, frame)
 
     def _send(self, messages: list[ToWorker]) -> None:
         self._channel.send(packed(WorkerFrame(self._cluster, messages)))

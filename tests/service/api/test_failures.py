@@ -103,8 +103,7 @@ async def test_without_a_majority_health_fails_and_metrics_say_so(session, store
     assert unknown.status == 503
 
 
-async def test_a_worker_is_cut_off_once_its_token_is_revoked(session, monkeypatch):
-    monkeypatch.setattr("fabricsearch.service.api.access._RECHECK_WORKER_S", 0.01)
+async def test_a_worker_is_cut_off_once_its_token_is_revoked(session):
     token = await (await session.post("/v1/tokens", json={"team": "w", "role": "worker"})).json()
     headers = {"Authorization": f"Bearer {token['secret']}"}
     async with session.ws_connect("/internal/worker", headers=headers) as link:

@@ -27,7 +27,6 @@ def score(http, campaign, name=""):
     http.post(f"{ALL}/{campaign}/evaluations", json=wanted).raise_for_status()
 
 
-@pytest.mark.xfail(strict=True, reason="the list takes a queued campaign's counts from no notes")
 def test_the_list_counts_a_result_of_a_queued_campaign(http):
     for _ in range(CAMPAIGNS_A_SERVER + 1):
         last = submit(http, small(1_000_000))
@@ -36,7 +35,6 @@ def test_the_list_counts_a_result_of_a_queued_campaign(http):
     assert (listed["state"], listed["saved"]["screen"]) == ("queued", 1)
 
 
-@pytest.mark.xfail(strict=True, reason="`from` is no part of what a key stands for")
 def test_a_key_that_is_sent_again_from_another_campaign_is_refused(http):
     first, other = submit(http, small(1)), submit(http, small(1))
     score(http, first, "first offer")

@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 _log = logging.getLogger(__name__)
 _POLL_S = 0.25
 _SLOW_TIMEOUT_S = 20
-_LONG_PATIENCE_S = 3600
+_REVOKING_S = 10
 _RESULT = msgspec.json.Decoder(Result)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
 
@@ -76,14 +76,14 @@ class Client:
         """Start a campaign from its file's path or contents, reusing an earlier one's scores."""
         query = {"from": reuse}
         if isinstance(file, Mapping):
+            _check_numbers(file)
             body = campaign_json(file)
         else:
             body, query["filename"] = (
                 _read_campaign(Path(file)),
                 str(file).encode(errors="replace").decode(),
             )
-        headers = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}
-        request = Request("POST", "/v1/campaigns", query, body, headers)
+        request = Request("POST", "/v1/campaigns", query, body, _once(idempotency_key))
         if reuse:  # From an older simulator's campaign, users' own wirings are checked first.
             request = replace(request, timeout_s=_SLOW_TIMEOUT_S)
         answer = self._transport.send(request)
@@ -111,16 +111,18 @@ class Client:
 
     def create_token(self, team: str, role: Role = "team", note: str = "") -> Token:
         """A new token, with its secret. Needs an admin token, as the next two do."""
-        request = Request("POST", "/v1/tokens", body=_encode(NewToken(team, role, note)))
+        request = Request("POST", "/v1/tokens", {}, _encode(NewToken(team, role, note)), _once())
         return _decode(self._transport.send(request), type=Token)
 
     def tokens(self) -> list[Token]:
-        """The tokens that have been created, without their secrets."""
+        """The tokens that are valid, without their secrets."""
         return _decode(self._transport.send(Request("GET", "/v1/tokens")), type=list[Token])
 
     def revoke_token(self, token_id: str) -> None:
         """Revoke a token by its id."""
-        self._transport.send(Request("DELETE", f"/v1/tokens/{_segment(token_id)}"))
+        path = f"/v1/tokens/{_segment(token_id)}"
+        is_listed = any(token.id == token_id for token in self.tokens())
+        self._transport.send(Request("DELETE", path, timeout_s=_REVOKING_S, was_there=is_listed))
 
 
 class Remote(Source):
@@ -192,7 +194,7 @@ class Remote(Source):
         self,
         design: Design | str | Path,
         stage: Stage = "screen",
-        patience_s: float = _LONG_PATIENCE_S,
+        patience_s: float | None = None,
         name: str | None = None,
     ) -> Result:
         """The stored result of a design, a textbook name or a file. A new one is scored first.
@@ -209,7 +211,7 @@ class Remote(Source):
             name = name or default_name(design)
         body = _encode({"design": value, "stage": stage} | ({"name": name} if name else {}))
         # Work ends when its caller leaves, so the server is asked for signs of life instead.
-        patient = {"Prefer": "processing"}
+        patient = {"Prefer": "processing"} | _once()
         request = Request("POST", f"{self._path}/evaluations", {}, body, patient, _SLOW_TIMEOUT_S)
         answer = self._transport.send(request, patience_s)
         if isinstance(design, Path):
@@ -233,7 +235,11 @@ class Remote(Source):
 
     def delete(self) -> None:
         """Delete the campaign and all that it has saved."""
-        self._transport.send(Request("DELETE", self._path))
+        try:
+            was_there = bool(self._get(""))
+        except ServiceError as error:  # One that is damaged can still be deleted.
+            was_there = error.status != HTTPStatus.NOT_FOUND
+        self._transport.send(Request("DELETE", self._path, was_there=was_there))
 
     def _brought_up_to_date(self, held: Front) -> Front | None:
         """None if its position was lost in a restore, or the server is one of 0.3.0."""
@@ -252,7 +258,7 @@ class Remote(Source):
         return self._transport.send(Request("GET", self._path + path, query))
 
     def _post(self, path: str, **body: int) -> Status:
-        request = Request("POST", self._path + path, body=_encode(body))
+        request = Request("POST", self._path + path, {}, _encode(body), _once())
         return _decode(self._transport.send(request), type=Status)
 
 
@@ -283,8 +289,24 @@ def _whole_positions(chunks: Iterable[bytes]) -> Iterator[list[Result]]:
 def _read_campaign(path: Path) -> bytes:
     from fabricsearch.campaign.load import MAX_BYTES
 
-    with path.open("rb") as file:
-        return file.read(MAX_BYTES + 1)
+    try:
+        with path.open("rb") as file:
+            return file.read(MAX_BYTES + 1)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+
+
+def _check_numbers(value: object, *place: object) -> None:
+    """JSON would have null for these, which is a blank field."""
+    if isinstance(value, float) and not math.isfinite(value):
+        raise InputError(f"{'.'.join(map(str, place))}: {value} is not a number that can be used.")
+    if isinstance(value, Mapping | list | tuple):
+        for name, part in value.items() if isinstance(value, Mapping) else enumerate(value):
+            _check_numbers(part, *place, name)
+
+
+def _once(key: str | None = None) -> dict[str, str]:
+    return {"Idempotency-Key": key or secrets.token_hex(16)}
 
 
 def _segment(text: str) -> str:

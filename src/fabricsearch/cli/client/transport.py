@@ -2,10 +2,12 @@
 
 import logging
 import math
+import os
 import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import httpx
 import msgspec
@@ -22,6 +24,7 @@ _TRY_AGAIN = (502, 503, 504)
 _BAD_INPUT = (413, 422)
 _FULL = 507
 _QUIET_S = 3
+_MOST_RENEWALS = 5
 
 _log = logging.getLogger(__name__)
 
@@ -37,6 +40,8 @@ class Request:
     headers: Mapping[str, str] = field(default_factory=dict)
     timeout_s: float = 5
     """How long a server may stay silent. It doubles once every server has had a turn."""
+    was_there: bool = False
+    """For a DELETE: what it names is known to have existed, so a repeat may find it gone."""
 
 
 class Broken(Exception):
@@ -57,7 +62,9 @@ class Retries:
 
     give_up_at_s: float
     warn_at_s: float
+    patience_s: float
     count: int = 0
+    renewals: int = 0
     reasons: dict[str, str] = field(default_factory=dict)
     no_room: str | None = None
 
@@ -72,35 +79,47 @@ class Transport:
         self._current = 0
         self._patience_s = patience_s
         uses_tls = any(server.startswith("https") for server in self._servers)
-        self._http = httpx.Client(
+        self._connect = partial(
+            httpx.Client,
             headers={"Authorization": f"Bearer {token}", "User-Agent": "fabricsearch"},
             # Loading the system's authorities is slow, so plain HTTP gets a context with none.
             verify=_trust(ca) if uses_tls else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             trust_env=False,
         )
+        self._clients = {os.getpid(): self._connect()}
+
+    @property
+    def _http(self) -> httpx.Client:
+        """Processes that shared a connection would read each other's answers."""
+        if (pid := os.getpid()) not in self._clients:
+            self._clients = {pid: self._connect()}
+        return self._clients[pid]
 
     def retries(self, patience_s: float | None = None) -> Retries:
         """A fresh allowance of time for failures."""
-        now_s = time.monotonic()
-        return Retries(now_s + (patience_s or self._patience_s), now_s + _QUIET_S)
+        now_s, patience_s = time.monotonic(), patience_s or self._patience_s
+        return Retries(now_s + patience_s, now_s + _QUIET_S, patience_s)
 
     def send(self, request: Request, patience_s: float | None = None) -> bytes:
         """The body of the answer, from whichever server gives one."""
         retries = self.retries(patience_s)
         while True:
+            silent_at_s = time.monotonic() + 2 * self._timeout_s(request, retries)
             try:
                 return b"".join(self.attempt(request, retries))
             except Broken as error:
+                if time.monotonic() > silent_at_s and retries.renewals < _MOST_RENEWALS:
+                    retries.renewals += 1  # The server was at work, which was no failure.
+                    retries.give_up_at_s = time.monotonic() + retries.patience_s
                 self.fail_over(retries, error)
             except ServiceError as error:
-                if request.method == "DELETE" and error.status == 404 and retries.count:
+                if request.was_there and error.status == 404 and retries.count:
                     return b""  # An earlier attempt got through.
                 raise
 
     def attempt(self, request: Request, retries: Retries) -> Iterator[bytes]:
         """The body from the current server, as it arrives."""
-        doublings = min(retries.count // len(self._servers), _MAX_DOUBLINGS)
-        timeout_s = request.timeout_s * 2**doublings
+        timeout_s = self._timeout_s(request, retries)
         try:
             with self._http.stream(
                 request.method,
@@ -148,6 +167,10 @@ class Transport:
     def close(self) -> None:
         """Close the connections."""
         self._http.close()
+
+    def _timeout_s(self, request: Request, retries: Retries) -> float:
+        doublings = min(retries.count // len(self._servers), _MAX_DOUBLINGS)
+        return request.timeout_s * (1 << doublings)
 
 
 def _refusal(response: httpx.Response) -> Exception:

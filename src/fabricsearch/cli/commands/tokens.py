@@ -34,7 +34,7 @@ def create(
 
 @app.command("list")
 def list_tokens(json: JsonOption = False) -> None:
-    """List the tokens that have been created."""
+    """List the tokens that are valid."""
     from fabricsearch.cli.client.remote import Client
 
     tokens = Client().tokens()
@@ -42,8 +42,8 @@ def list_tokens(json: JsonOption = False) -> None:
         print_json(tokens)
         return
     for token in tokens:
-        created = f"{datetime.fromtimestamp(token.created_at):%Y-%m-%d}"
-        say(f"{token.id}  {created}  {token.role:7}  {token.team}  {token.note}".rstrip())
+        created = f"{datetime.fromtimestamp(token.created_at):%Y-%m-%d}" if token.created_at else ""
+        say(f"{token.id}  {created:10}  {token.role:7}  {token.team}  {token.note}".rstrip())
 
 
 @app.command()

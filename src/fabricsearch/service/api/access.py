@@ -1,18 +1,24 @@
 """The token check. A frequent read is worked on meanwhile, and sent only once it has passed."""
 
 import asyncio
-import contextlib
+from functools import partial
 
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from fabricsearch.service.api.call import BACKEND, GRANT
+from fabricsearch.service.api.call import BACKEND, GRANT, secret_of
 from fabricsearch.service.api.middleware import route_of
+from fabricsearch.service.api.patience import has_left
+from fabricsearch.service.api.tokens import RECHECK_S, Valid
+from fabricsearch.service.common.caller import CALLER
+from fabricsearch.service.hub import IS_TRUSTED
 from fabricsearch.service.log.token_records import Role
 from fabricsearch.store.base import Unavailable
 
-_RECHECK_WORKER_S = 10
+_METRICS = "/metrics"
+"""While the store does not answer, it is open to the tokens that were last seen to be valid."""
 _FREQUENT_READS = {
+    _METRICS,
     "/v1/campaigns",
     "/v1/campaigns/{id}",
     "/v1/campaigns/{id}/front",
@@ -31,7 +37,7 @@ def roles_for(route: str) -> tuple[Role, ...] | None:
         return ("worker",)
     if route.startswith("/v1/tokens"):
         return ("admin",)
-    return ("admin", "monitor") if route == "/metrics" else ("admin", "team")
+    return ("admin", "monitor") if route == _METRICS else ("admin", "team")
 
 
 @web.middleware
@@ -41,18 +47,16 @@ async def check_token(request: web.Request, handler: Handler) -> web.StreamRespo
     if not (roles := roles_for(route)):
         return await handler(request)
     if request.method == hdrs.METH_GET and route in _FREQUENT_READS:
-        grant = request.app[BACKEND].tokens.last_grant(_secret_of(request))
-        if grant and grant.role in roles:
-            request[GRANT] = grant
+        seen = request.app[BACKEND].tokens.last_seen(secret_of(request))
+        if seen and seen.grant.role in roles:
+            request[GRANT] = seen.grant
             return await _answer_meanwhile(request, handler, roles)
-    await _admit(request, roles)
-    if request[GRANT].role != "worker":
-        return await handler(request)
-    watching = asyncio.create_task(_hang_up_once_revoked(request))
-    try:
-        return await handler(request)
-    finally:
-        watching.cancel()
+    valid = await _admit(request, roles)
+    if valid.grant.role == "worker":
+        return await _work(request, handler)
+    if request.method != hdrs.METH_GET:
+        return await _change(request, handler, valid)
+    return await handler(request)
 
 
 async def _answer_meanwhile(
@@ -79,29 +83,50 @@ async def wait_for_the_check(request: web.Request, response: web.StreamResponse)
         await request[_CHECKED].wait()
 
 
-async def _admit(request: web.Request, roles: tuple[Role, ...]) -> None:
-    secret = _secret_of(request)
-    grant = await request.app[BACKEND].tokens.grant(secret) if secret else None
-    if grant is None:
+async def _admit(request: web.Request, roles: tuple[Role, ...]) -> Valid:
+    tokens, secret = request.app[BACKEND].tokens, secret_of(request)
+    valid = tokens.last_seen(secret)
+    if secret and not (valid and valid.grant.role == "worker" and valid.is_recent):
+        try:
+            valid = await tokens.look_up(secret)
+        except Unavailable:
+            if not (route_of(request) == _METRICS and (valid := tokens.last_seen(secret))):
+                raise
+    if valid is None:
         raise web.HTTPUnauthorized(
             text="The token is missing, wrong or revoked. Send `Authorization: Bearer TOKEN`.",
             headers={hdrs.WWW_AUTHENTICATE: "Bearer"},
         )
-    request[GRANT] = grant
-    if grant.role not in roles:
+    request[GRANT] = valid.grant
+    if valid.grant.role not in roles:
         raise web.HTTPForbidden(text=f"This needs a token with the role {' or '.join(roles)}.")
+    return valid
 
 
-def _secret_of(request: web.Request) -> str:
-    scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-    return secret.strip() if scheme.lower() == "bearer" else ""
+async def _change(request: web.Request, handler: Handler, valid: Valid) -> web.StreamResponse:
+    """A caller that has left may have had its request done elsewhere, and then undone it."""
+    if has_left(request):
+        raise ConnectionResetError
+    before = CALLER.set(valid.guard)
+    try:
+        return await handler(request)
+    finally:
+        CALLER.reset(before)
 
 
-async def _hang_up_once_revoked(request: web.Request) -> None:
+async def _work(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A worker's one request lasts for as long as it works."""
-    tokens = request.app[BACKEND].tokens
-    while request.transport:
-        await asyncio.sleep(_RECHECK_WORKER_S)
-        with contextlib.suppress(Unavailable):
-            if not await tokens.grant(_secret_of(request)) and request.transport:
-                request.transport.abort()
+    last_seen = partial(request.app[BACKEND].tokens.last_seen, secret_of(request))
+
+    async def hang_up_once_revoked() -> None:
+        while last_seen():
+            await asyncio.sleep(RECHECK_S)
+        if request.transport:
+            request.transport.abort()
+
+    request[IS_TRUSTED] = lambda: bool((valid := last_seen()) and valid.is_recent)
+    watching = asyncio.create_task(hang_up_once_revoked())
+    try:
+        return await handler(request)
+    finally:
+        watching.cancel()

@@ -1,5 +1,6 @@
 """Put the API together and serve it."""
 
+import asyncio
 import contextlib
 import socket
 from collections.abc import AsyncIterator
@@ -24,6 +25,7 @@ from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
 from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
+from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.system.doorway import doorway
 from fabricsearch.service.web import front_pages
 from fabricsearch.service.web.routes import add_pages
@@ -49,7 +51,7 @@ async def serve_api(
     tls: Tls | None,
 ) -> AsyncIterator[None]:
     """Answer clients, browsers and workers on a bound socket."""
-    bootstrap = {
+    first = {
         token_hash(admin_token): Grant("admin", ADMIN_TEAM),
         token_hash(worker_token): Grant("worker", "workers"),
     }
@@ -60,7 +62,9 @@ async def serve_api(
     app = web.Application(
         middlewares=[metrics.observe, json_errors, relay.pass_on, check_token, deliver]
     )
-    app[BACKEND] = Backend(server.campaigns, store, Tokens(store, bootstrap), offload)
+    store = ForCallers(store)
+    tokens = Tokens(store, first)
+    app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
     app[ANSWERS], app[UPLOADS] = Allowance(_ANSWERS_BYTES), Allowance(_UPLOADS_BYTES)
     app.on_response_prepare.extend([wait_for_the_check, _add_headers])
@@ -68,14 +72,16 @@ async def serve_api(
         app.router.add_route(operation.method, operation.path, operation.handle)
     app.router.add_get(PATH, server.hub.serve)
     add_pages(app)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5, auto_decompress=False)
     await runner.setup()
+    checking = asyncio.create_task(tokens.keep_checking())
     try:
         context = tls.server_context() if tls else None
         assert runner.server
         async with doorway(listener, runner.server, context):
             yield
     finally:
+        checking.cancel()
         await runner.cleanup()
         await relay.aclose()
         offload.close()

@@ -1,10 +1,11 @@
 """What a handler needs of its request: the caller, the service, and checked input."""
 
+import asyncio
 import contextlib
 import io
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import TypeVar, TypeVarTuple
 
 import msgspec
 from aiohttp import hdrs, web
@@ -12,14 +13,19 @@ from aiohttp import hdrs, web
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.service.api.allowance import Allowance, Hold
+from fabricsearch.service.api.codings import Decoder
 from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.campaigns import Campaigns
+from fabricsearch.service.common.errors import Revoked
 from fabricsearch.store.base import Store
 
 T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
 
 SMALL_BODY_BYTES = 16 * 1024
+_MAX_IDEMPOTENCY_KEY = 200
 _COPIES = 3
 """Of a large body, at most, while it goes to a child process and comes back."""
 
@@ -62,14 +68,32 @@ class Call:
         """The campaign or token that the path names."""
         return self.request.match_info["id"]
 
+    @property
+    def idempotency_key(self) -> str | None:
+        """What the caller sends again with each repeat of this request."""
+        key = self.request.headers.get("Idempotency-Key")
+        if key is not None and not (0 < len(key) <= _MAX_IDEMPOTENCY_KEY and key.isascii()):
+            raise InputError(
+                f"Idempotency-Key must be 1 to {_MAX_IDEMPOTENCY_KEY} ASCII characters."
+            )
+        return key
+
+    async def in_child(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        """Call a module's function in a child process, which ends if the caller leaves."""
+        work = self.backend.offload.run_for(self.grant.team, function, *arguments)
+        return await while_wanted(self.request, work)
+
     async def campaign(self) -> Campaign:
         """The input of the campaign that the path names."""
         return await self.campaigns.campaign(self.team, self.id)
 
     def query(self, kind: type[T]) -> T:
         """The query string, as a struct."""
+        query = self.request.query
+        if repeated := next((name for name in query if len(query.getall(name)) > 1), None):
+            raise InputError(f"In the query: `{repeated}` is given more than once")
         try:
-            return msgspec.convert(dict(self.request.query), kind, strict=False)
+            return msgspec.convert(dict(query), kind, strict=False)
         except (msgspec.ValidationError, UnicodeError) as error:
             raise InputError(f"In the query: {error}") from None
 
@@ -81,26 +105,47 @@ class Call:
     @contextlib.asynccontextmanager
     async def upload(self, max_bytes: int) -> AsyncIterator[bytes]:
         """The body, with room for its copies. One that is too large is not read to its end."""
-        if is_small(self.request):
-            yield await self.request.read()  # This keeps it, in case the relay has read it.
+        is_late = not self.request.content.is_eof()
+        if is_small(self.request):  # `read` keeps it, in case the relay has read it.
+            yield await self._if_still_allowed(await self.request.read(), is_late)
             return
         async with self.request.app[UPLOADS].hold(self.request, 0) as hold:
-            yield await self._read(hold, max_bytes)
+            yield await self._if_still_allowed(await self._read(hold, max_bytes), is_late)
+
+    async def _if_still_allowed(self, body: bytes, is_late: bool) -> bytes:
+        """The token was looked up when the headers came, and the body may come at any time."""
+        tokens, has_token = self.backend.tokens, GRANT in self.request
+        if is_late and has_token and not await tokens.look_up(secret_of(self.request)):
+            raise Revoked("The token has been revoked.")
+        return body
 
     async def _read(self, hold: Hold, max_bytes: int) -> bytes:
-        body = io.BytesIO()
-        while (size := max(body.tell(), self.request.content_length or 0)) <= max_bytes:
+        body, stream = io.BytesIO(), self.request.content
+        decoder = Decoder(", ".join(self.request.headers.getall(hdrs.CONTENT_ENCODING, ())))
+        least_bytes = self.request.content_length or 0
+        while (size := max(body.tell(), least_bytes, stream.total_bytes)) <= max_bytes:
             await self.request.app[UPLOADS].grow(hold, _COPIES * size)
+            if decoded := decoder.take():
+                body.write(decoded)
+                await asyncio.sleep(0)
+                continue
             try:
                 with hold.waiting_for_caller():
-                    chunk = await self.request.content.readany()
+                    chunk = await stream.readany()
             except web.RequestPayloadError:
                 raise web.HTTPBadRequest(text="The body could not be decoded.") from None
             if not chunk:
+                decoder.check_whole()
                 return body.getvalue()
-            body.write(chunk)
+            decoder.give(chunk)
         message = f"The body is over the limit of {max_bytes:,} bytes."
         raise web.HTTPRequestEntityTooLarge(max_bytes, size, text=message)
+
+
+def secret_of(request: web.Request) -> str:
+    """The token, however its header is spelt."""
+    scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+    return secret.strip() if scheme.lower() == "bearer" else ""
 
 
 def is_small(request: web.Request) -> bool:

@@ -6,7 +6,6 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import hdrs, web
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
@@ -19,7 +18,7 @@ from fabricsearch.fabric.sheets.convert import inferred
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Call, decode_body, is_small, reply
 from fabricsearch.service.api.fronts import FRONTS, reply_with
-from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.operations import ONCE, Operation
 from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.proposals import (
@@ -45,7 +44,6 @@ from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
 
 MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 11 // 8  # With room for base64.
-_MAX_IDEMPOTENCY_KEY = 200
 _LOG_READER_BYTES = 10 * 2**20
 """What a request holds while it reads a log."""
 _CABLE_LIST_READER_BYTES = 48 * 2**20
@@ -55,21 +53,16 @@ _OLD_CLIENTS_KNOW: dict[Stage, str] = {"screen": "screen-3", "fine": "fine-3"}
 
 async def submit(call: Call) -> web.Response:
     """Start a campaign. The body is the campaign file."""
-    query = call.query(SubmitQuery)
-    key = call.request.headers.get("Idempotency-Key")
-    if key is not None and not (0 < len(key) <= _MAX_IDEMPOTENCY_KEY and key.isascii()):
-        raise InputError(f"Idempotency-Key must be 1 to {_MAX_IDEMPOTENCY_KEY} ASCII characters.")
+    query, key = call.query(SubmitQuery), call.idempotency_key
     async with call.upload(MAX_BYTES) as data:
-        campaign = await call.backend.offload.run_for(
-            call.grant.team, parse_campaign, data, query.filename, feasibility_problems
-        )
+        campaign = await call.in_child(parse_campaign, data, query.filename, feasibility_problems)
     if not query.earlier:
         return reply(await call.campaigns.submit(call.grant.team, campaign, key))
     # On a retry, what it reused may have been archived or deleted since.
-    made = await call.campaigns.submitted(call.grant.team, campaign, key)
+    made = await call.campaigns.submitted(call.grant.team, campaign, key, query.earlier)
     if made is None:
-        origin = await origin_in(call, query.earlier, campaign)
-        made = await call.campaigns.submit(call.grant.team, campaign, key, origin)
+        origin = await while_wanted(call.request, origin_in(call, query.earlier, campaign))
+        made = await call.campaigns.submit(call.grant.team, campaign, key, origin, query.earlier)
     return reply(made)
 
 
@@ -210,12 +203,11 @@ async def _wanted(call: Call) -> tuple[Design, Stage, str, list[str]]:
     campaign = await call.campaign()
     async with call.upload(MAX_EVALUATION_BYTES) as body:
         # A large vendor's file takes longer to read than a caller waits without a sign of life.
-        reading = call.backend.offload.run_for(call.grant.team, _design, body, campaign)
+        reading = call.in_child(_design, body, campaign)
         del body
-        design, stage, name, notes = await while_wanted(call.request, reading)
+        design, stage, name, notes = await reading
         if await call.campaigns.takes_room(call.team, call.id, design):
-            checking = call.backend.offload.run_for(call.grant.team, _check, design, campaign)
-            await while_wanted(call.request, checking)
+            await call.in_child(_check, design, campaign)
         return await call.campaigns.store_design(call.team, call.id, design), stage, name, notes
 
 
@@ -234,14 +226,13 @@ def _check(design: Design, campaign: Campaign) -> None:
 
 async def extend(call: Call) -> web.Response:
     """Raise the budget, and search on from the saved results."""
-    return reply(
-        await call.campaigns.extend(call.team, call.id, (await call.body(Extension)).budget)
-    )
+    budget = (await call.body(Extension)).budget
+    return reply(await call.campaigns.extend(call.team, call.id, budget, call.idempotency_key))
 
 
 async def cancel(call: Call) -> web.Response:
     """Stop a campaign. What it has saved stays."""
-    return reply(await call.campaigns.cancel(call.team, call.id))
+    return reply(await call.campaigns.cancel(call.team, call.id, call.idempotency_key))
 
 
 async def archive(call: Call) -> web.Response:
@@ -273,11 +264,10 @@ async def delete(call: Call) -> web.Response:
 
 
 _ALL, _ONE = "/v1/campaigns", "/v1/campaigns/{id}"
-_ONCE = {"Idempotency-Key": "A request that repeats this gets the campaign that the first made."}
 _UNLESS_HELD = {"If-None-Match": "The ETag of an earlier answer. If it is current, this is a 304."}
 
 OPERATIONS = [
-    Operation("POST", _ALL, submit, Status, SubmitQuery, body=Campaign, headers=_ONCE),
+    Operation("POST", _ALL, submit, Status, SubmitQuery, body=Campaign, headers=ONCE),
     Operation("GET", _ALL, list_campaigns, list[Status]),
     Operation("GET", _ONE, status, Status),
     Operation("DELETE", _ONE, delete, None),
@@ -288,8 +278,8 @@ OPERATIONS = [
     Operation("GET", f"{_ONE}/results", results, Result, ResultsQuery, media_type=_JSON_LINES),
     Operation("GET", f"{_ONE}/results/{{key}}", result, Result, StageQuery),
     Operation("GET", f"{_ONE}/cables/{{sha256}}", cable_list, str, media_type="text/csv"),
-    Operation("POST", f"{_ONE}/evaluations", evaluate, Evaluated, body=Evaluation),
-    Operation("POST", f"{_ONE}/extend", extend, Status, body=Extension),
-    Operation("POST", f"{_ONE}/cancel", cancel, Status),
+    Operation("POST", f"{_ONE}/evaluations", evaluate, Evaluated, body=Evaluation, headers=ONCE),
+    Operation("POST", f"{_ONE}/extend", extend, Status, body=Extension, headers=ONCE),
+    Operation("POST", f"{_ONE}/cancel", cancel, Status, headers=ONCE),
     Operation("POST", f"{_ONE}/archive", archive, Status, body=Archival),
 ]

@@ -1,4 +1,4 @@
-"""The content codings of answers: which one a caller wants, and a body in each."""
+"""The content codings of answers and of requests."""
 
 import struct
 import zlib
@@ -7,6 +7,7 @@ from functools import lru_cache
 from typing import Literal
 
 import zstandard
+from aiohttp import web
 
 Coding = Literal["zstd", "gzip"]
 
@@ -16,6 +17,10 @@ _PREFERRED: tuple[Coding, ...] = ("zstd", "gzip")
 _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 _LAST_BLOCK = b"\x03\x00"
 _GZIP_TRAILER = struct.Struct("<II")
+_WINDOWS = {"gzip": 16 + zlib.MAX_WBITS, "deflate": zlib.MAX_WBITS}
+_STEP_BYTES = 256 * 1024
+_MOST_MEMBERS = 4096
+_UNDECODABLE = "The body could not be decoded."
 
 
 @lru_cache(64)
@@ -51,6 +56,47 @@ class Encoder:
         return b"".join(
             [_GZIP_HEADER, *map(self._deflated.__getitem__, parts), _LAST_BLOCK, trailer]
         )
+
+
+class Decoder:
+    """A request's body, a little at a time. aiohttp's own would accept a gzip file that is cut."""
+
+    def __init__(self, coding: str) -> None:
+        coding = coding.strip().lower()
+        if coding not in ("", "identity", *_WINDOWS):
+            raise web.HTTPUnsupportedMediaType(text="A Content-Encoding must be gzip or deflate.")
+        self._window = _WINDOWS.get(coding, 0)
+        self._member = zlib.decompressobj(self._window)
+        self._members = 1
+        self._given = b""
+
+    def give(self, chunk: bytes) -> None:
+        """Only once `take` has nothing more."""
+        self._given = chunk
+
+    def take(self) -> bytes:
+        """More of the body, or nothing if more must be given first."""
+        if not self._window:
+            taken, self._given = self._given, b""
+            return taken
+        while self._given or not self._member.eof:
+            if self._member.eof:
+                self._member, self._members = zlib.decompressobj(self._window), self._members + 1
+            if self._members > _MOST_MEMBERS:
+                raise web.HTTPBadRequest(text=_UNDECODABLE)
+            try:
+                taken = self._member.decompress(self._given, _STEP_BYTES)
+            except zlib.error:
+                raise web.HTTPBadRequest(text=_UNDECODABLE) from None
+            self._given = self._member.unused_data or self._member.unconsumed_tail
+            if taken or not self._member.eof:
+                return taken
+        return b""
+
+    def check_whole(self) -> None:
+        """At the body's end."""
+        if self._window and not self._member.eof:
+            raise web.HTTPBadRequest(text=f"{_UNDECODABLE} It is cut short.")
 
 
 def _deflate(part: bytes) -> bytes:

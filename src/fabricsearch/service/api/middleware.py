@@ -7,12 +7,14 @@ from aiohttp.typedefs import Handler
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.call import reply
+from fabricsearch.service.api.patience import has_left
 from fabricsearch.service.api.shapes import Error
-from fabricsearch.service.common.errors import Conflict, Damaged, InUse, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, InUse, NotFound, Revoked
 from fabricsearch.store.base import StoreFull, Unavailable
 
 _STATUSES = {
     InputError: 422,
+    Revoked: 401,
     NotFound: 404,
     Conflict: 409,
     StoreFull: 507,
@@ -49,8 +51,7 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
 
 def _failure(request: web.Request, error: Exception) -> web.Response:
     status = next((code for kind, code in _STATUSES.items() if isinstance(error, kind)), None)
-    hung_up = request.transport is None or request.transport.is_closing()
-    if isinstance(error, ConnectionError) and hung_up:
+    if isinstance(error, ConnectionError) and has_left(request):
         return web.Response(status=_CALLER_LEFT)
     if status in (None, 500):
         _log.error("request failed", exc_info=error, extra={"path": request.path})
@@ -59,6 +60,8 @@ def _failure(request: web.Request, error: Exception) -> web.Response:
     if status is None:
         return reply(Error("The server failed. Its log says why."), 500)
     response = reply(Error(str(error) or type(error).__name__, isinstance(error, InUse)), status)
+    if status == 401:
+        response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
     if status == 503:
         response.headers[hdrs.RETRY_AFTER] = "1"
     return response

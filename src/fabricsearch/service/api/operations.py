@@ -6,9 +6,12 @@ from typing import Any
 
 from aiohttp import web
 
-from fabricsearch.service.api.call import Call
+from fabricsearch.service.api.call import SMALL_BODY_BYTES, Call, decode_body
+from fabricsearch.service.api.shapes import Nothing
 
 CallHandler = Callable[[Call], Awaitable[web.StreamResponse]]
+
+ONCE = {"Idempotency-Key": "A request that repeats this has no further effect."}
 
 
 @dataclass(frozen=True)
@@ -27,5 +30,11 @@ class Operation:
     """Optional request headers, and what each does."""
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
-        """The handler, as aiohttp calls it."""
-        return await self.handler(Call(request))
+        """The handler, as aiohttp calls it. It checks its own query and body, if it has any."""
+        call = Call(request)
+        if self.query is None:
+            call.query(Nothing)
+        if self.body is None and request.body_exists:
+            async with call.upload(SMALL_BODY_BYTES) as body:
+                decode_body(body.strip() or b"{}", Nothing)
+        return await self.handler(call)

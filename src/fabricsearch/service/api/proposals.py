@@ -15,6 +15,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
+from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.own import NAMES, proposal_in, read_proposals
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import Span, Transaction, prefix
@@ -42,10 +43,13 @@ async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
     store, digest = call.backend.store, hashlib.sha256(proposal.name.encode()).hexdigest()
     key = layout.proposals(campaign, NAMES) + f"{proposal.key}-{digest[:16]}".encode()
     exists = (await read_header(store, campaign)).exists(campaign)
+    once = Once(campaign, call.team or "", call.idempotency_key, f"name {proposal.key} {digest}")
+    if await once.is_done(store):
+        return
     [found] = (await store.read(Span(key))).spans
     if all(proposal_in(note).scored_at < proposal.scored_at for note in found):
         put = key, encode(msgspec.json.encode(proposal))
-        await landed(store, Transaction([exists, unchanged(key, found)], [put]))
+        await landed(store, once.with_receipt(Transaction([exists, unchanged(key, found)], [put])))
 
 
 async def marked_results(backend: Backend, team: str | None, campaign: str, stage: Stage) -> bytes:

@@ -30,6 +30,7 @@ from fabricsearch.service.api.sending import (
     send_stream,
 )
 from fabricsearch.service.common.errors import Damaged, NotFound
+from fabricsearch.service.log import layout
 from fabricsearch.service.reader.coalesced import Coalesced
 from fabricsearch.service.reader.homes import Homes
 from fabricsearch.store.base import Unavailable
@@ -48,7 +49,7 @@ _ROUTES = _MIRRORED | {
     ("GET", "/v1/campaigns/{id}/results/{key}"),
     ("POST", "/v1/campaigns/{id}/evaluations"),
 }
-_PASSED_ON = (hdrs.AUTHORIZATION, hdrs.ACCEPT_ENCODING, hdrs.IF_NONE_MATCH)
+_PASSED_ON = (hdrs.AUTHORIZATION, hdrs.ACCEPT_ENCODING, hdrs.IF_NONE_MATCH, "Idempotency-Key")
 _PASSED_BACK = (
     *(hdrs.CONTENT_TYPE, hdrs.CONTENT_ENCODING, hdrs.CONTENT_LENGTH),
     *(hdrs.ETAG, hdrs.VARY, hdrs.WWW_AUTHENTICATE),
@@ -95,15 +96,20 @@ class Relay:
         return await handler(request) if response is None else response
 
     async def statuses(self, request: web.Request, team: str | None) -> list[Status]:
-        """A running campaign's is exact too, unless its home gives none."""
+        """An active campaign's is exact too, unless its home gives none."""
         campaigns, ask_home = request.app[BACKEND].campaigns, partial(self._status, request)
 
+        async def is_empty(campaign: str) -> bool:
+            first = layout.batches(campaign)._replace(limit=1)
+            return not (await request.app[BACKEND].store.read(first)).spans[0]
+
         async def exact(noted: Status) -> Status:
-            if noted.state == "running" and self._homes.home_of(noted.id):
+            if not noted.active or (noted.state == "queued" and await is_empty(noted.id)):
+                return noted
+            if self._homes.home_of(noted.id):
                 return await ask_home(noted.id) or noted
-            if noted.state == "running":
-                with contextlib.suppress(NotFound, Damaged):
-                    return await campaigns.status(None, noted.id)
+            with contextlib.suppress(NotFound, Damaged):
+                return await campaigns.status(None, noted.id)
             return noted
 
         return await asyncio.gather(*map(exact, await campaigns.statuses(team, ask_home)))

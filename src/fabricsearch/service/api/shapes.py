@@ -16,6 +16,10 @@ class _Input(Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
+class Nothing(_Input, frozen=True):
+    """The query or body of a route that takes none."""
+
+
 class SubmitQuery(_Input, frozen=True):
     """How to read a submitted campaign."""
 

@@ -1,12 +1,14 @@
 """Operations on tokens."""
 
+import asyncio
+
 from aiohttp import web
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.api.call import Call, reply
-from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.call import Call, reply, secret_of
+from fabricsearch.service.api.operations import ONCE, Operation
 from fabricsearch.service.api.shapes import NewToken
-from fabricsearch.service.api.tokens import Grant
+from fabricsearch.service.api.tokens import TRUSTED_S, Grant
 from fabricsearch.service.log.token_records import Token
 
 
@@ -16,7 +18,7 @@ async def whoami(call: Call) -> web.Response:
 
 
 async def list_tokens(call: Call) -> web.Response:
-    """The tokens that have been created, without their secrets."""
+    """The tokens that are valid, without their secrets."""
     return reply(await call.backend.tokens.all())
 
 
@@ -25,19 +27,22 @@ async def create_token(call: Call) -> web.Response:
     wanted = await call.body(NewToken)
     if not (team := wanted.team.strip()):
         raise InputError("The team's name is blank.")
-    return reply(await call.backend.tokens.create(Grant(wanted.role, team), wanted.note))
+    seed = call.idempotency_key and f"{secret_of(call.request)} {call.idempotency_key}"
+    return reply(await call.backend.tokens.create(Grant(wanted.role, team), wanted.note, seed))
 
 
 async def revoke_token(call: Call) -> web.Response:
     """Revoke a token, on every server at once."""
-    if not await call.backend.tokens.revoke(call.id):
+    if not (token := await call.backend.tokens.revoke(call.id)):
         raise web.HTTPNotFound(text=f"There is no token {call.id}.")
+    if token.role == "worker":
+        await asyncio.sleep(TRUSTED_S)
     return web.Response(status=204)
 
 
 OPERATIONS = [
     Operation("GET", "/v1/whoami", whoami, Grant),
     Operation("GET", "/v1/tokens", list_tokens, list[Token]),
-    Operation("POST", "/v1/tokens", create_token, Token, body=NewToken),
+    Operation("POST", "/v1/tokens", create_token, Token, body=NewToken, headers=ONCE),
     Operation("DELETE", "/v1/tokens/{id}", revoke_token, None),
 ]

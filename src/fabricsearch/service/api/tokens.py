@@ -1,20 +1,38 @@
 """Tokens: who may call the service. Only their hashes are ever stored."""
 
+import asyncio
+import base64
 import contextlib
 import hashlib
+import hmac
+import math
 import secrets
 import time
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
-from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.token_records import Role, StoredToken, Token, token_in
-from fabricsearch.service.log.writes import Ratchet
-from fabricsearch.store.base import Entry, Span, Store, Transaction, prefix
+from fabricsearch.service.log.writes import Ratchet, landed
+from fabricsearch.store.base import (
+    MAX_OPERATIONS,
+    Entry,
+    Guard,
+    Span,
+    Store,
+    Transaction,
+    Unavailable,
+    prefix,
+)
 
+RECHECK_S = 0.5
+TRUSTED_S = 3.0
+"""How long a worker may save and read on one look at its token. Revoking one waits as long."""
 _ID_DIGITS = 16
 
 
@@ -39,61 +57,155 @@ def token_hash(secret: str) -> str:
     return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
 
 
+class Valid(NamedTuple):
+    """A token, as the store last showed it."""
+
+    grant: Grant
+    guard: Guard
+    """Holds until it is revoked."""
+    asked_at_s: float
+
+    @property
+    def is_recent(self) -> bool:
+        """Whether a revocation that has been confirmed would have shown."""
+        return time.monotonic() < self.asked_at_s + TRUSTED_S
+
+
 class Tokens:
-    """The tokens in the store, and those of the node's configuration, given by their hashes."""
+    """The tokens in the store, and the first ones: those of the configuration, by their hashes."""
 
-    def __init__(self, store: Store, bootstrap: Mapping[str, Grant]) -> None:
+    def __init__(self, store: Store, first: Mapping[str, Grant]) -> None:
         self._store = store
-        self._bootstrap = bootstrap
+        self._first = first
         self._creating = Ratchet(store, "tokens")
-        self._granted = dict(bootstrap)
+        self._valid: dict[str, Valid] = {}
+        self._assumed = {d: Valid(grant, _unrevoked(d), -math.inf) for d, grant in first.items()}
 
-    def last_grant(self, secret: str) -> Grant | None:
-        """What `grant` last gave for it. A token's rights never change, but it may be revoked."""
-        return self._granted.get(token_hash(secret))
+    def last_seen(self, secret: str) -> Valid | None:
+        """A token's rights never change, but it may have been revoked since."""
+        digest = token_hash(secret)
+        return self._valid.get(digest) or self._assumed.get(digest)
+
+    async def look_up(self, secret: str) -> Valid | None:
+        """The store is asked each time, so revoking takes effect at once."""
+        [valid] = await self._look_up([token_hash(secret)])
+        return valid
 
     async def grant(self, secret: str) -> Grant | None:
-        """What a token allows. The store is asked each time, so revoking takes effect at once."""
-        digest = token_hash(secret)
-        if digest in self._bootstrap:
-            return self._bootstrap[digest]
-        [entries] = (await self._store.read(Span(layout.token(digest[:_ID_DIGITS])))).spans
-        with contextlib.suppress(Damaged):
-            for stored in map(token_in, entries):
-                if secrets.compare_digest(stored.hash, digest):
-                    self._granted[digest] = Grant(stored.token.role, stored.token.team)
-                    return self._granted[digest]
-        self._granted.pop(digest, None)
-        return None
+        """What a token allows."""
+        valid = await self.look_up(secret)
+        return valid.grant if valid else None
 
-    async def create(self, grant: Grant, note: str = "") -> Token:
-        """A new token, with its secret."""
+    async def keep_checking(self) -> None:
+        """Workers' tokens are used between requests, and others while the store is down."""
+        while True:
+            await asyncio.sleep(RECHECK_S)
+            known = (self._assumed | self._valid).items()
+            digests = [digest for digest, valid in known if valid.grant.role != "team"]
+            with contextlib.suppress(Unavailable, Damaged):
+                for start in range(0, len(digests), MAX_OPERATIONS):
+                    await self._look_up(digests[start : start + MAX_OPERATIONS])
+
+    async def create(self, grant: Grant, note: str = "", seed: str | None = None) -> Token:
+        """A new token, with its secret. A `seed` is not stored, and gives the same one again."""
+        place = layout.request("", seed) if seed else None
+        asked = hashlib.sha256(msgspec.json.encode((grant, note))).digest()
         while True:  # All servers share the ratchet, so another may come between.
-            secret = new_secret()
+            if seed and place and (found := (await self._store.read(Span(place))).spans[0]):
+                return await self._created_before(found[0], seed, asked)
+            salt = secrets.token_hex(32)
+            secret = _derived(seed, salt) if seed else new_secret()
             digest = token_hash(secret)
-            token = Token(
-                id=digest[:_ID_DIGITS],
-                role=grant.role,
-                team=grant.team,
-                note=note,
-                created_at=time.time(),
-            )
-            put = layout.token(token.id), StoredToken(1, digest, token).sealed()
-            if await self._creating.landed(Transaction(puts=[put])):
+            token = _token(digest, grant, note, time.time())
+            puts = [(layout.token(token.id), StoredToken(1, digest, token).sealed())]
+            puts += [(place, encode((salt, asked)))] if place else []
+            if await self._creating.landed(
+                Transaction([Guard(place, None)] if place else [], puts)
+            ):
                 return msgspec.structs.replace(token, secret=secret)
 
     async def all(self) -> list[Token]:
-        """Every stored token, oldest first. A damaged one shows its id, to revoke it by."""
-        [entries] = (await self._store.read(prefix(layout.TOKENS))).spans
-        return sorted(map(_listed, entries), key=lambda token: token.created_at)
+        """Every token, oldest first. A damaged one shows its id, to revoke it by."""
+        return sorted((token for token, _ in await self._all()), key=lambda token: token.created_at)
 
-    async def revoke(self, token_id: str) -> bool:
-        """Whether there was such a token."""
-        span = Span(layout.token(token_id))
-        [found] = (await self._store.read(span)).spans
-        if found:
-            await self._store.commit(Transaction(deletes=[span]))
-        return bool(found)
+    async def revoke(self, token_id: str) -> Token | None:
+        """The token, if there was one."""
+        token = None
+        while True:
+            tokens = {token.id: (token, guard) for token, guard in await self._all()}
+            if token_id not in tokens:
+                return token
+            token, guard = tokens.pop(token_id)
+            admins = [held for other, held in tokens.values() if other.role == "admin"]
+            if token.role == "admin" and self._first and not admins:
+                raise Conflict("This is the last admin token. Create another before revoking it.")
+            guards = admins[:1] if token.role == "admin" else []
+            if guard.value is None:
+                revoking = Transaction([*guards, guard], [(guard.key, encode(token_id))])
+            else:
+                revoking = Transaction(guards, deletes=[Span(guard.key)])
+            if await landed(self._store, revoking):
+                return token
+
+    async def _all(self) -> list[tuple[Token, Guard]]:
+        spans = prefix(layout.TOKENS), prefix(layout.WITHDRAWN)
+        stored, withdrawn = (await self._store.read(*spans)).spans
+        first = [
+            (_token(digest, grant, f"The first {grant.role} token.", 0), _unrevoked(digest))
+            for digest, grant in self._first.items()
+            if all(entry.key != _unrevoked(digest).key for entry in withdrawn)
+        ]
+        return first + [(_listed(entry), Guard(entry.key, entry.value)) for entry in stored]
+
+    async def _look_up(self, digests: list[str]) -> list[Valid | None]:
+        asked_at_s = time.monotonic()
+        keys = [
+            _unrevoked(digest).key if digest in self._first else layout.token(digest[:_ID_DIGITS])
+            for digest in digests
+        ]
+        spans = (await self._store.read(*map(Span, keys))).spans
+        for digest, key, found in zip(digests, keys, spans, strict=True):
+            self._assumed.pop(digest, None)
+            before = self._valid.pop(digest, None)
+            if grant := self._grant_in(digest, found):
+                newest_s = max(asked_at_s, before.asked_at_s) if before else asked_at_s
+                self._valid[digest] = Valid(grant, unchanged(key, found), newest_s)
+        return [self._valid.get(digest) for digest in digests]
+
+    def _grant_in(self, digest: str, found: list[Entry]) -> Grant | None:
+        if digest in self._first:
+            return None if found else self._first[digest]
+        with contextlib.suppress(Damaged):
+            for stored in map(token_in, found):
+                if secrets.compare_digest(stored.hash, digest):
+                    return Grant(stored.token.role, stored.token.team)
+        return None
+
+    async def _created_before(self, record: Entry, seed: str, asked: bytes) -> Token:
+        salt, asked_then = decode(record, tuple[str, bytes])
+        if asked != asked_then:
+            raise Conflict("this Idempotency-Key was used for a different token")
+        secret = _derived(seed, salt)
+        token_id = token_hash(secret)[:_ID_DIGITS]
+        [found] = (await self._store.read(Span(layout.token(token_id)))).spans
+        if not found:
+            raise Conflict(f"this Idempotency-Key created token {token_id}, which has been revoked")
+        return msgspec.structs.replace(token_in(found[0]).token, secret=secret)
+
+
+def _unrevoked(digest: str) -> Guard:
+    return Guard(layout.named(layout.WITHDRAWN, digest[:_ID_DIGITS]), None)
+
+
+def _token(digest: str, grant: Grant, note: str, created_at: float) -> Token:
+    token_id = digest[:_ID_DIGITS]
+    return Token(id=token_id, role=grant.role, team=grant.team, note=note, created_at=created_at)
+
+
+def _derived(seed: str, salt: str) -> str:
+    """As random as the salt, which is stored. It can be made again only with the seed."""
+    bits = hmac.digest(seed.encode(errors="replace"), salt.encode(), "sha256")
+    return "fs_" + base64.urlsafe_b64encode(bits).decode().rstrip("=")
 
 
 def _listed(entry: Entry) -> Token:

@@ -14,6 +14,10 @@ class Conflict(Exception):
     """The campaign's state does not allow the request."""
 
 
+class Revoked(Exception):
+    """The caller's token was revoked while its request was under way."""
+
+
 class InUse(Unavailable):
     """The request will succeed once another campaign has done with this one."""
 

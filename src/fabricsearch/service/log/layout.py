@@ -15,6 +15,7 @@ PROGRESS = b"p/"
 IMPORTS = b"t/"
 RATCHETS = b"l/"
 ADDED_TO = b"e/"
+WITHDRAWN = b"v/"
 TOKENS = b"tokens/"
 MOST_LANES = 3
 """Fewer make larger batches. More let one campaign use more servers. See journal/batches.md."""
@@ -56,6 +57,10 @@ def head(partition: int) -> bytes:
 def request(team: str, idempotency_key: str) -> bytes:
     digest = hashlib.sha256(ascii((team, idempotency_key)).encode()).hexdigest()
     return b"r/" + digest.encode()
+
+
+def receipt(campaign: str, team: str, idempotency_key: str) -> bytes:
+    return data(campaign) + b"q/" + request(team, idempotency_key)[2:34]
 
 
 def token(token_id: str) -> bytes:

@@ -3,13 +3,15 @@
 import json
 import logging
 import os
+import re
 from datetime import UTC, datetime
 
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message"}
+_SECRET = re.compile(r"fs_[\w-]{30,}")
 
 
 class JsonFormatter(logging.Formatter):
-    """Writes the time, level, process and event, and whatever was passed as `extra`."""
+    """Writes the time, level, process and event, and whatever was passed as `extra`. No token."""
 
     def __init__(self, process: str) -> None:
         super().__init__()
@@ -25,7 +27,7 @@ class JsonFormatter(logging.Formatter):
         }
         if record.exc_info:
             line["traceback"] = self.formatException(record.exc_info)
-        return json.dumps(line, default=str)
+        return _SECRET.sub("fs_...", json.dumps(line, default=str))
 
 
 def configure_logging(process: str) -> None:

@@ -19,7 +19,8 @@ function tokensView(root, signal) {
     byId("tokens").replaceChildren(
       ...tokens.map(({ id, team, role, note, created_at }) => {
         const revoke = element("button", { dataset: { revoke: id } }, "Revoke");
-        return tableRow(element("code", {}, id), team, role, note, localTime(created_at), revoke);
+        const created = created_at ? localTime(created_at) : "";
+        return tableRow(element("code", {}, id), team, role, note, created, revoke);
       }),
     );
   }

@@ -1,0 +1,122 @@
+"""Every token can be revoked, and does nothing from then on."""
+
+import asyncio
+import contextlib
+import json
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+
+from fabricsearch.service import hub
+from fabricsearch.service.api import token_routes, tokens
+from fabricsearch.service.api.tokens import Grant, Tokens
+from fabricsearch.service.wire.protocol import Hold, Need, ServerFrame, Submit
+from fabricsearch.store.base import Unavailable
+from tests.service.api import test_failures
+from tests.service.api.test_failures import as_admin, serving
+from tests.service.api.test_failures import session as session
+from tests.service.api.test_failures import store as store
+
+
+def bearer(secret):
+    return {"Authorization": f"Bearer {secret}"}
+
+
+async def create(session, role):
+    return await (await session.post("/v1/tokens", json={"team": "t", "role": role})).json()
+
+
+async def test_the_first_tokens_are_revoked_on_every_server_but_one_admin_stays(store, monkeypatch):
+    monkeypatch.setattr(tokens, "TRUSTED_S", 0)
+    monkeypatch.setattr(token_routes, "TRUSTED_S", 0)
+    async with serving(store, None) as url, as_admin(url) as session:
+        first = {
+            each["role"]: each["id"] for each in await (await session.get("/v1/tokens")).json()
+        }
+        assert (await session.delete(f"/v1/tokens/{first['admin']}")).status == 409
+        heir = await create(session, "admin")
+        for role in ("worker", "admin"):
+            assert (await session.delete(f"/v1/tokens/{first[role]}")).status == 204
+    async with serving(store, None) as url, as_admin(url) as session:
+        for path, secret in ("/v1/whoami", "a"), ("/metrics", "a"), ("/internal/worker", "w"):
+            assert (await session.get(path, headers=bearer(secret))).status == 401
+        own = bearer(heir["secret"])
+        assert len(await (await session.get("/v1/tokens", headers=own)).json()) == 1
+        assert (await session.delete(f"/v1/tokens/{heir['id']}", headers=own)).status == 409
+
+
+async def test_a_token_that_is_revoked_just_before_its_commit_changes_nothing(
+    session, store, monkeypatch
+):
+    leaked, commit = await create(session, "admin"), store.commit
+
+    async def revoke_first(transaction):
+        monkeypatch.undo()
+        assert await Tokens(store, {}).revoke(leaked["id"])
+        return await commit(transaction)
+
+    monkeypatch.setattr(store, "commit", revoke_first)
+    wanted = {"team": "t", "role": "admin"}
+    response = await session.post("/v1/tokens", json=wanted, headers=bearer(leaked["secret"]))
+    assert (response.status, await Tokens(store, {}).all()) == (401, [])
+
+
+async def test_a_body_that_comes_after_the_revocation_is_refused(store):
+    token, admitted = await Tokens(store, {}).create(Grant("team", "t")), asyncio.Event()
+
+    async def campaign(team, name):
+        admitted.set()
+
+    async def body():
+        yield b" "
+        await admitted.wait()
+        await Tokens(store, {}).revoke(token.id)
+        yield json.dumps({"design": "hpn"}).encode()
+
+    async with serving(store, SimpleNamespace(campaign=campaign)) as url, as_admin(url) as session:
+        path, headers = "/v1/campaigns/c/evaluations", bearer(token.secret)
+        assert (await session.post(path, data=body(), headers=headers)).status == 401
+
+
+async def test_a_worker_is_not_trusted_once_revoking_returns_though_its_server_is_cut_off(
+    store, monkeypatch
+):
+    trust, is_cut_off = asyncio.Queue(), False
+
+    async def read(*spans):
+        if is_cut_off:
+            raise Unavailable("no majority")
+        return await store.read(*spans)
+
+    async def serve(request, hold_open=test_failures.hold_open):
+        trust.put_nowait(request[hub.IS_TRUSTED])
+        return await hold_open(request)
+
+    monkeypatch.setattr(test_failures, "hold_open", serve)
+    async with contextlib.AsyncExitStack() as stack:
+        near = await stack.enter_async_context(serving(store, None))
+        far = await stack.enter_async_context(serving(SimpleNamespace(read=read), None))
+        session = await stack.enter_async_context(aiohttp.ClientSession(headers=bearer("a")))
+        made = await session.post(f"{near}/v1/tokens", json={"team": "w", "role": "worker"})
+        token = await made.json()
+        link = session.ws_connect(f"{far}/internal/worker", headers=bearer(token["secret"]))
+        await stack.enter_async_context(link)
+        is_trusted = await trust.get()
+        while not is_trusted():
+            await asyncio.sleep(0.01)
+        is_cut_off = True
+        assert (await session.delete(f"{near}/v1/tokens/{token['id']}")).status == 204
+        assert not is_trusted()
+
+
+@pytest.mark.parametrize("is_trusted", [True, False])
+def test_a_worker_that_is_not_trusted_can_neither_save_nor_read(is_trusted, monkeypatch):
+    monkeypatch.setattr(hub, "Channel", lambda *_, **__: None)
+    frames, claim = [], ("c", "screen", "key", "attempt")
+    messages = [Hold(*claim), Submit(*claim, b"{}"), Need("c")]
+    server = SimpleNamespace(receive=lambda _, frame: frames.append(frame))
+    context = SimpleNamespace(settings=SimpleNamespace(cluster=""))
+    conversation = hub._Conversation(server, context, None, lambda: is_trusted)
+    conversation._pass_on(None, ServerFrame("", messages))
+    assert frames[0].messages == (messages if is_trusted else messages[:1])
