@@ -105,7 +105,9 @@ async def evaluate(world, campaign, stage):
 
 async def propose(world, campaign, result, name):
     def note(api):
-        call = SimpleNamespace(id=campaign, backend=SimpleNamespace(store=api._store))
+        call = SimpleNamespace(
+            team=None, idempotency_key=None, id=campaign, backend=SimpleNamespace(store=api._store)
+        )
         return note_proposal(call, json.dumps(result).encode(), name)
 
     await world.call(note)

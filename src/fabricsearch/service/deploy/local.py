@@ -150,7 +150,10 @@ def down(folder: Path) -> None:
 
 
 def _node(folder: Path, plan: Plan, name: str, pid: int | None) -> RunningNode:
-    urls = [plan.nodes[name].url(offset, plan.tls) for offset in server_offsets(plan.servers)]
+    urls = [
+        plan.nodes[name].url(offset, plan.servers_use_tls)
+        for offset in server_offsets(plan.servers)
+    ]
     return RunningNode(name, pid or _launch(folder, name, "node"), str(folder / name / DATA), urls)
 
 
