@@ -1,8 +1,10 @@
 import pytest
 
+from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from validation.attack.shapes import DENSE
+from validation.fine.cases import small_campaign
 from validation.screen.cases import campaign_of
 
 
@@ -17,3 +19,26 @@ def test_the_stages_agree_however_many_pipeline_stages_share_thin_uplinks(stages
     thin = evaluator.prepare(Genome((leaves, Upper(0, 200, uplinks=1, switches=1))))
     screen, fine = (evaluator.score(thin, stage).step_time_s for stage in ("screen", "fine"))
     assert screen == pytest.approx(fine, rel=0.03)
+
+
+def stages_gap(family, parallel):
+    """The fine step over the screen's, with one micro-batch a stage."""
+    batch = 256 // parallel["tp"] // parallel.get("cp", 1)
+    parallel = parallel | {"pp": 4, "order": ["tp", "pp", "dp"]}
+    model = {"layers": 32, "hidden": 4096, "seq_len": 4096}
+    workload = {"model": model, "parallel": parallel, "global_batch": batch}
+    campaign = small_campaign(256, workload, 40, "spray", scattered_share=0)
+    evaluator, candidate = Evaluator(campaign), named_baseline(family, campaign).candidate
+    screen, fine = (evaluator.score(candidate, stage).step_time_s for stage in ("screen", "fine"))
+    return fine / screen
+
+
+@pytest.mark.parametrize(("tp", "cp"), [(8, 4), (2, 8), (1, 16)])
+def test_the_all_reduce_holds_up_the_last_laps_of_stages_that_lie_side_by_side(tp, cp):
+    assert stages_gap("rail-optimized", {"tp": tp, "cp": cp}) == pytest.approx(1, abs=0.03)
+
+
+@pytest.mark.xfail(strict=True, reason="the screen has too many stages sending at once: 22% slow")
+def test_the_stages_agree_on_sharded_weights_that_share_thin_uplinks():
+    gap = stages_gap("fat-tree:switch:1x400G:4:1", {"tp": 8, "fsdp": 8})
+    assert gap == pytest.approx(1, abs=0.1)

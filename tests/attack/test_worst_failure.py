@@ -16,6 +16,14 @@ from validation.fine.failures import overstated_resilience
 RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=2, stride=8)
 
 
+def on_racks(gpus, radix):
+    parallel = {"tp": 8, "pp": 6, "virtual_stages": 2}
+    workload = {"model": "llama3-405b", "parallel": parallel, "global_batch": gpus // 4}
+    campaign = small_campaign(gpus, workload, radix, gpu="gb200", scattered_share=0)
+    limits = campaign.limits.model_copy(update={"lossless_classes": 0})
+    return campaign.model_copy(update={"limits": limits})
+
+
 def islands_and_rails(group, stride, fold, uplinks):
     rails = Attached(200, group, stride=stride, fold=fold)
     return Genome((Attached(200, 256), rails, Upper(1, 800, uplinks, switches=2, planes=2)))
@@ -44,11 +52,28 @@ def test_fine_resilience_is_that_of_failing_every_switch(team, design, tmp_path)
     [(96, Dimension("ring", 400, 12, 2, links=6)), (105, Dimension("ring", 200, 11, 2, links=8))],
 )
 def test_a_later_stage_is_failed_if_the_screens_worst_proves_mild(group, rings):
-    parallel = {"tp": 8, "pp": 6, "virtual_stages": 2}
-    workload = {"model": "llama3-405b", "parallel": parallel, "global_batch": 288}
-    campaign = small_campaign(1152, workload, radix=64, gpu="gb200", scattered_share=0)
+    campaign = on_racks(1152, radix=64)
     design = Genome((Attached(200, group, copies=2, dimensions=(rings,)),))
     assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.01
+
+
+def test_a_large_fabric_gets_a_second_look_if_the_screen_proves_far_off():
+    campaign, rings = on_racks(4608, radix=256), Dimension("ring", 200, 12, 2, links=24)
+    design = Genome((Attached(200, 384, copies=2, dimensions=(rings,)),))
+    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.005
+
+
+@pytest.mark.xfail(strict=True, reason="beyond 512 switches, only the screen's worst are failed")
+def test_the_worst_failure_is_found_among_very_many_switches():
+    """Those that hang from one leaf carry nothing."""
+    campaign, rings = on_racks(4608, radix=512), Dimension("ring", 200, 12, 2, links=24)
+    idle = Upper(0, 200, uplinks=21, switches=21, pod_size=1)
+    evaluator, leaves = Evaluator(campaign), Attached(200, 384, copies=2, dimensions=(rings,))
+    few, many = (
+        evaluator.score(evaluator.prepare(Genome(tiers)), "fine").resilience
+        for tiers in ((leaves,), (leaves, idle))
+    )
+    assert many == pytest.approx(few, abs=0.01)
 
 
 @pytest.mark.parametrize("seed", [seed for seed in range(170, 200) if seed % 3])

@@ -57,7 +57,7 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     reason: str | None = None
     step_time_s: float | None = None
     step_time_error_s: float | None = None
-    """Standard error over hash seeds, for the fine stage."""
+    """Standard error from hash seeds and short cuts, for the fine stage."""
     resilience: float | None = None
     cost: int | float | None = None
     failure_slowdown: float | None = None

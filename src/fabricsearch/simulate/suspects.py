@@ -11,6 +11,7 @@ from math import inf
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
+from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.failures.jobs import NEAR, Failure, few_unlike
 from fabricsearch.simulate.screen.jobs import ScreenedJob
@@ -21,15 +22,36 @@ _CLOSE = 0.01
 """The screen's runner-up is always failed if its step time is within this share of the worst."""
 _MOST_NEAR, _NEAR_GPUS = 8, 16_384
 """Of those `NEAR` it, up to so many are, while that number times the GPUs is within the second."""
-_SMALL_GPUS, _SMALL_SWITCHES, _ALL_GPUS = 4096, 512, 65_536
-"""A fabric of up to so many has its unlike switches failed, as many as the last over its GPUs."""
+_SMALL_GPUS, _MOST_SWITCHES, _MOST_UNLIKE = 4096, 512, 64
+"""A fabric of up to so many GPUs and switches has so many of its unlike switches failed."""
+_MISJUDGED = 0.03
+"""So has one with more GPUs, if the screen's healthy or worst step proves off by this share."""
 _DIGITS = 9
 _NEXT_STAGES, _DOUBT = 3, 0.5
 """Leaves of so many stages after the first are expected to cause this share of the worst delay."""
 
 
+def is_small(gpus: int, cut_off: Integers) -> bool:
+    """Whether to suspect `widely` from the start."""
+    return gpus <= _SMALL_GPUS and len(cut_off) <= _MOST_SWITCHES
+
+
+def is_misjudged(
+    cut_off: Integers, screened: Sequence[WorkloadScore], fine: Sequence[WorkloadScore]
+) -> bool:
+    """Whether to look again, `widely`, because resilience rests on a ranking that is in doubt."""
+    if len(cut_off) > _MOST_SWITCHES or cut_off.any():
+        return False
+    pairs_s = (
+        pair_s
+        for one, other in zip(screened, fine, strict=True)
+        for pair_s in ((one.packed_s, other.packed_s), (one.failure_s, other.failure_s))
+    )
+    return any(a and b and abs(b / a - 1) > _MISJUDGED for a, b in pairs_s)
+
+
 def suspects(
-    screen: Screen, cut_off: Integers, job: ScreenedJob, failures: Sequence[Failure]
+    screen: Screen, cut_off: Integers, widely: bool, job: ScreenedJob, failures: Sequence[Failure]
 ) -> dict[int, float]:
     """Nodes, each with the slowdown that the screen expects, or infinity if it must be failed.
 
@@ -40,9 +62,8 @@ def suspects(
     healthy_s = job.step_s(screen.pace)
     doubted = 1 + _DOUBT * (failures[0].step_s / healthy_s - 1)
     sure = [*(failure.node for failure in few_unlike(failures)), *_close(screen, failures)]
-    gpus = screen.cluster.gpus
-    if gpus <= _SMALL_GPUS and len(cut_off) <= _SMALL_SWITCHES:
-        sure += _unlike(screen, job, screen.fabric.node_of[cut_off == 0], sure)[: _ALL_GPUS // gpus]
+    if widely:
+        sure += _unlike(screen, job, screen.fabric.node_of[cut_off == 0], sure)[:_MOST_UNLIKE]
     first_leaves = np.intersect1d(screen.fabric.ports.leaf[0], screen.fabric.node_of[cut_off == 0])
     # The first GPU's stage ends the step, so nothing hides the loss of its leaves.
     slowdowns = dict.fromkeys([*sure, *_unlike(screen, job, first_leaves, sure)], inf)

@@ -1,15 +1,19 @@
 """The saved error covers what other seeds give."""
 
+from argparse import Namespace
+
 import numpy as np
 import pytest
 
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Dimension, Genome
-from fabricsearch.simulate.fine.runs import MOST_SEEDS
+from fabricsearch.simulate.fine.runs import MOST_SEEDS, Run
 from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.scores import mean_step_s
 from tests.attack.jobs import heavy_case, with_cluster
-from validation.fine.cases import network_and_ports, small_campaign
+from validation.attack.campaigns import TEAMS
+from validation.fine.at_scale import cut_down, every_flow_s
+from validation.fine.cases import Case, network_and_ports, small_campaign, textbook
 
 
 def misses(campaign, graph, keys):
@@ -34,3 +38,26 @@ def test_no_key_is_many_errors_from_the_mean(seed):
     campaign, graph = heavy_case(seed)
     campaign = with_cluster(campaign, scattered_share=0.1).model_copy(update={"routing": "ecmp"})
     assert misses(campaign, graph, 10).max() < 4
+
+
+@pytest.fixture(scope="module")
+def coarse_replay():
+    """A sprayed, scattered job whose flows are not followed; and its step with every flow."""
+    sizes = {"gpus": 1024, "micro_batches": None, "layers": None, "ep": None}
+    team = TEAMS / "06-always-on.yaml"
+    campaign = cut_down(Namespace(campaign=team, workload=0, nic_failover="server", **sizes))
+    campaign = campaign.model_copy(update={"routing": "spray"})
+    case = Case(campaign, textbook("multi-plane:25.6T:2x400G:4:1", campaign).graph, shuffle=0)
+    run = Run(case.lengths, case.routed, case.seed, 0.1)
+    run.replay_first()
+    return run, abs(run.estimate().mean_s / every_flow_s(case) - 1)
+
+
+def test_the_error_covers_what_the_short_cuts_miss(coarse_replay):
+    run, miss = coarse_replay
+    assert miss / 2 < run.whole_error() < 2 * miss
+
+
+@pytest.mark.xfail(strict=True, reason="a replay that follows no flows is 0.7% too fast")
+def test_a_scattered_run_is_within_the_tolerance_of_the_short_cuts(coarse_replay):
+    assert coarse_replay[1] < 0.005

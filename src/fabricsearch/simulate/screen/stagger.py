@@ -168,12 +168,16 @@ def _write_meetings(
     meetings["rule"] = index * stages + np.arange(stages)
     meetings["sends"], meetings["sends_latency_s"] = sends * gigabits, sends * terms["latency_s"]
     meetings["mixed"], meetings["own"] = in_mix * mixed, in_mix * own
-    meetings["others"] = in_mix * ~(mixed | own)
+    # Where stages lie side by side, only the all-reduce that ends at the last one has them all.
+    prefix = (timing == _AFTER) & workload.parallel.stages_side_by_side & (gigabits[:, -1:] == 0)
+    meetings["others"] = in_mix * ~(mixed | own | prefix)
     others = max(1, job.collectives[index].rounds[0].traffic.receivers.shape[1] - 1)
     sent, reduced = ((gigabits * part).sum(axis=0) for part in (own, timing == _AFTER))
+    if workload.parallel.stages_side_by_side:
+        reduced[:] = reduced[-1]
     early = (last * (timing == _AFTER)).max() / np.maximum(times[index, _LAST], 1)
     most: Floats = np.minimum(others * sent / np.maximum(reduced, _TINY), early)
-    return most * (not workload.parallel.stages_side_by_side)
+    return most
 
 
 @kernel
@@ -316,6 +320,9 @@ def _stagger(
             sums_s[_WHOLE, stage] += lone * term["whole"]
             if rules[term["rule"]]["timing"] == _AFTER:
                 sums_s[_REDUCED, stage] += crowded * term["gigabits"] + wait_s
+    for stage in range(1, terms.shape[1]):
+        if not sums_s[_REDUCED, stage]:  # It lies side by side with the one before.
+            sums_s[_REDUCED, stage] = sums_s[_REDUCED, stage - 1]
     for place in range(len(rules)):
         sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, place)
     for place in range(len(rules)):
