@@ -1,6 +1,7 @@
 """report.html, in a real browser with no network."""
 
 import csv
+import random
 from decimal import Decimal
 from pathlib import Path
 
@@ -11,7 +12,7 @@ from playwright.sync_api import expect
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.report.filters import Filters
+from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pages import front_page
@@ -294,3 +295,12 @@ def test_a_page_picks_again_as_the_terminal_does(page, tmp_path, price):
         assert opened == [row.point.key for row in expected[:1]]
         picks.update(opened)
     assert len(picks) >= 3
+
+
+def test_a_page_reads_every_digit_of_a_figure_as_the_terminal_does(page, show):
+    show([samples.result(1, 100, 1.0, 0.5)])
+    draw = random.Random(0)
+    ends = ["", "e-3", "k", "M", " ms", "e2 kW"]
+    typed = [f"{draw.uniform(0, 10)!r}{end}" for end in ends for _ in range(20)] + ["1.", ".5M"]
+    assert page.evaluate("all => all.map(t => figure(t).value)", typed) == list(map(figure, typed))
+    assert page.evaluate("['', '.', 'k', '-', 'e3'].map(t => figure(t))") == [None] * 5

@@ -1,6 +1,6 @@
 "use strict";
 
-const MULTIPLES = { "": 1, k: 1e3, m: 1e6, b: 1e9, ms: 1e-3 };
+const POWERS_OF_TEN = { "": 0, k: 3, m: 6, b: 9, ms: -3 };
 
 /** The form of four bounds. Each field is named after what it bounds. */
 class Filters {
@@ -54,7 +54,8 @@ function figure(text, small = false) {
   if ((small ? /[,kb]|m(?!s)/ : /^[^,.]*,\d+ ?[mb]/).test(plain)) return null;
   const [, number, multiple] = plain.match(FIGURE) ?? [];
   const digits = number?.replaceAll(",", "");
-  const value = Number((Number(digits || NaN) * MULTIPLES[multiple]).toPrecision(15));
+  const [mantissa, exponent = 0] = digits?.split("e") ?? [];
+  const value = Number(`${mantissa}e${Number(exponent) + POWERS_OF_TEN[multiple]}`);
   return Number.isNaN(value) ? null : { value, digits };
 }
 
