@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.cli.arguments import open_saved
 from fabricsearch.client import Saved
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.report.shortlist import LEANINGS, shortlist
 from fabricsearch.search.front import front_of
 from tests.cli.support import small, spawn, write_campaign
 from tests.report import samples
@@ -70,6 +72,27 @@ def test_digits_that_a_wiring_off_the_front_shares_are_refused(tmp_path):
     with pytest.raises(InputError, match=f"2 keys begin with 0000.*{beaten.key}"):
         saved.design("0000")
     assert saved.named("00000002").key == beaten.key
+
+
+def test_every_role_names_its_wiring_unless_several_have_it(tmp_path):
+    tied = [samples.result(1, 100, 1.0005, 0.5), samples.result(2, 200, 1.0, 0.5)]
+    alike = [samples.result(n, 100, 1.0, 0.5) for n in range(5)]
+    named, refused = set(), set()
+    for members in [tied, alike, *map(samples.random_members, range(20))]:
+        saved = Saved(folder_of(tmp_path, "done", members, []))
+        finalists = shortlist(saved.overview().ranking)
+        for role in {role for each in finalists for role in each.roles}:
+            holders = [each.result for each in finalists if role in each.roles]
+            for typed in (role, "-".join(role.replace(",", "").split())):
+                if len(holders) == 1:
+                    assert open_saved(typed, saved) == (saved, holders[0])
+                    named.add(role)
+                else:
+                    with pytest.raises(InputError, match=f"Give one's key: {holders[0].key}"):
+                        open_saved(typed, saved)
+                    refused.add(role)
+    assert named >= {"likely best value", "as fast, for less"} and named & set(LEANINGS)
+    assert refused == {"alternative"}
 
 
 @pytest.mark.parametrize(("gpus", "status"), [(248, 2), (256, 0)])

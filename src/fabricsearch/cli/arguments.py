@@ -42,7 +42,10 @@ SourceArgument = Annotated[
 ]
 StageOption = Annotated[StageName, typer.Option(help="The quick screen, or the fine re-check.")]
 
-_ROLES = "recommended|cheapest|fastest|most-resilient|knee|cheapest-that-survives-any-switch"
+_ROLES = (
+    "recommended|likely best value|cheapest|fastest|most resilient|knee|as fast,? for less|"
+    "cheapest that survives any switch|leans (?:hard )?to (?:cost|speed|resilience)|alternative"
+).replace(" ", "[ -]")
 _KEY = re.compile(rf"(?:(.+)/)?([0-9a-f]{{4,32}}|{_ROLES})", re.IGNORECASE)
 
 

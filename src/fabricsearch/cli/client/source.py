@@ -1,6 +1,7 @@
 """One campaign's records, wherever they are: on a service, in a run's folder or in an archive."""
 
 import dataclasses
+import re
 import string
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
@@ -140,7 +141,15 @@ def _finalist(overview: "Overview", role: str, filters: "Filters | None") -> Res
     from fabricsearch.report.filters import UNFILTERED
     from fabricsearch.report.shortlist import shortlist
 
-    for finalist in shortlist(overview.ranking, filters or UNFILTERED):
-        if role.replace("-", " ") in finalist.roles:
-            return finalist.result
-    raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")
+    finalists = shortlist(overview.ranking, filters or UNFILTERED)
+    found = [each.result for each in finalists if _words(role) in map(_words, each.roles)]
+    if len(found) > 1:
+        keys = ", ".join(result.key for result in found)
+        raise InputError(f"{len(found)} wirings have the role {role}. Give one's key: {keys}.")
+    if not found:
+        raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")
+    return found[0]
+
+
+def _words(role: str) -> list[str]:
+    return re.findall("[a-z]+", role)
