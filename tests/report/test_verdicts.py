@@ -6,7 +6,8 @@ import pytest
 from fabricsearch.cli.client.saved import FRONTS
 from fabricsearch.client import Saved
 from fabricsearch.report.filters import Filters
-from fabricsearch.report.pick import pick_rows
+from fabricsearch.report.overview import Overview, benchmark_sections
+from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.search.front import front_of
 from tests.report import samples
 
@@ -93,6 +94,26 @@ def test_a_proposal_that_was_only_screened_is_held_against_the_pick(said):
     )
     assert "00000002 (yours) has only screen scores. If they hold it is the better buy" in text
     assert "What beats 00000002 (yours)" in text
+
+
+@pytest.mark.parametrize(
+    ("stage", "status", "remedy"),
+    [
+        ("fine", {"archived": True}, "look for its fine scores in the archive's file"),
+        ("fine", {"state": "running"}, "score it with --stage fine"),
+        ("screen", {"saved": {"screen": 10_001, "fine": 1}}, "score it with --stage screen"),
+    ],
+)
+def test_scores_that_were_not_read_are_not_said_to_be_missing(stage, status, remedy):
+    other = "screen" if stage == "fine" else "fine"
+    front = samples.front([samples.result(1, 100, 2.0, 0.5, stage=stage)], stage=stage)
+    own = samples.result(2, 70, 2.0, 0.5, stage=other, source="user")
+    seen = Overview(samples.campaign(), samples.status(**status), front, [], [own])
+    sections = pick_section(seen), *benchmark_sections(seen)
+    text = " ".join(sentence for section in sections for sentence in section.sentences)
+    assert "has only" not in text
+    assert f"known here only by its {other} scores" in text
+    assert remedy in text
 
 
 def test_an_old_simulator_s_scores_are_marked_in_place_of_its_verdict(said):

@@ -10,7 +10,13 @@ from fabricsearch.report.document import Section, Table
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.progress import awaits_rechecks
 from fabricsearch.report.records import Front, Proposal, Status
-from fabricsearch.report.rivals import Contest, elsewhere_section, rivals_section, textbook_section
+from fabricsearch.report.rivals import (
+    Contest,
+    Gap,
+    elsewhere_section,
+    rivals_section,
+    textbook_section,
+)
 from fabricsearch.simulate.result import Result, Stage
 
 if TYPE_CHECKING:
@@ -46,9 +52,21 @@ class Overview:
         return [result for result in self._latest if result.stage == self.front.stage]
 
     def own_elsewhere(self) -> list[Point]:
-        """Those of the latest that have only the other stage's scores."""
+        """Those of the latest that are known only by the other stage's scores."""
         elsewhere = (result for result in self._latest if result.stage != self.front.stage)
         return [point for result in elsewhere for point in self.points([result])]
+
+    @property
+    def gap(self) -> Gap:
+        """Of those. The search may have scored one too, which shows only among `every_result`."""
+        stage = self.front.stage
+        known = "screen" if stage == "fine" else "fine"
+        remedy = f"score it with --stage {stage}"
+        if weighs_all(self.status, stage):
+            return Gap(f"has only {known} scores", remedy)
+        if self.status.archived:
+            remedy = f"look for its {stage} scores in the archive's file"
+        return Gap(f"is known here only by its {known} scores", remedy)
 
     def points(self, results: Iterable[Result]) -> list[Point]:
         """The scored results, cheapest first, under the names that users gave them."""
@@ -116,7 +134,7 @@ def benchmark_sections(overview: Overview) -> list[Section]:
     own = (point for result in overview.own_wirings() for point in overview.points([result]))
     sections = [rivals_section(point, contest) for point in own]
     screen_front = overview.points(overview.screen_front)
-    sections += [elsewhere_section(point, screen_front) for point in overview.own_elsewhere()]
+    sections += [elsewhere_section(p, screen_front, overview.gap) for p in overview.own_elsewhere()]
     if textbook := overview.points(result for result in overview.marked if result.known_as):
         sections.append(textbook_section(textbook, contest))
     return sections

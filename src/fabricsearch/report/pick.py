@@ -59,6 +59,23 @@ def risk(ranking: Ranking, point: Point) -> str:
     return f"{cause}, and failures of the fabric would stop a job about {often} times a year."
 
 
+def order_with_screened(overview: Overview) -> list[Point]:
+    """The order if screened proposals counted beside fine scores. Empty if there are none."""
+    screened = [point for point in overview.own_elsewhere() if point.result.stage == "screen"]
+    if not screened:
+        return []
+    wirings = overview.points(point.result for point in (*overview.ranking.wirings, *screened))
+    return Ranking(overview.campaign, wirings).order
+
+
+def screened_note(overview: Overview, point: Point) -> str:
+    """A proposal that has only been screened is no candidate, but may be the best buy."""
+    return (
+        f"{point.name} {overview.gap.what}. If they hold it is the better buy, so"
+        f" {overview.gap.remedy} before you order."
+    )
+
+
 def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
     """What every view of a campaign opens with."""
     if not (rows := pick_rows(overview, filters)):
@@ -130,17 +147,8 @@ def _slowness(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
 
 
 def _unweighed(overview: Overview, filters: Filters) -> list[str]:
-    """A proposal that has only been screened is no candidate, but may be the best buy."""
-    screened = [point for point in overview.own_elsewhere() if point.result.stage == "screen"]
-    if not screened:
-        return []
-    wirings = overview.points(point.result for point in (*overview.ranking.wirings, *screened))
-    if (best := Ranking(overview.campaign, wirings).passing(filters)[0]) not in screened:
-        return []
-    return [
-        f"{best.name} has only screen scores. If they hold it is the better buy, so score it with"
-        " --stage fine before you order."
-    ]
+    best = next(filter(filters.admits, order_with_screened(overview)), None)
+    return [screened_note(overview, best)] if best and best.result.stage == "screen" else []
 
 
 def _gain(overview: Overview, pick: Point, row: Row) -> str:

@@ -26,6 +26,13 @@ class Contest(NamedTuple):
         return beating(self.counterparts.get(point.key, point), self.elsewhere)
 
 
+class Gap(NamedTuple):
+    """In words, what is known of a wiring that lacks the shown stage's scores, and what to do."""
+
+    what: str
+    remedy: str
+
+
 def beating(point: Point, front: Sequence[Point]) -> list[Point]:
     """Those of a front that are no worse on any objective and better on one, in the same order."""
     return [
@@ -57,15 +64,14 @@ def rivals_section(point: Point, contest: Contest) -> Section:
     return Section(f"What beats {point.name}", [verdict], table, point.key)
 
 
-def elsewhere_section(point: Point, screen_front: list[Point]) -> Section:
-    """A user's wiring that has scores only of the stage that is not shown."""
-    stage, other = ("screen", "fine") if point.result.stage == "screen" else ("fine", "screen")
-    sentences = [f"It has only {stage} scores, so it is in no plot or shortlist of {other} ones."]
+def elsewhere_section(point: Point, screen_front: list[Point], gap: Gap) -> Section:
+    """A user's wiring that is known only by scores of the stage that is not shown."""
+    sentences = [f"It {gap.what}, so it is not in this plot or shortlist."]
     if screen_front:
         better = beating(point, screen_front)
         verdict = _beaten(point, better) if better else _unbeaten(point, Contest(screen_front))
         sentences.append(f"By screen scores: {verdict}")
-    sentences.append(f"To weigh it here, score it again with --stage {other}.")
+    sentences.append(f"To weigh it, {gap.remedy}.")
     table = Table(COLUMNS, [point.cells()], words=(0, 1))
     return Section(f"What beats {point.name}", sentences, table, point.key)
 
