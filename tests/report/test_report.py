@@ -16,7 +16,7 @@ from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pages import front_page
-from fabricsearch.report.pick import pick_rows
+from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.report import samples
@@ -304,3 +304,41 @@ def test_a_page_reads_every_digit_of_a_figure_as_the_terminal_does(page, show):
     typed = [f"{draw.uniform(0, 10)!r}{end}" for end in ends for _ in range(20)] + ["1.", ".5M"]
     assert page.evaluate("all => all.map(t => figure(t).value)", typed) == list(map(figure, typed))
     assert page.evaluate("['', '.', 'k', '-', 'e3'].map(t => figure(t))") == [None] * 5
+
+
+@pytest.mark.parametrize("price", [None, 30])
+def test_a_page_warns_of_a_better_buy_under_the_filters_as_the_terminal_does(page, tmp_path, price):
+    own = [
+        samples.result(900 + n, *scores, stage="screen", source="user", watts=1)
+        for n, scores in enumerate([(400, 1.0, 1.0), (150, 1.3, 0.9)])
+    ]
+    members = [samples.result(1, 500, 1.0, 0.8), samples.result(2, 140, 1.35, 0.8)]
+    overview = Overview(samples.campaign(gpu_price=price), STATUS, samples.front(members), [], own)
+    (tmp_path / "report.html").write_text(report_html(overview, {}), encoding="utf-8")
+    page.goto((tmp_path / "report.html").as_uri())
+    warned = set()
+    for budget in (1000, 450, 300, 145):
+        page.get_by_label("Budget").fill(str(budget))
+        said = page.locator("#choice p:visible").all_inner_texts()
+        expected = [s for s in pick_section(overview, Filters(budget)).sentences if "hold" in s]
+        assert [sentence for sentence in said if "hold" in sentence] == expected
+        warned.add(tuple(expected))
+    assert len(warned) == 3
+    overview = Overview(overview.campaign, STATUS, samples.front(members[:1]), [], own)
+    (tmp_path / "other.html").write_text(report_html(overview, {}), encoding="utf-8")
+    page.goto((tmp_path / "other.html").as_uri())
+    page.get_by_label("Budget").fill("300")
+    nothing, hope = pick_section(overview, Filters(300)).sentences
+    assert page.locator("#repick p").inner_text() == f"{nothing} {hope}"
+
+
+def test_a_page_says_under_a_filter_that_its_pick_is_off_the_front(page, tmp_path):
+    failing = samples.result(1, 100, 1.0, -0.1, switches=10**5)
+    sound, dear = samples.result(2, 101, 1.0, -0.2), samples.result(3, 9000, 0.9, 0.5)
+    front = samples.front([failing, dear])
+    overview = Overview(samples.campaign(gpu_price=30), STATUS, front, [], every_result=[sound])
+    (tmp_path / "report.html").write_text(report_html(overview, {}), encoding="utf-8")
+    page.goto((tmp_path / "report.html").as_uri())
+    page.get_by_label("Budget").fill("200")
+    expect(page.locator("#repick h2")).to_contain_text("00000002")
+    assert "00000001 beats it on the front's scores" in page.locator("#repick").inner_text()

@@ -1,5 +1,6 @@
 """The HTML that report.html and the service's pages share."""
 
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
@@ -9,7 +10,13 @@ from msgspec import Struct
 from fabricsearch.report import findings, progress, text
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
-from fabricsearch.report.pick import cautions, pick_section, risk
+from fabricsearch.report.pick import (
+    cautions,
+    order_with_screened,
+    pick_section,
+    risk,
+    screened_note,
+)
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import family_bests
@@ -54,6 +61,15 @@ class Mark(Struct, frozen=True):
     roles: list[str]
 
 
+class Screened(Struct, frozen=True):
+    """A proposal with no fine scores. It would be the pick if it passed and none `ahead` did."""
+
+    mark: Mark
+    ahead: list[int]
+    """Places among the page's marks."""
+    note: str
+
+
 class FrontPage(Struct, frozen=True):
     """The data of a campaign's page, and its parts as HTML, by the id of their places."""
 
@@ -71,6 +87,8 @@ class FrontPage(Struct, frozen=True):
     columns: list[str]
     marks: list[Mark]
     """Best first, so that a filter's pick is the first that it admits."""
+    screened: list[Screened]
+    """Best first."""
     parts: dict[str, str]
 
 
@@ -140,8 +158,19 @@ def front_page(overview: Overview) -> FrontPage:
         status.budget,
         COLUMNS,
         marks,
+        list(_screened(overview, marks)),
         parts,
     )
+
+
+def _screened(overview: Overview, marks: list[Mark]) -> Iterator[Screened]:
+    places, ahead = {mark.key: place for place, mark in enumerate(marks)}, []
+    for point in order_with_screened(overview):
+        if point.key in places:
+            ahead.append(places[point.key])
+        elif point.result.stage == "screen":
+            mark = _mark(point, overview.ranking, on_front=False, labelled=False, roles=[])
+            yield Screened(mark, ahead.copy(), screened_note(overview, point))
 
 
 def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles: list[str]) -> Mark:

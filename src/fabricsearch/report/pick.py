@@ -80,7 +80,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
     """What every view of a campaign opens with."""
     if not (rows := pick_rows(overview, filters)):
         reason = "Nothing passes the filters." if overview.front.members else "The front is empty."
-        return Section("No recommendation", [reason])
+        return Section("No recommendation", [reason, *_unweighed(overview, filters)])
     pick, ranking = rows[0].point, overview.ranking
     columns = ["", *COLUMNS[:5], "Cost change", "Time change"]
     cells = [[why, *p.cells()[:5], *p.difference(pick)[2:4]] for why, p in rows]

@@ -62,9 +62,10 @@ class Explorer {
 
   draw(restaged = false) {
     const { marks, columns, done } = this.page;
-    const admitted = marks.filter(this.filters.admission());
+    const admits = this.filters.admission();
+    const admitted = marks.filter(admits);
     this.best = admitted[0]?.key;
-    this.recommend(admitted);
+    this.recommend(admitted, admits);
     const pick = done && this.best ? [this.best] : [];
     const wanted = this.chosen.length ? this.chosen.filter((key) => this.seen.has(key)) : pick;
     if (restaged || String(wanted) !== String(this.picked)) this.open(wanted);
@@ -89,13 +90,14 @@ class Explorer {
   }
 
   /** Pick again among the admitted marks. */
-  recommend(admitted) {
-    const filtered = admitted.length < this.page.marks.length;
+  recommend(admitted, admits) {
+    const { marks, screened } = this.page;
+    const filtered = admitted.length < marks.length || !screened.every(({ mark }) => admits(mark));
     const rows = pickRows(admitted, this.page);
     const place = byId("repick");
     byId("pick").hidden = filtered;
     place.hidden = !filtered;
-    const parts = filtered ? repicked(rows, admitted, this.page, this.filters.problem) : [];
+    const parts = filtered ? repicked(rows, admits, this.page, this.filters.problem) : [];
     keepingFocus(place, () => place.replaceChildren(...parts));
     byId("firmness").hidden = !rows.length;
     if (rows.length) this.showFirmness(byId("firmness"), this.filters.typed, this.best);

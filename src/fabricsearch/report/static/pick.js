@@ -5,6 +5,12 @@ const COUNTS = ["cost", "useful_step_s", "fragility"];
 /** The share by which two step times can differ through the simulator's error alone. */
 const noise = (a, b, resolution) => Math.max(2 * Math.hypot(a.error, b.error), resolution);
 
+/** Whether a mark is no worse on any of the front's objectives, and better on one. */
+function outscores(a, b) {
+  const gains = [b.cost - a.cost, b.step_time_s - a.step_time_s, a.resilience - b.resilience];
+  return gains.every((gain) => gain >= 0) && gains.some((gain) => gain > 0);
+}
+
 /** The pick among some marks, which come best first, and those to hold it against: see pick.py. */
 function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
   const [pick] = marks;
@@ -25,13 +31,16 @@ function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
 }
 
 /** What stands in for the campaign's recommendation while the filters leave wirings out. */
-function repicked(rows, admitted, page, problem) {
+function repicked(rows, admits, page, problem) {
+  const screened = page.screened.find(({ mark }) => admits(mark));
   if (!rows.length) {
-    const why = problem || "Nothing passes the filters.";
+    const why = problem || `Nothing passes the filters. ${screened?.note ?? ""}`.trim();
     return [element("h2", {}, "No recommendation"), element("p", { role: "alert" }, why)];
   }
   const [[, pick]] = rows;
   const [best] = page.marks;
+  const admitted = page.marks.filter(admits);
+  const [rival] = admitted.filter((mark) => outscores(mark, pick)).sort((a, b) => a.cost - b.cost);
   const fastest = admitted.reduce((a, b) => (b.step_time_s < a.step_time_s ? b : a));
   const slower = signedShare(fastest.step_time_s, pick.step_time_s).slice(1);
   const training = (mark, base) => signedShare(base.training_cost, mark.training_cost);
@@ -56,9 +65,11 @@ function repicked(rows, admitted, page, problem) {
       ? "The filters do not change the pick."
       : `Against ${best.cells[0]}, the pick without filters: ${changes}` +
         (priced ? `, training cost ${training(pick, best)}.` : "."),
+    rival && `${rival.cells[0]} beats it on the front's scores, but loses more time to failures.`,
     pick.step_time_s > fastest.step_time_s * page.usable_slowdown &&
       `Its step is ${slower} longer than that of ${fastest.cells[0]}.`,
     pick.risk,
+    screened && !screened.ahead.some((place) => admits(page.marks[place])) && screened.note,
     ...page.cautions,
   ].filter(Boolean);
   const table = element(
