@@ -146,6 +146,24 @@ def test_without_a_price_fewer_gpus_cut_off_buy_nothing():
     ]
 
 
+@pytest.mark.parametrize(
+    ("step_s", "resilience", "is_offered"),
+    [(0.9995, 0.505, False), (0.998, 0.5, True), (1.0, 0.52, True)],
+)
+def test_more_money_must_buy_more_than_noise(step_s, resilience, is_offered):
+    members = [result(1, 100, 1.0, 0.5), result(2, 200, step_s, resilience)]
+    rows = pick_rows(overview(members, gpu_price=1))
+    assert [row.why for row in rows] == ["Recommended", *["To spend more"] * is_offered]
+
+
+def test_a_wiring_that_is_worse_on_every_count_does_not_move_the_knee():
+    members = [result(1, 100, 1.05, 0.5), result(2, 130, 1.0, 0.6)]
+    beaten = result(3, 105, 1.24, 0.0)
+    alone, seen = overview(members), overview(members, [beaten])
+    assert pick_rows(seen)[0] == pick_rows(alone)[0]
+    assert pick_rows(seen)[0].point.result == members[1]
+
+
 def test_the_least_training_cost_may_be_off_the_front():
     rates = RATES.model_copy(update={"port_failover": False})
     two_ports, one_port = homed(1, 2, cost=990), homed(2, 1, cost=1000)
