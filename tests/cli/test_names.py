@@ -2,7 +2,9 @@
 
 import csv
 import json
+import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -158,3 +160,15 @@ def test_an_old_simulator_s_scores_are_marked_in_every_form(command, tmp_path, a
     old = samples.result(1, 100, 1.0, 0.5, simulator="fine-2", position=1)
     done = command(arguments[0], folder_of(tmp_path, "done", [old], []), *arguments[1:])
     assert (done.status, "an old simulator with known mistakes" in done.err) == (0, True)
+
+
+@pytest.mark.parametrize("archived", [False, True])
+def test_a_pick_says_if_archiving_has_left_wirings_out(command, out, tmp_path, archived):
+    folder = shutil.copytree(out, tmp_path / "out")
+    status = replace(Saved(folder).status(), archived=archived)
+    (folder / "status.json").write_bytes(msgspec.json.encode(status))
+    order = "recommended", "--format", "bom", "--out", tmp_path / "bom.csv"
+    for name, *options in [["shortlist"], ["shortlist", "--json"], ["export", *order]]:
+        done = command(name, folder, *options)
+        said = " ".join((done.out + done.err).split())
+        assert (done.status, "may give another pick" in said) == (0, archived)

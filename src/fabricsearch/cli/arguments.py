@@ -100,7 +100,7 @@ def open_saved(
     stage: StageName = "fine",
 ) -> "tuple[Source, Result] | None":
     """The saved result that a DESIGN argument names, if it names one, and its campaign."""
-    from fabricsearch.report.progress import unfinished_notes
+    from fabricsearch.report.progress import archived_notes, unfinished_notes
 
     if not (key := _KEY.fullmatch(argument)) or Path(argument).is_file():
         return None
@@ -108,7 +108,8 @@ def open_saved(
     if holder is None:
         raise InputError(f"{argument} names a saved result. Say whose: FOLDER/{argument}.")
     if names_a_role(argument):
-        for warning in unfinished_notes(holder.status(), stage):
+        status = holder.status()
+        for warning in (*unfinished_notes(status, stage), *archived_notes(status)):
             note(warning)
     return holder, holder.named(key[2], filters, gpu_price, stage)
 

@@ -9,7 +9,7 @@ from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import COLUMNS, Point
-from fabricsearch.report.progress import trust_sentence
+from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import beating
 from fabricsearch.report.shortlist import ALIKE_COST, BEST_VALUE, price_range, shortlist
@@ -44,6 +44,7 @@ def cautions(overview: Overview) -> list[str]:
     """Why not to order any pick yet."""
     status = overview.status
     notes = outdated_notes(overview.front.simulator) or [trust_sentence(status)]
+    notes += archived_notes(status)
     return [*notes, status.message] if status.message and not status.active else notes
 
 

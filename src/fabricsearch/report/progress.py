@@ -107,6 +107,16 @@ def unfinished_notes(status: Status, stage: Stage) -> list[str]:
     ]
 
 
+def archived_notes(status: Status) -> list[str]:
+    """A warning to go with a pick that is made without the results that archiving has dropped."""
+    if not status.archived:
+        return []
+    return [
+        "The campaign is archived, so only its front, the textbook designs and your own wirings"
+        " are weighed here. Its archive's file has all, and may give another pick."
+    ]
+
+
 def status_notes(status: Status) -> list[str]:
     """Why the campaign stopped or waits, and what it did besides saving scores."""
     notes = list(filter(None, [status.message, status.reuse]))

@@ -91,7 +91,7 @@ def shortlist(
 ) -> None:
     """Recommend a wiring, beside a few unlike finalists."""
     from fabricsearch.report.filters import UNFILTERED, Filters
-    from fabricsearch.report.progress import unfinished_notes
+    from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.shortlist import shortlist as finalists
     from fabricsearch.report.terminal import shortlist_view
 
@@ -104,7 +104,8 @@ def shortlist(
         overview = overview.at_gpu_price(gpu_price)
     if json:
         _note_if_outdated(overview.front.simulator)
-        for warning in unfinished_notes(overview.status, stage):
+        status = overview.status
+        for warning in (*unfinished_notes(status, stage), *archived_notes(status)):
             note(warning)
         print_json(finalists(overview.ranking, filters))
         return
