@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -154,7 +155,12 @@ class Campaigns(Readers):
             design = await self.store_design(team, campaign, design)
         if found := await self._find(campaign, Wanted.design(stage, design)):
             return found
-        key = await self._evaluations.run(campaign, header, Task(stage, design, "user"))
+        workers = self._context.workers
+        workers.evaluating[campaign] += 1
+        try:
+            key = await self._evaluations.run(campaign, header, Task(stage, design, "user"))
+        finally:
+            workers.evaluating -= Counter([campaign])
         if key and (found := await self._find(campaign, Wanted.key(stage, key))):
             return found
         await self._fresh_view(team, campaign)

@@ -54,6 +54,7 @@ IS_TRUSTED = web.RequestKey[Callable[[], bool]]("is trusted")
 
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
 _ABOUT_LEASES = (Report, Ask, Renew, Children)
+_STALE_S = 10
 _FRAME = msgspec.json.Decoder(ServerFrame)
 
 
@@ -68,6 +69,7 @@ class Hub:
         self._evaluations = evaluations
         self.turnstile = Turnstile()
         self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
+        self._refused: dict[tuple[str, str], float] = {}
 
     async def serve(self, request: web.Request) -> web.WebSocketResponse:
         """One worker's WebSocket."""
@@ -151,8 +153,23 @@ class Hub:
             answer = Text(need.campaign, need.sha256, None)
         finally:
             _, workers = self._fetches.pop(need)
+        is_gone = isinstance(answer, Text) and answer.text is None
         for worker in workers:
-            self._context.workers.send(worker, answer)
+            if is_gone or self._has_work(need.campaign):
+                self._context.workers.send(worker, answer)
+            elif self._keeps_asking(worker, need.campaign):
+                self._context.workers.send(worker, Text(need.campaign, need.sha256, None))
+
+    def _has_work(self, campaign: str) -> bool:
+        """Workers may read no other campaign."""
+        is_searching = campaign in self._ownership.routes.campaigns
+        return is_searching or campaign in self._context.workers.evaluating
+
+    def _keeps_asking(self, worker: str, campaign: str) -> bool:
+        """Then its tasks are stale. At first, it may only be that its routes or ours are."""
+        now_s = self._context.clock.now()
+        self._refused = {who: s for who, s in self._refused.items() if now_s < s + 2 * _STALE_S}
+        return now_s > self._refused.setdefault((worker, campaign), now_s) + _STALE_S
 
     async def _read(self, need: Need) -> Text | CablePart:
         store, campaign, sha256 = self._context.store, need.campaign, need.sha256

@@ -7,7 +7,7 @@ import socket
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.system.doorway import CALLERS_A_TURN, doorway
+from fabricsearch.service.system.doorway import CALLERS_A_TURN, MOST_HANDSHAKES, doorway
 from tests.waiting import eventually
 
 
@@ -48,6 +48,30 @@ async def test_no_handshake_is_begun_for_a_caller_that_has_given_up(tmp_path):
             assert await reader.read() == b"hello"
             writer.close()
     assert len(begun) == 1
+
+
+async def test_handshakes_under_way_are_few_and_the_stalled_give_way(tmp_path):
+    layout.create(tmp_path / "cluster", [Address("127.0.0.1", 7400)], layout.Settings(tls=True))
+    tls = Plan.load(tmp_path / "cluster").tls_files(tmp_path / "cluster/n1")
+    listener, under_way = socket.create_server(("127.0.0.1", 0), backlog=999), []
+    others = len(asyncio.all_tasks())
+
+    def greeter():
+        under_way.append(len(asyncio.all_tasks()) - others)
+        return _Greeter()
+
+    with contextlib.ExitStack() as stack:
+        for caller in queued(stack, listener, MOST_HANDSHAKES + 30):
+            caller.sendall(b"\x16")
+        queued(stack, listener, 10)
+        async with doorway(listener, greeter, tls.server_context()):
+            await eventually(lambda: len(under_way) == MOST_HANDSHAKES + 30)
+            address = listener.getsockname()
+            reader, writer = await asyncio.open_connection(*address, ssl=tls.client_context())
+            assert await reader.read() == b"hello"
+            writer.close()
+    assert max(under_way) < MOST_HANDSHAKES + 10
+    assert len(under_way) == MOST_HANDSHAKES + 31
 
 
 def _has_been_heard(caller):

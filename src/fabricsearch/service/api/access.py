@@ -6,7 +6,7 @@ from functools import partial
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from fabricsearch.service.api.call import BACKEND, GRANT, secret_of
+from fabricsearch.service.api.call import BACKEND, GRANT, secret_of, vouch_for
 from fabricsearch.service.api.middleware import route_of
 from fabricsearch.service.api.patience import has_left
 from fabricsearch.service.api.tokens import RECHECK_S, Valid
@@ -98,6 +98,7 @@ async def _admit(request: web.Request, roles: tuple[Role, ...]) -> Valid:
             headers={hdrs.WWW_AUTHENTICATE: "Bearer"},
         )
     request[GRANT] = valid.grant
+    vouch_for(request)
     if valid.grant.role not in roles:
         raise web.HTTPForbidden(text=f"This needs a token with the role {' or '.join(roles)}.")
     return valid

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import AsyncIterator
-from functools import cache
+from functools import cache, partial
 
 import msgspec
 from aiohttp import web
@@ -12,10 +12,10 @@ from aiohttp import web
 from fabricsearch.service.api import campaign_routes, token_routes
 from fabricsearch.service.api.access import check_token, wait_for_the_check
 from fabricsearch.service.api.allowance import Allowance
-from fabricsearch.service.api.call import BACKEND, UPLOADS, Backend, Call, reply
+from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
 from fabricsearch.service.api.fronts import FRONTS, Fronts
 from fabricsearch.service.api.metrics import Metrics
-from fabricsearch.service.api.middleware import json_errors
+from fabricsearch.service.api.middleware import Connection, json_errors
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
@@ -26,6 +26,7 @@ from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
 from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.caller import ForCallers
+from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
 from fabricsearch.service.web import front_pages
 from fabricsearch.service.web.routes import add_pages
@@ -66,19 +67,23 @@ async def serve_api(
     tokens = Tokens(store, first)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
-    app[ANSWERS], app[UPLOADS] = Allowance(_ANSWERS_BYTES), Allowance(_UPLOADS_BYTES)
+    app[ANSWERS] = Allowance(_ANSWERS_BYTES, owner_of)
+    app[UPLOADS] = Allowance(_UPLOADS_BYTES, owner_of)
+    app[CALLERS] = Callers()
     app.on_response_prepare.extend([wait_for_the_check, _add_headers])
     for operation in OPERATIONS:
         app.router.add_route(operation.method, operation.path, operation.handle)
     app.router.add_get(PATH, server.hub.serve)
     add_pages(app)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5, auto_decompress=False)
+    runner = web.AppRunner(app, shutdown_timeout=0.5)
     await runner.setup()
     checking = asyncio.create_task(tokens.keep_checking())
     try:
         context = tls.server_context() if tls else None
         assert runner.server
-        async with doorway(listener, runner.server, context):
+        loop = asyncio.get_running_loop()
+        connect = partial(Connection, runner.server, loop=loop, auto_decompress=False)
+        async with doorway(listener, connect, context, app[CALLERS]):
             yield
     finally:
         checking.cancel()

@@ -19,6 +19,7 @@ from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.campaigns import Campaigns
 from fabricsearch.service.common.errors import Revoked
+from fabricsearch.service.system.callers import Callers
 from fabricsearch.store.base import Store
 
 T = TypeVar("T")
@@ -42,6 +43,7 @@ class Backend:
 
 BACKEND = web.AppKey("backend", Backend)
 UPLOADS = web.AppKey("uploads", Allowance)
+CALLERS = web.AppKey("callers", Callers)
 GRANT = web.RequestKey("grant", Grant)
 
 
@@ -81,6 +83,7 @@ class Call:
     async def in_child(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Call a module's function in a child process, which ends if the caller leaves."""
         work = self.backend.offload.run_for(self.grant.team, function, *arguments)
+        del arguments
         return await while_wanted(self.request, work)
 
     async def campaign(self) -> Campaign:
@@ -137,6 +140,7 @@ class Call:
             if not chunk:
                 decoder.check_whole()
                 return body.getvalue()
+            hold.moved(len(chunk))
             decoder.give(chunk)
         message = f"The body is over the limit of {max_bytes:,} bytes."
         raise web.HTTPRequestEntityTooLarge(max_bytes, size, text=message)
@@ -146,6 +150,21 @@ def secret_of(request: web.Request) -> str:
     """The token, however its header is spelt."""
     scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
     return secret.strip() if scheme.lower() == "bearer" else ""
+
+
+def owner_of(request: web.Request) -> str:
+    """Whose share it takes: its team's, or its token's if this server has only passed that on."""
+    if GRANT in request:
+        return request[GRANT].team
+    seen = request.app[BACKEND].tokens.last_seen(secret := secret_of(request))
+    return seen.grant.team if seen else secret
+
+
+def vouch_for(request: web.Request) -> None:
+    """Its connection has shown a valid token. A worker's is never closed to make room."""
+    if request.transport:
+        is_worker = GRANT in request and request[GRANT].role == "worker"
+        request.app[CALLERS].vouch_for(request.transport, None if is_worker else owner_of(request))
 
 
 def is_small(request: web.Request) -> bool:

@@ -18,6 +18,7 @@ from fabricsearch.fabric.sheets.convert import inferred
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Call, decode_body, is_small, reply
 from fabricsearch.service.api.fronts import FRONTS, reply_with
+from fabricsearch.service.api.offload import Within
 from fabricsearch.service.api.operations import ONCE, Operation
 from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.api.patience import while_wanted
@@ -40,6 +41,7 @@ from fabricsearch.service.api.shapes import (
 )
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.common.versions import is_older
+from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
 
@@ -47,6 +49,7 @@ MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 11 // 8  # With room for base64.
 _LOG_READER_BYTES = 10 * 2**20
 """What a request holds while it reads a log."""
 _CABLE_LIST_READER_BYTES = 48 * 2**20
+_PARSE_CAMPAIGN = Within(Limits(2**30, 120), parse_campaign)
 _JSON_LINES = "application/x-ndjson"
 _OLD_CLIENTS_KNOW: dict[Stage, str] = {"screen": "screen-3", "fine": "fine-3"}
 
@@ -55,7 +58,7 @@ async def submit(call: Call) -> web.Response:
     """Start a campaign. The body is the campaign file."""
     query, key = call.query(SubmitQuery), call.idempotency_key
     async with call.upload(MAX_BYTES) as data:
-        campaign = await call.in_child(parse_campaign, data, query.filename, feasibility_problems)
+        campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, feasibility_problems)
     if not query.earlier:
         return reply(await call.campaigns.submit(call.grant.team, campaign, key))
     # On a retry, what it reused may have been archived or deleted since.
@@ -168,9 +171,14 @@ async def evaluate(call: Call) -> web.Response:
 
 async def _saved_by_key(call: Call, design: Design, stage: Stage) -> bytes | None:
     """A campaign that no worker can score may have the wiring, under another design."""
-    if isinstance(design, CableList) and not design.csv:
-        design = CableList(await call.campaigns.cable_list(call.team, call.id, design.sha256))
-    key = await call.backend.offload.run_for(call.grant.team, _key, design, await call.campaign())
+    async with contextlib.AsyncExitStack() as stack:
+        if isinstance(design, CableList) and not design.csv:
+            room = call.request.app[ANSWERS].hold(call.request, _CABLE_LIST_READER_BYTES)
+            await stack.enter_async_context(room)
+            design = CableList(await call.campaigns.cable_list(call.team, call.id, design.sha256))
+        key = await call.backend.offload.run_for(
+            call.grant.team, _key, design, await call.campaign()
+        )
     return await call.campaigns.saved(call.id, stage, key) if key else None
 
 

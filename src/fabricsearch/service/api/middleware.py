@@ -1,8 +1,10 @@
 """Errors as JSON, whatever the request."""
 
 import logging
+from http import HTTPStatus
 
 from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from fabricsearch.campaign.errors import InputError
@@ -47,6 +49,38 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
         raise
     except Exception as error:
         return _failure(request, error)
+
+
+class Connection(web.RequestHandler):
+    """For what aiohttp refuses before any middleware runs."""
+
+    __slots__ = ()
+
+    def log_access(self, *_: object, **__: object) -> None:
+        """The metrics' middleware does."""
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """The parser's message quotes the request, so it is not logged."""
+        if not isinstance(exc, HttpProcessingError):
+            return super().handle_error(request, status, exc, message)
+        _log.info("malformed request", extra={"kind": type(exc).__name__, "peer": request.remote})
+        response = reply(Error(f"This is not valid HTTP: {message}"), status)
+        response.force_close()
+        return response
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        """An `Expect` that is not known gets JSON too."""
+        if isinstance(resp, web.Response) and resp.status == HTTPStatus.EXPECTATION_FAILED:
+            resp = reply(Error(resp.text or resp.reason), resp.status)
+        return await super().finish_response(request, resp, start_time)
 
 
 def _failure(request: web.Request, error: Exception) -> web.Response:

@@ -5,11 +5,14 @@ import logging
 import ssl
 import time
 from collections.abc import Callable, Mapping
+from http import HTTPStatus
 from types import SimpleNamespace
 from typing import NamedTuple
 
 import aiohttp
 from aiohttp import hdrs
+from aiohttp.connector import Connection
+from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from fabricsearch.service.api.sending import BUFFERS_BYTES
@@ -36,6 +39,20 @@ class Question(NamedTuple):
     body: bytes = b""
 
 
+class _Answer(aiohttp.ClientResponse):
+    """aiohttp would pass over a 102 too, but then wait for the next message without limit."""
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        protocol = connection.protocol
+        assert protocol is not None
+        while True:
+            async with asyncio.timeout(_TIMEOUT_S):
+                message = await protocol.read()
+            if message[0].code != HTTPStatus.PROCESSING:
+                protocol.feed_data(message, 0)
+                return await super().start(connection)
+
+
 class Peers:
     """One that fails a read is not asked again for a while."""
 
@@ -54,6 +71,7 @@ class Peers:
             read_bufsize=BUFFERS_BYTES // 4,
             headers={CLUSTER: cluster},
             auto_decompress=False,
+            response_class=_Answer,
             trace_configs=[tracing],
             skip_auto_headers=[hdrs.ACCEPT_ENCODING],
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -73,8 +91,8 @@ class Peers:
                 return asking.result()
             asking.result().release()
             return None
-        except (aiohttp.ClientError, TimeoutError) as error:
-            if question.method == "GET":  # Scoring a new design may rightly take longer.
+        except (aiohttp.ClientError, HttpProcessingError, TimeoutError) as error:
+            if question.method == "GET":  # A server that is busy scoring may still be read.
                 _log.warning("answering in place of %s: %r", url, error)
                 self._shunned_until_s[url] = time.monotonic() + _SHUNNED_S
             return None
@@ -100,13 +118,17 @@ class Peers:
         return turns
 
     async def _ask(self, url: str, question: Question) -> aiohttp.ClientResponse:
-        turns = self._turns_at(url) if question.method == "GET" else asyncio.Semaphore()
-        async with turns, asyncio.timeout(_TIMEOUT_S):
+        """An evaluation may take any time, as long as its server gives signs of life."""
+        is_read = question.method == "GET"
+        turns = self._turns_at(url) if is_read else asyncio.Semaphore()
+        async with turns, asyncio.timeout(_TIMEOUT_S if is_read else None):
             return await self._session.request(
                 question.method,
                 URL(url + question.path, encoded=True),
                 data=question.body or None,
-                headers=question.headers,
+                headers=question.headers
+                if is_read
+                else {**question.headers, "Prefer": "processing"},
                 allow_redirects=False,
                 trace_request_ctx=turns,
             )

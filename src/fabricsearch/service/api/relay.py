@@ -18,8 +18,9 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from fabricsearch.report.records import Status
-from fabricsearch.service.api.call import BACKEND, is_small
+from fabricsearch.service.api.call import BACKEND, is_small, vouch_for
 from fabricsearch.service.api.middleware import route_of
+from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.peers import CLUSTER, Peers, Question, body_of
 from fabricsearch.service.api.sending import (
     ANSWERS,
@@ -93,7 +94,11 @@ class Relay:
         if request.headers.get(CLUSTER, self._cluster) != self._cluster:
             raise Unavailable("This server belongs to another cluster.")
         response = await self._answer_of_another(request) if _may_be_relayed(request) else None
-        return await handler(request) if response is None else response
+        if response is None:
+            return await handler(request)
+        if response.status < HTTPStatus.BAD_REQUEST:
+            vouch_for(request)
+        return response
 
     async def statuses(self, request: web.Request, team: str | None) -> list[Status]:
         """An active campaign's is exact too, unless its home gives none."""
@@ -161,7 +166,8 @@ class Relay:
             if not copy.is_too_large:
                 return await _send_copy(request, copy)
         question = Question(request.method, path, headers, await request.read())
-        if answer := await self._peers.ask(url, question):
+        asking = self._peers.ask(url, question)
+        if answer := await (asking if question.method == "GET" else while_wanted(request, asking)):
             async with answer:
                 return await _pass_back(request, answer)
         return None

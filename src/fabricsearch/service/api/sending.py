@@ -68,6 +68,7 @@ async def send_stream(
         for start in range(0, len(chunk), _WRITE_BYTES):
             with hold.waiting_for_caller():
                 await response.write(chunk[start : start + _WRITE_BYTES])
+            hold.moved(min(_WRITE_BYTES, len(chunk) - start))
     with hold.waiting_for_caller():
         await response.write_eof()
     return response

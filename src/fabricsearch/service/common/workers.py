@@ -20,6 +20,8 @@ class Workers:
         self.connections: dict[str, Connection] = {}
         self.versions: Counter[frozenset[tuple[str, str]]] = Counter()
         """How many open connections there are with each set of simulators."""
+        self.evaluating: Counter[str] = Counter()
+        """How many of users' evaluations this server has under way in each campaign."""
         self._random = Random(seed)
 
     def send(self, worker: str, message: ToWorker) -> None:

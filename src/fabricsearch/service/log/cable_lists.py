@@ -2,7 +2,7 @@
 
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.errors import NotFound
-from fabricsearch.service.log.blobs import Blob, read_blob
+from fabricsearch.service.log.blobs import Blob, read_part
 from fabricsearch.store.base import Guard, Store
 
 INLINE_BYTES = 8 * 1024
@@ -14,7 +14,7 @@ async def stored_form(store: Store, campaign: str, exists: Guard, design: Design
         return design
     data = design.csv.encode()
     if design.sha256 and not data:
-        await read_blob(store, campaign, design.sha256)
+        await read_part(store, campaign, design.sha256, 0)  # That part is written last.
         return design
     if len(data) <= INLINE_BYTES:
         return CableList(csv=design.csv)

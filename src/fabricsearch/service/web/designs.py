@@ -1,8 +1,10 @@
 """A design's part of a page, its exports, and how firm a pick is. Children do the work."""
 
+import asyncio
+import contextlib
 import json
-from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable, Hashable
+from collections import OrderedDict, defaultdict
+from collections.abc import AsyncIterator, Callable, Hashable, Sequence
 from functools import partial
 from typing import Any, TypeVar, cast
 
@@ -20,14 +22,18 @@ from fabricsearch.report.firmness import Screens, Trial, firmness_section, scree
 from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.api.patience import has_left, while_wanted
 from fabricsearch.service.api.proposals import proposals_of
 from fabricsearch.service.api.shapes import StageQuery
+from fabricsearch.service.system.limits import Limits
+from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
 from fabricsearch.simulate.result import Result, Stage
 
 T = TypeVar("T")
 
 _STUDY_PROCESSES = 3
+_STUDY_CPU_S = 3600
 _STUDIES_KEPT = 256
 _LONGEST_NOTE = 600
 _USUAL = ExportOptions()
@@ -61,7 +67,12 @@ class Designs:
 
     def __init__(self, logs: WholeLogs) -> None:
         self._logs = logs
-        self._offload = Offload(_STUDY_PROCESSES)
+        limits = Limits(default_memory_limit_bytes(), _STUDY_CPU_S)
+        self._offload = Offload(_STUDY_PROCESSES, limits=limits)
+        self._list_readers = asyncio.Semaphore(_STUDY_PROCESSES)
+        self._teams_readers = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(_STUDY_PROCESSES - 1)
+        )
         self._kept: OrderedDict[Hashable, Any] = OrderedDict()
 
     async def lifetime(self, app: web.Application) -> AsyncIterator[None]:
@@ -72,7 +83,8 @@ class Designs:
         call = Call(request)
         result = await _result(call, call.query(StageQuery).stage)  # It checks the team, too.
         name, campaign = (call.id, result.key), await call.campaign()
-        html = await self._once(call, name, partial(_study, campaign, result))
+        async with self._whole(call, [result]) as [whole]:
+            html = await self._once(call, name, partial(_study, campaign, whole))
         return web.Response(text=html, content_type="text/html")
 
     async def firmness(self, request: web.Request) -> web.Response:
@@ -85,12 +97,12 @@ class Designs:
         team = call.grant.team
         sources = await read_sources(call.backend, self._logs, call.id, stage)
         tried = await self._offload.run_for(team, _trials, sources, filters)
-        results = [await _whole(call, result) for result in tried[0].results] if tried else []
         screens = []
-        for trial in tried:
-            name = call.id, trial.case, *(result.key for result in results)
-            work = partial(_screen, trial._replace(results=results))
-            screens.append(await self._once(call, name, work))
+        async with self._whole(call, tried[0].results if tried else []) as results:
+            for trial in tried:
+                name = call.id, trial.case, *(result.key for result in results)
+                work = partial(_screen, trial._replace(results=results))
+                screens.append(await self._once(call, name, work))
         html = await self._offload.run_for(team, _firmness, sources, filters, tried, screens)
         return web.Response(text=html, content_type="text/html")
 
@@ -98,16 +110,30 @@ class Designs:
         call = Call(request)
         query = call.query(_ExportQuery)
         result = await _result(call, query.stage)
-        work = partial(_export, await call.campaign(), result, query)
-        name, data, notes = await self._offload.run_for(call.grant.team, work)
+        async with self._whole(call, [result]) as [whole]:
+            work = partial(_export, await call.campaign(), whole, query)
+            exporting = self._offload.run_for(call.grant.team, work)
+            name, data, notes = await while_wanted(request, exporting)
         notes += saved_notes(result, await proposals_of(call.backend, call.team, call.id))
         answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data)
         answer.headers["Export-Notes"] = json.dumps([note[:_LONGEST_NOTE] for note in notes])
         return answer
 
+    @contextlib.asynccontextmanager
+    async def _whole(self, call: Call, results: Sequence[Result]) -> AsyncIterator[list[Result]]:
+        """With their stored cable lists. A request waits for its turn before it reads any."""
+        async with contextlib.AsyncExitStack() as stack:
+            if any(isinstance(each.design, CableList) and not each.design.csv for each in results):
+                await stack.enter_async_context(self._teams_readers[call.grant.team])
+                await stack.enter_async_context(self._list_readers)
+                if has_left(call.request):
+                    raise ConnectionResetError
+            yield [await _with_its_list(call, result) for result in results]
+
     async def _once(self, call: Call, name: Hashable, work: Callable[[], T]) -> T:
         if name not in self._kept:
-            self._kept[name] = await self._offload.run_for(call.grant.team, work)
+            working = self._offload.run_for(call.grant.team, work)
+            self._kept[name] = await while_wanted(call.request, working)
             if len(self._kept) > _STUDIES_KEPT:
                 self._kept.popitem(last=False)
         return cast(T, self._kept[name])
@@ -118,10 +144,10 @@ async def _result(call: Call, stage: Stage) -> Result:
     saved = await call.campaigns.lookup(call.team, call.id, stage, key)
     if saved is None:
         raise web.HTTPNotFound(text=f"The campaign has no {stage} result with the key {key}.")
-    return await _whole(call, msgspec.json.decode(saved, type=Result))
+    return msgspec.json.decode(saved, type=Result)
 
 
-async def _whole(call: Call, result: Result) -> Result:
+async def _with_its_list(call: Call, result: Result) -> Result:
     if isinstance(result.design, CableList) and not result.design.csv:
         text = await call.campaigns.cable_list(call.team, call.id, result.design.sha256)
         return replace(result, design=CableList(text))

@@ -1,0 +1,65 @@
+"""What a worker's token can do beyond the work that it is given."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+
+from fabricsearch.service.log.layout import BREEDERS
+from fabricsearch.service.wire.protocol import VERSION, Hello, Need, ServerFrame, Submit, Text
+from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.store.base import prefix
+from tests.service.core.worlds import simulated
+from tests.service.simulation.world import campaign_named
+
+
+@contextlib.contextmanager
+def idle_worker(world):
+    """Gives a function that sends a message, and all that has been heard."""
+    process, heard = world.servers["server-0"], []
+    hello = Hello(version=VERSION, worker="idle", simulators=SIMULATOR, evaluators=0)
+    hub = process.server.hub
+    with hub.connected(hello, heard.extend) as connection:
+        yield (
+            lambda message: hub.receive(connection, ServerFrame(process.cluster, [message])),
+            heard,
+        )
+
+
+async def ended(world, campaign):
+    await world.finished(campaign)
+    await world.until(lambda: not world.store.select(prefix(BREEDERS)))
+    await asyncio.sleep(2)
+
+
+@simulated(servers=1)
+async def test_it_reads_a_campaign_only_while_that_has_work(world):
+    async def texts():
+        with idle_worker(world) as (send, heard):
+            for _ in range(15):
+                send(Need(campaign))
+                await asyncio.sleep(1)
+        return {bool(message.text) for message in heard if isinstance(message, Text)}
+
+    campaign = await world.submit(campaign_named("secret", 10**6))
+    await asyncio.sleep(2)
+    assert await texts() == {True}
+    world.cancelled.add(campaign)
+    await world.call(lambda api: api.cancel(None, campaign))
+    await ended(world, campaign)
+    assert await texts() == {False}
+
+
+@pytest.mark.xfail(strict=True, reason="a submission needs no lease, so a worker can invent one")
+@simulated(servers=1)
+async def test_it_saves_nothing_in_a_campaign_that_gave_it_no_task(world):
+    campaign = await world.submit(campaign_named("ended", 5))
+    await ended(world, campaign)
+    saved = world.store.results[campaign]
+    count, key = len(saved), "f" * 32
+    invented = msgspec.json.encode(saved[0] | {"key": key, "source": "user"})
+    with idle_worker(world) as (send, _):
+        send(Submit(campaign, saved[0]["stage"], key, 99, msgspec.Raw(invented)))
+        await asyncio.sleep(2)
+    assert len(saved) == count
