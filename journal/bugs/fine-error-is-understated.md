@@ -10,4 +10,4 @@ Fix: a run works out what one more flow on its busiest links would cost, and all
 
 Test: `tests/simulate/fine/test_errors.py`.
 
-Cost: more seeds. With the other mends, a re-check at 16,384 GPUs takes about 1.5 times as long.
+Cost: more seeds. With the other mends, a re-check at 16,384 GPUs takes about 1.7 times as long.

@@ -7,7 +7,7 @@ Found by the project's own journal. The margin was at most 2%, and 0.3% for a de
 Cause: the margin was chosen for speed.
 
 Fix: it is a third of what the fabric costs, however dear the wiring. On 88 front members of eleven campaigns, the fine stage's delay over the
-screen's varied by at most 0.29 within a campaign. That is a measurement, and no proof: where [the stages disagree](stages-disagree-side-by-side.md)
+screen's varied by at most 0.27 within a campaign. That is a measurement, and no proof: where [the stages disagree](stages-disagree-side-by-side.md)
 by more, so does the gap. Under ECMP the bounds are still only checked.
 
 Test: `tests/simulate/test_giving_up.py`.

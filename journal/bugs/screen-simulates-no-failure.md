@@ -10,4 +10,4 @@ Fix: the screen fails every switch that loses no server.
 
 Test: `tests/simulate/test_failover.py` and `tests/simulate/test_evaluator.py`.
 
-Cost: on frozen fronts of 16,384 GPUs in which most wirings lose servers, a screen took 4 to 10 ms and takes 11 to 31, on a busy machine.
+Cost: on frozen fronts of 16,384 GPUs in which most wirings lose servers, a screen took 5 to 16 ms and takes 19 to 31.

@@ -14,4 +14,4 @@ floor inherited that. It has its own sizes, which also cut an older excess from 
 
 Test: `tests/attack/test_heavy_jobs.py`. The law held on 700 random jobs, of which 3 in the first 150 broke it before.
 
-Cost: nothing more is routed.
+Cost: with the other mends, a screen of team 06, which loses no servers, went from 10 to 12 ms.

@@ -13,4 +13,4 @@ Open: with more switches it fails the screen's five worst and a few leaves. Tell
 
 Test: `tests/attack/test_worst_failure.py`, with an expected failure for the rest.
 
-Cost: with the other mends, a re-check at 16,384 GPUs takes about 1.5 times as long, and several times as long with a second look.
+Cost: with the other mends, a re-check at 16,384 GPUs takes about 1.7 times as long, and several times as long with a second look.
