@@ -9,5 +9,5 @@ etcd 3.4 saves the end of an alarm without its place in the log, so a restart ap
 
 That still happens. No answer of that member is confirmed, its node finds that its store differs, and it fetches the store anew.
 
-The test is in `tests/service/node/test_fetching_faults.py`.
+The test is in `tests/service/node/test_audit.py`.
 [two-copies.md](../two-copies.md) has the design, the wrong guesses and the cost.

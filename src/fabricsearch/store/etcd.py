@@ -189,7 +189,7 @@ class EtcdStore:
             return await self._confirm(Copy.of(reply, revision), spans)
         first, other = await self._read_newest(spans)
         if other and other.revision > first.revision:
-            first = await self._witnesses.second(first.member, spans, 0) or first
+            first = await self._witnesses.second(first.member, spans, other.revision) or first
         return await self._confirm(first, spans)
 
     async def _read_newest(self, spans: Sequence[Span]) -> tuple[Copy, Copy | None]:

@@ -29,11 +29,12 @@ def early_acknowledgement(store, commit, read):
 
 
 def missing_fence(store, commit, read):
-    """Commits without the guard on the partition's head."""
+    """Commits without the guards on the partition's head and on its batches' keys being free."""
 
     async def unfenced(self, transaction):
         if saves_results(transaction):
-            transaction = transaction._replace(guards=transaction.guards[1:])
+            controls = [guard for guard in transaction.guards[1:] if guard.value is not None]
+            transaction = transaction._replace(guards=controls)
         return await commit(self, transaction)
 
     store.commit = unfenced

@@ -2,8 +2,6 @@
 
 import errno
 
-import pytest
-
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -32,7 +30,6 @@ async def test_a_campaign_leaves_a_server_that_cannot_start_a_breeder(world):
     await _all_finish(world)
 
 
-@pytest.mark.xfail(strict=True, reason="no worker reaches both the breeder and every partition")
 @simulated(servers=3, partitions=3)
 async def test_campaigns_finish_while_each_worker_lacks_one_server(world):
     for worker, server in zip(world.workers, world.servers, strict=False):

@@ -9,9 +9,12 @@ import pytest
 from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.etcd_log import store_file
+from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.etcd_messages import CLASSES
+from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import flush
+from tests.service.node.test_fetching_faults import refuse_a_write
 from tests.store.damage import PARTS, flip_a_bit, one_of_each_kind
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
@@ -104,3 +107,21 @@ async def test_a_node_that_the_majority_needs_stays_and_gives_its_damage_to_nobo
     assert {key: await own_copy(nodes, "n3", key) for key in values} == sound
     await is_mended(nodes, "n1", min(values), sound[min(values)])
     assert BLAME not in nodes.log("n2") + nodes.log("n3")
+
+
+async def test_a_node_that_applied_what_the_others_refused_is_mended(cluster, monkeypatch):
+    """etcd 3.4 saves the end of an alarm, but its place in the log only with the next write."""
+    monkeypatch.setattr(Nodes, "module", "tests.service.node.odd_node")
+    monkeypatch.setenv("ODDITY", "quiet")
+    nodes = await cluster()
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        via, member_id = await refuse_a_write(nodes, remote)
+        await patiently(lambda: remote._alarm(via, "DEACTIVATE", member_id))
+    await flush(nodes, "n3")
+    nodes.kill("n3")
+    nodes.start("n3")
+    await nodes.serving("n3")
+    await is_mended(nodes, "n3", b"refused", [])
+    await nodes.save()
+    await nodes.check()
+    assert BLAME not in nodes.log("n1") + nodes.log("n2")

@@ -161,9 +161,12 @@ class Fetcher:
         if not (damaged := await asyncio.to_thread(_damaged_in, pairs)):
             return pairs
         held, cures, is_answered = set[bytes](), dict[bytes, bytes](), False
-        for peer in others:
-            with contextlib.suppress(Unavailable):
-                found = await self._remote.fetch(peer, "values", damaged, list[Pair], PATIENCE_S)
+        for peer in [at for at in others if self._shunned_until.get(at, 0) < time.monotonic()]:
+            try:
+                found = await self._remote.fetch(peer, "values", damaged, list[Pair], LATE_S)
+            except Unavailable:
+                self._shunned_until[peer] = time.monotonic() + SHUNNED_S
+            else:
                 cures |= {key: value for key, value in found if is_whole_history(key, value)}
                 held, is_answered = held | {key for key, _ in found}, True
         if cures:

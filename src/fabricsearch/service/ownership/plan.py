@@ -72,14 +72,18 @@ class Liveness:
 
 
 class Reach:
-    """Leaves out a server that reaches the store, but that no worker reaches."""
+    """Leaves out a server that has at most half as many workers as the one with the most.
+
+    So any two that own things have a worker in common.
+    """
 
     def __init__(self) -> None:
         self._alone_since: dict[str, float] = {}
 
     def observe(self, workers: Mapping[str, int], now: float) -> list[str]:
         """Those that may own things, given how many workers each live server has."""
-        alone = [owner for owner, count in workers.items() if not count and any(workers.values())]
+        most = max(workers.values(), default=0)
+        alone = [owner for owner, count in workers.items() if 0 < most >= 2 * count]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
         return [owner for owner in workers if now - self._alone_since.get(owner, now) <= ALONE_S]
 
