@@ -34,6 +34,7 @@ that was asked answers alone. Testers changed single bits on one node of three a
 
 A commit takes one more call, a glance two calls and a read three, one of them tiny. What is read crosses the network twice.
 In the model of `tests/store/test_overload.py`, overloaded machines save 446 commits where they saved 668. A lone node pays nothing.
+With every sync held for 0.2 s, the median read took 2.1 s where it took 1.2 s, and the median commit 1.05 s where it took 0.9 s.
 With one node down and one other parted from the third, requests get 503 until the first is back.
 
 ## What is left

@@ -74,9 +74,12 @@ async def remembering(self, commit, transaction):
 
 
 if "fabricsearch.service.server" in sys.orig_argv:
+    from fabricsearch.service.log.cursor import Cursor
     from fabricsearch.service.log.writes import until_answered
     from fabricsearch.store.base import Unavailable
     from fabricsearch.store.etcd import EtcdStore
 
+    # Servers would refuse a log that has lost results, and the checker must find that by itself.
+    Cursor._check_length = lambda _: None
     EtcdStore.latest = 0
     globals()[os.environ["PLANTED_BUG"]](EtcdStore, EtcdStore.commit, EtcdStore.read)
