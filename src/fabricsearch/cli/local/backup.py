@@ -1,4 +1,4 @@
-"""Write a backup, and let it replace an earlier one only if it is whole and no older."""
+"""Write a backup, and let it replace an earlier one only if it is whole and holds no less."""
 
 import contextlib
 import fcntl
@@ -14,8 +14,9 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note
 from fabricsearch.service.deploy import backup
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.backup import Manifest
+from fabricsearch.service.deploy.backup import Made, Manifest
 from fabricsearch.service.system.files import unfinished_of
+from fabricsearch.store.jumps import was_jumped_over
 
 _DOUBTS_SHOWN = 10
 _SETTLED_S = 600
@@ -33,7 +34,7 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
         if new.is_file():
             backup.check(new)
         if out.is_file() and out.stat().st_size:
-            _check_no_worse(made.manifest, out, is_of_a_disk=bool(disk))
+            _check_no_worse(made, out, admin.folder, is_of_a_disk=bool(disk))
     if made.manifest.doubts:
         raise Failure(f"{out} was written, but {doubts_in(made.manifest)}")
     for node in made.outvoted:
@@ -78,30 +79,36 @@ def _discard_abandoned(out: Path) -> None:
                 path.unlink()
 
 
-def _check_no_worse(new: Manifest, out: Path, *, is_of_a_disk: bool) -> None:
-    """A disk may be older than a backup of the cluster that its own was restored from, or into."""
+def _check_no_worse(made: Made, out: Path, scratch: Path, *, is_of_a_disk: bool) -> None:
+    """The file may be the last copy of what this cluster has lost, or never had."""
+    new = made.manifest
     if new.doubts:
         raise Failure(
             f"{out} was kept. To keep the new backup too, name a new file, since {doubts_in(new)}"
         )
-    earlier = None
-    with contextlib.suppress(InputError):
+    try:
         earlier = backup.read_manifest(out)
-    if not earlier or not (is_of_a_disk or earlier.cluster == new.cluster):
-        return
+    except InputError:
+        raise InputError(
+            f"{out} exists already, and is no backup that this release can read. Name another file."
+        ) from None
+    if earlier.cluster != new.cluster:
+        raise InputError(
+            f"{out} is a backup of cluster {earlier.cluster}, and this is {new.cluster}."
+            " Move that file away, or name another."
+        )
     if not earlier.position and is_of_a_disk:
         raise InputError(f"{out} may hold more than this disk does. Name another file.")
-    is_same = earlier.cluster == new.cluster
-    is_ahead = (earlier.term * is_same, earlier.position) > (new.term * is_same, new.position)
-    if is_same and earlier.revision > new.revision and not (is_ahead or is_of_a_disk):
-        raise InputError(
-            f"{out} holds more commits than the cluster does, which must have gone on from old"
-            " disks. Keep that file, and name another."
-        )
-    if is_ahead:
+    if (earlier.term, earlier.position) > (new.term, new.position):
         raise InputError(
             f"{out} reaches {_reach(earlier)}, and the new backup only {_reach(new)}."
             " Name another file."
+        )
+    reached = backup.read_position(out, scratch)
+    if was_jumped_over(made.jumps, reached) or (reached > new.position and not is_of_a_disk):
+        raise InputError(
+            f"{out} holds commits that the cluster lacks, so that must have gone on from old"
+            " disks. Keep that file, and name another."
         )
 
 

@@ -56,7 +56,7 @@ class Manifest(msgspec.Struct, kw_only=True):
     position: int = 0
     """It holds all that was saved up to here. Backups of 0.4.0 and earlier do not say."""
     term: int = 0
-    """Of two backups of one cluster, the one of the later term holds all that the other saved."""
+    """Of two backups of one era, that of the later term holds all that the other saved."""
     last_kept: int | None = None
     """If set, what follows this revision of etcd's gets new positions in a restore."""
     doubts: list[str] = []
@@ -69,6 +69,8 @@ class Made(NamedTuple):
     manifest: Manifest
     outvoted: list[str]
     """The nodes whose own copy is damaged."""
+    jumps: tuple[Jump, ...]
+    """Those of eras too. The store lacks whatever was saved at a position that they pass over."""
 
 
 def back_up(admin: Admin, out: IO[bytes]) -> Made:
@@ -87,6 +89,18 @@ def read_manifest(backup: Path) -> Manifest:
         return msgspec.json.decode(archive.read(_MANIFEST), type=Manifest)
 
 
+def read_position(backup: Path, scratch: Path) -> int:
+    """How far it reaches. One of 0.4.0 or earlier has to be unpacked for that."""
+    manifest = read_manifest(backup)
+    if manifest.position:
+        return manifest.position
+    with nameless(scratch) as (file, _), _reading_the_store(backup):
+        _unpack(backup, file.write)
+        file.flush()
+        names = (name for name, _ in history.history_in(history.tree_in(file)))
+        return jumped(manifest.jumps, int.from_bytes(max(names, default=b"")[:8]))
+
+
 def check(backup: Path) -> None:
     """Raise InputError unless all of it reads back as it was written."""
     _unpack(backup, lambda _: None)
@@ -101,10 +115,8 @@ def restore(
     with nameless(folder.parent) as (file, snapshot):
         _unpack(backup, file.write)
         file.flush()
-        try:
+        with _reading_the_store(backup):
             newest = _forget_the_cluster(file, snapshot)
-        except (ValueError, LookupError, struct.error, DecodeError) as error:
-            raise InputError(f"the store in {backup} is damaged: {error}") from error
         _append_checksum(snapshot)
         try:
             jumps = with_jump(manifest.jumps, manifest.last_kept or newest, datetime.now(UTC))
@@ -126,13 +138,14 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
         digests = [(name, hashlib.sha256(data).digest()) for name, data in written]
         if digests != [(change.name, change.digest) for change in agreed.changes]:
             raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
+        jumps = in_order([*plan.jumps, *of_eras])
         manifest = Manifest(
             format=3 if of_eras or agreed.last_kept else 2 if plan.jumps else 1,
             cluster=plan.cluster,
             partitions=plan.partitions,
             jumps=plan.jumps,
             revision=agreed.revision,
-            position=jumped(in_order([*plan.jumps, *of_eras]), agreed.revision),
+            position=jumped(jumps, agreed.revision),
             term=agreed.term,
             last_kept=agreed.last_kept,
             doubts=agreed.doubts,
@@ -143,7 +156,7 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             database.seek(0)
             with archive.open(_SNAPSHOT, "w", force_zip64=True) as sink:
                 shutil.copyfileobj(database, sink)
-    return Made(manifest, agreed.outvoted)
+    return Made(manifest, agreed.outvoted, jumps)
 
 
 def _jumps_of_eras(agreed: Agreed, spool: Spool) -> Iterator[Jump]:
@@ -171,6 +184,14 @@ def _opened(backup: Path) -> Iterator[zipfile.ZipFile]:
         msgspec.DecodeError,
     ) as error:
         raise InputError(f"{backup} is not a whole backup of this format: {error}") from error
+
+
+@contextlib.contextmanager
+def _reading_the_store(backup: Path) -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, LookupError, struct.error, DecodeError) as error:
+        raise InputError(f"the store in {backup} is damaged: {error}") from error
 
 
 def _unpack(backup: Path, write: Callable[[bytes], object]) -> None:

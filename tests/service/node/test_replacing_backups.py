@@ -1,0 +1,67 @@
+"""A backup takes the place of an earlier one only if it holds all that the other does."""
+
+import json
+import zipfile
+
+import pytest
+
+from fabricsearch.service.deploy import backup
+from fabricsearch.service.log.records import encode
+from tests.service.node.test_backups import back_up as back_up
+from tests.service.node.test_backups import commit, restored
+from tests.service.node.test_backups import priced as priced
+
+
+def rewrite_manifest(file, change):
+    with zipfile.ZipFile(file) as archive:
+        manifest, store = json.loads(archive.read("backup.json")), archive.read("snapshot.db")
+    with zipfile.ZipFile(file, "w") as archive:
+        archive.writestr("backup.json", json.dumps(change(manifest)))
+        archive.writestr("snapshot.db", store)
+
+
+def as_of_0_4_0(manifest):
+    return {field: manifest[field] for field in ("format", "cluster", "partitions", "jumps")}
+
+
+async def test_another_cluster_s_backup_is_kept_and_so_is_a_later_format(priced, back_up, tmp_path):
+    nodes, file = await priced(1), tmp_path / "latest.zip"
+    assert (await back_up(nodes, out="older.zip"))[0] == 0
+    await commit(nodes, puts=[(b"d/newer", encode(0))])
+    assert (await back_up(nodes))[0] == 0
+    good = file.read_bytes()
+    with restored(tmp_path / "older.zip") as other:
+        await commit(other, puts=[(b"d/other", encode(0))])
+        status, err = await back_up(other)
+        assert status == 2 and "a backup of cluster" in err
+        other.kill()
+        status, err = await back_up(other, "--from-disk", other.data("n1"))
+        assert status == 2 and "a backup of cluster" in err
+    assert file.read_bytes() == good
+
+    rewrite_manifest(file, lambda manifest: manifest | {"format": 99})
+    status, err = await back_up(nodes)
+    assert status == 2 and "no backup that this release can read" in err
+
+
+@pytest.mark.parametrize("form", [dict, as_of_0_4_0])
+async def test_the_backup_of_what_an_old_disk_forgot_is_kept(priced, back_up, tmp_path, form):
+    nodes, file = await priced(1), tmp_path / "latest.zip"
+    assert (await back_up(nodes, out="older.zip"))[0] == 0
+    nodes.snapshot("n1")
+    await commit(nodes, puts=[(b"d/forgotten", encode(0))])
+    assert (await back_up(nodes))[0] == 0
+    revision = backup.read_manifest(file).revision
+    for each in (file, tmp_path / "older.zip"):
+        rewrite_manifest(each, form)
+    good = file.read_bytes()
+    nodes.cut_power()
+    nodes.swap_disk("n1")
+    nodes.start()
+    await nodes.serving()
+    for number in range(revision):
+        await commit(nodes, puts=[(b"d/later", encode(number))])
+    status, err = await back_up(nodes)
+    assert status == 2 and "old disks" in err
+    assert file.read_bytes() == good
+    assert (await back_up(nodes, out="older.zip"))[0] == 0
