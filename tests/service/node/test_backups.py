@@ -189,6 +189,24 @@ async def test_a_deposed_leader_s_longer_log_replaces_no_backup(priced, back_up,
     assert status == 2 and "in term" in err
 
 
+async def test_the_nodes_are_the_cluster_s_and_not_the_folder_s(priced, back_up):
+    nodes = await priced(1)
+    first = nodes.plan
+    added = await nodes.admin(Admin.add, nodes.spare_address())
+    assert await back_up(nodes) == (0, ""), "a node that has yet to start holds nothing"
+    nodes.start(added)
+    await nodes.serving()
+
+    async def both_vote():
+        return len((await nodes.agreement()).roster.voters) == 2
+
+    await eventually(both_vote)
+    await flip(nodes, "n1", PRICE)
+    first.save(nodes.folder)
+    status, err = await back_up(nodes)
+    assert status == 0, err
+
+
 async def interrupted(nodes, file, monkeypatch, interrupt):
     """Back up, with a call to `interrupt` once the first values have come."""
     fetch, calls = Remote.fetch, []

@@ -75,7 +75,7 @@ class Made(NamedTuple):
 
 def back_up(admin: Admin, out: IO[bytes]) -> Made:
     """Write all that was saved before this call, but not the cluster's own tokens or keys."""
-    copying = partial(copy_store, admin.plan, admin.folder, admin.agreement().via)
+    copying = partial(copy_store, admin.plan, admin.folder, admin.agreement())
     return _write(admin, lambda spool: asyncio.run(copying(spool)), out)
 
 

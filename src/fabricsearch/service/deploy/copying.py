@@ -13,7 +13,7 @@ from fabricsearch.service.node.bolt import Pair
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.fetch import PATIENCE_S, PIECE_BYTES, PIECE_KEYS
-from fabricsearch.service.node.remote import Remote, Withheld
+from fabricsearch.service.node.remote import Agreement, Remote, Withheld
 from fabricsearch.store.base import Unavailable
 
 _TRIES = 4
@@ -61,11 +61,12 @@ class _Source:
             raise Unavailable(f"the node at {self._address} saves faster than this link can copy")
 
 
-async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Agreed:
-    """All that the node at `via` has applied, from two nodes, or from all if those two differ."""
+async def copy_store(plan: Plan, folder: Path, agreement: Agreement, spool: Spool) -> Agreed:
+    """All that was saved by the agreement, from two voters, or from all if those two differ."""
+    voters = sorted((member.name, member.address) for member in agreement.roster.voters)
     async with contextlib.aclosing(Remote(plan, folder)) as remote:
-        begun = (await remote.status(via)).header
-        sources = [_Source(remote, name, address, spool) for name, address in plan.nodes.items()]
+        begun = (await remote.status(agreement.via)).header
+        sources = [_Source(remote, name, address, spool) for name, address in voters]
         problems: dict[str, str] = {}
         wanted = 2
         while sources := [each for each in sources if each.failures + each.misfits < _TRIES]:
@@ -83,7 +84,7 @@ async def copy_store(plan: Plan, folder: Path, via: Address, spool: Spool) -> Ag
             if (agreed.outvoted or agreed.doubts) and wanted < len(sources):
                 wanted = len(sources)
                 continue
-            if len(copies) == 1 < len(plan.nodes):
+            if len(copies) == 1 < len(voters):
                 agreed.doubts.append(f"only {copies[0].node} gave a copy, so none was compared")
             return agreed._replace(term=begun.raft_term)
     raise Unavailable("\n".join(["no node gave a copy of the store", *problems.values()]))
