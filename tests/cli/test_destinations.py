@@ -272,10 +272,9 @@ def test_a_backup_replaces_only_a_backup(here, command):
     assert command("cluster", "init", "127.0.0.1:7000", "--data", "prod", "--no-tls").status == 0
     (here / "disk").mkdir()
     database = here / "disk/etcd/member/snap/db"
-    NewLog(here / "disk/etcd", 1, 1, None).add([(SNAPSHOT, numbers(0, 0))])
+    plan = Plan.load(here / "prod")
+    NewLog(here / "disk/etcd", 1, plan.etcd_cluster_id, None).add([(SNAPSHOT, numbers(0, 0))])
     write_store(database, [], [], {b"meta": [], b"alarm": []})
-    owner = {"cluster": Plan.load(here / "prod").cluster, "name": "n1"}
-    (here / "disk/member.json").write_text(json.dumps(owner))
     shutil.make_archive("a", "zip", "out")
     backup = ("cluster", "backup", "--data", "prod", "--from-disk", "disk", "--out")
     assert [command(*backup, "monday.zip").status for _ in range(2)] == [0, 0]

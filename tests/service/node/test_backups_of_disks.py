@@ -11,6 +11,7 @@ from fabricsearch.service.node.etcd_log import segments
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_gateway import Reply
+from tests.service.node.nodes import Nodes
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import commit, everything_in, held_by
 from tests.service.node.test_backups import priced as priced
@@ -26,6 +27,20 @@ async def test_a_member_that_started_after_the_last_write_is_backed_up(priced, b
     nodes.start()
     await nodes.serving()
     nodes.kill()
+    status, err = await back_up(nodes, "--from-disk", nodes.data("n1"))
+    assert status == 0, err
+    assert await held_by(tmp_path / "latest.zip") == saved
+
+
+async def test_the_log_says_whose_disk_it_is(priced, back_up, tmp_path):
+    nodes, other = await priced(1), Nodes.create(tmp_path / "other", 1)
+    saved = await everything_in(nodes)
+    nodes.kill()
+    record = nodes.data("n1") / "member.json"
+    record.write_text(record.read_text().replace(nodes.plan.cluster, other.plan.cluster))
+    status, err = await back_up(other, "--from-disk", nodes.data("n1"))
+    assert status == 2 and "another cluster" in err
+    record.write_bytes(bytes(record.stat().st_size))
     status, err = await back_up(nodes, "--from-disk", nodes.data("n1"))
     assert status == 0, err
     assert await held_by(tmp_path / "latest.zip") == saved

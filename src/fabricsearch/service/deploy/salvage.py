@@ -4,6 +4,7 @@ etcd's own way, `--force-new-cluster`, drops the entries after the last that the
 committed. That note is written late, so acknowledged writes would be among them.
 """
 
+import contextlib
 import fcntl
 import struct
 from collections.abc import Iterator
@@ -18,7 +19,7 @@ from fabricsearch.service.deploy.history import Agreed, Copy, KeyValue, Spool, n
 from fabricsearch.service.node import etcd_log
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.deposed import last_acknowledged
-from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.raft_log import RaftLog, read_log
 from fabricsearch.store.etcd_messages import Message, classes_of
 
 _MESSAGES = classes_of(
@@ -43,7 +44,6 @@ _ACTIVATE, _DEACTIVATE = 1, 2
 
 class _Owner(msgspec.Struct):
     cluster: str
-    name: str
 
 
 def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
@@ -51,7 +51,6 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
     folder = data / "etcd"
     if not etcd_log.store_file(folder).is_file():
         raise InputError(f"{data} is not a node's data folder, or is empty")
-    node = _owner_of(plan, data)
     if (folder / "unchecked").exists():
         raise InputError(f"{data} is of a node that had yet to catch up: use another node's")
     with etcd_log.store_file(folder).open("rb") as file:
@@ -59,12 +58,12 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # etcd holds this lock as it runs.
         except BlockingIOError:
             raise InputError(f"{data} is in use: stop its node first") from None
+        _check_owner(plan, data, log := read_log(folder))
         try:
             tree = history.tree_in(file)
             changes = [spool.add(name, value) for name, value in history.history_in(tree)]
-            copy = Copy(node, changes, history.tables_in(tree))
+            copy = Copy(str(data), changes, history.tables_in(tree))
             entries, doubts = _entries_after(folder, copy)
-            log = read_log(folder)
             term = log.end.term if log else 0
             last_kept = _Replay(copy, spool).run(entries, last_acknowledged(folder, term))
         except (ValueError, LookupError, struct.error, DecodeError) as error:
@@ -77,16 +76,18 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
     return agreed._replace(doubts=agreed.doubts + doubts, term=term, last_kept=last_kept)
 
 
-def _owner_of(plan: Plan, data: Path) -> str:
-    try:
-        owner = msgspec.json.decode((data / "member.json").read_bytes(), type=_Owner)
-    except (FileNotFoundError, msgspec.DecodeError) as error:
-        raise InputError(f"{data}/member.json does not say whose data this is: {error}") from error
-    if owner.cluster != plan.cluster:
-        raise InputError(
-            f"{data} holds the data of cluster {owner.cluster}, and --data names {plan.cluster}"
-        )
-    return owner.name
+def _check_owner(plan: Plan, data: Path, log: RaftLog | None) -> None:
+    """The log lies with the store and has checksums, so the record counts only without it."""
+    owner = None
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        owner = msgspec.json.decode((data / "member.json").read_bytes(), type=_Owner).cluster
+    is_ours = (log.cluster_id == plan.etcd_cluster_id) if log else (owner == plan.cluster)
+    if is_ours:
+        return
+    if not (log or owner):
+        raise InputError(f"neither the log in {data} nor its member.json says whose data this is")
+    whose = "another cluster" if owner in (None, plan.cluster) else f"cluster {owner}"
+    raise InputError(f"{data} holds the data of {whose}, and --data names {plan.cluster}")
 
 
 def _entries_after(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
