@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import shutil
 import signal
@@ -278,6 +279,21 @@ async def test_a_backup_that_is_ended_leaves_no_copy(priced, tmp_path, number):
     assert set(nodes.folder.iterdir()) == before
     left = [path.stat().st_size for path in (tmp_path / "out").iterdir()]
     assert left == [0] * (number == signal.SIGKILL)
+
+
+async def test_the_next_backup_clears_what_a_killed_one_of_any_name_left(priced, back_up, tmp_path):
+    nodes = await priced(1)
+    assert (await back_up(nodes))[0] == 0
+    begun = (tmp_path / "latest.zip").read_bytes()[:500]
+    left = {"monday.zip": begun, "at-work.zip": begun, "report.html": b"<html>", "latest.zip": b""}
+    for name, content in left.items():
+        (path := tmp_path / f".{name}.0123.partial").write_bytes(content)
+        os.utime(path, (0, 0))
+    with (tmp_path / ".at-work.zip.0123.partial").open("rb") as held:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        assert (await back_up(nodes))[0] == 0
+    kept = sorted(path.name.split(".")[1] for path in tmp_path.glob(".*.partial"))
+    assert kept == ["at-work", "report"]
 
 
 async def test_a_restore_keeps_no_heartbeat_nor_admin_or_worker_token(priced, back_up, tmp_path):

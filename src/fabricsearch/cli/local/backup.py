@@ -71,11 +71,13 @@ def _unwinding_on_signals() -> Iterator[None]:
 
 
 def _discard_abandoned(out: Path) -> None:
-    """Those of backups that were killed outright. One at work has locked its own."""
-    for path in unfinished_of(out.resolve()):
+    """Those of backups that were killed outright, of any name. One at work has locked its own."""
+    own = unfinished_of(out.resolve())
+    for path in filter(Path.is_file, out.resolve().parent.glob(".*.partial")):
         with contextlib.suppress(OSError), path.open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if time.time() - path.stat().st_mtime > _SETTLED_S:
+            is_settled = time.time() - path.stat().st_mtime > _SETTLED_S
+            if is_settled and (path in own or backup.begins_like_one(file)):
                 path.unlink()
 
 

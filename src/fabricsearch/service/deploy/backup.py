@@ -39,6 +39,8 @@ from fabricsearch.store.base import Entry
 from fabricsearch.store.jumps import Jump, jumped, with_jump
 
 _MANIFEST, _SNAPSHOT = "backup.json", "snapshot.db"
+_FIRST_NAME_AT = 30
+"""In a zip file."""
 _CHECKSUM_BYTES = 32
 _READ_BYTES = 2**20
 
@@ -87,6 +89,11 @@ def salvage(admin: Admin, data: Path, out: IO[bytes]) -> Made:
 def read_manifest(backup: Path) -> Manifest:
     with _opened(backup) as archive:
         return msgspec.json.decode(archive.read(_MANIFEST), type=Manifest)
+
+
+def begins_like_one(file: IO[bytes]) -> bool:
+    """Whether it is a backup, or the first part of one."""
+    return file.read(_FIRST_NAME_AT + len(_MANIFEST))[_FIRST_NAME_AT:] == _MANIFEST.encode()
 
 
 def read_position(backup: Path, scratch: Path) -> int:
