@@ -65,6 +65,15 @@ def test_a_reader_never_mixes_the_files_of_two_moments(here, command):
     assert saved.front().saved == before.saved + 1
 
 
+@pytest.mark.parametrize("kept", [0, -1])
+def test_a_copy_whose_results_were_cut_short_says_so(here, command, kept):
+    path, last = Path("out/results.jsonl"), Saved("out").front().upto
+    path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:kept]))
+    for reader in (("results", "out"), ("front", "out", "--upto", last)):
+        outcome = command(*reader)
+        assert outcome.status == 2 and "results.jsonl is damaged" in outcome.err
+
+
 def test_a_position_in_the_future_is_refused(here, command):
     last = json.loads(Path("out/front.json").read_text())["upto"]
     assert command("results", "out", "--after", last)[:2] == (0, "")

@@ -21,7 +21,9 @@ def screened(number, *scores, **fields):
 def folder_of(path, state, fine, screen, campaign=None, front_of=list):
     """A run's folder. By default its fronts are all of its results."""
     records = {
-        "status.json": samples.status(state=state),
+        "status.json": samples.status(
+            state=state, saved={"screen": len(screen), "fine": len(fine)}
+        ),
         "marked.json": [r for r in fine + screen if r.source == "user" or r.known_as],
         FRONTS["fine"]: samples.front(front_of(fine), simulator=fine[0].simulator),
         FRONTS["screen"]: samples.front(front_of(screen), stage="screen"),
@@ -136,7 +138,8 @@ def test_a_saved_wiring_off_the_front_is_weighed(tmp_path, stage, archived):
         for each in ("fine", "screen")
     }
     folder_of(tmp_path, "done", *results.values(), front_of=front_of)
-    (tmp_path / "status.json").write_bytes(msgspec.json.encode(samples.status(archived=archived)))
+    status = samples.status(archived=archived, saved={"screen": 2, "fine": 2})
+    (tmp_path / "status.json").write_bytes(msgspec.json.encode(status))
     rows = pick_rows(Saved(tmp_path).overview(stage), Filters(max_watts=95))
     assert [row.point.result for row in rows] == results[stage][1:]
 

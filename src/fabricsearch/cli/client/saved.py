@@ -83,13 +83,16 @@ class Saved(Source):
         )
 
     def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
-        last = 0
+        last = count = 0
         with self._open(RESULTS) as lines:
+            status = self._status and self._decode(STATUS, self._status, Status)
             for line in lines:
                 result = self._decode(RESULTS, line, Result)
-                last = max(last, result.position)
+                last, count = max(last, result.position), count + 1
                 if stage in (None, result.stage) and result.position > after:
                     yield result
+        if status and count < (saved := sum(status.saved.values())):
+            raise self._damaged(RESULTS, f"it has {count:,} of the {saved:,} results of {STATUS}")
         if after > last:
             raise InputError(f"Position {after} is in the future: the last is {last}.")
 
