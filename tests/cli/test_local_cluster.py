@@ -57,3 +57,16 @@ def test_one_node_is_not_taken_for_another_that_had_its_process_id(command, fold
     assert len({node["pid"] for node in up(command, folder, 3).json["nodes"]}) == 3
     status = command("cluster", "status", "--data", folder, "--json").json
     assert [node["state"] for node in status["nodes"]] == ["serving"] * 3
+
+
+def test_processes_that_an_interrupted_up_did_not_note_are_known(command, folder):
+    running = up(command, folder).json
+    [node], noted = running["nodes"], folder / "cluster.json"
+    try:
+        noted.unlink()
+        assert up(command, folder).json["nodes"] == [node]
+        noted.unlink()
+        assert command("cluster", "down", "--data", folder).status == 0
+        assert not group(node["pid"])
+    finally:
+        noted.write_text(json.dumps(running))

@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -242,12 +242,22 @@ def _first_busy(plan: Plan, names: Iterable[str], patience_s: float) -> str | No
 
 
 def _processes(folder: Path, running: Running) -> dict[str, int]:
-    """Those that are still the ones that were started, by name."""
+    """Those that are still the ones that were started, by name, whether or not they were noted."""
     pids = dict(
         zip(_agent_names(len(running.workers)), (a.pid for a in running.workers), strict=True)
     )
     pids |= {node.name: node.pid for node in running.nodes}
-    return {name: pid for name, pid in pids.items() if _is_ours(pid, folder, name)}
+    candidates = [*_running_from(folder), *pids.items()]
+    return {name: pid for name, pid in candidates if _is_ours(pid, folder, name)}
+
+
+def _running_from(folder: Path) -> Iterator[tuple[str, int]]:
+    """An `up` that is interrupted leaves some that cluster.json lacks."""
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.Error):
+            is_here = any(Path(word).parent == folder for word in process.cmdline())
+            if is_here and (stamp := process.environ().get(_STAMP)):
+                yield stamp.partition(" ")[0], process.pid
 
 
 def _is_ours(pid: int, folder: Path, name: str) -> bool:
