@@ -56,6 +56,19 @@ def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeyp
     assert command("audit", "out", "--json").json["ok"]
 
 
+def test_a_new_quote_that_had_yet_to_begin_asks_for_its_from_again(here, command, monkeypatch):
+    def interrupt(*_):
+        raise OSError("interrupted")
+
+    again = "run", "c.yaml", "--out", "new", "--workers", 1, "--seed", 77
+    with monkeypatch.context() as patched:
+        patched.setattr(run, "local_service", interrupt)
+        assert command(*again, "--from", "out").status
+    outcome = command(*again)
+    assert outcome.status == 2 and "the same --from again" in outcome.err
+    assert command(*again, "--from", "out").status == 0
+
+
 def test_a_reader_never_mixes_the_files_of_two_moments(here, command):
     saved = Saved("out")
     before = saved.front()

@@ -160,7 +160,7 @@ def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | Non
         note(f"{folder} has already begun, so --from is ignored: it counts only at the start.")
     if stored:
         ours = list(stored.values())[-1]
-        check_same(ours.input(), campaign, folder)
+        _check_is_no_copy(ours, campaign, folder)
         _check_simulators(ours, folder)
     else:
         ours = client.submit(campaign.model_dump(mode="json"), reuse=copy.id if copy else None)
@@ -170,6 +170,19 @@ def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | Non
     if wanted < status.budget:
         note(f"This run keeps its earlier, larger budget of {status.budget:,} evaluations.")
     return ours
+
+
+def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:
+    """A new quote that was interrupted before it began holds only the earlier run's campaign."""
+    try:
+        check_same(stored.input(), campaign, folder)
+    except InputError:
+        if (folder / STATUS).exists():
+            raise
+        raise InputError(
+            f"{folder} holds a different campaign, and no {STATUS}. If it was begun with --from,"
+            " give the same --from again. If not, choose another --out."
+        ) from None
 
 
 def _close_outdated(folder: Path, cores: int) -> None:
