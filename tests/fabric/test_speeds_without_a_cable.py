@@ -7,10 +7,10 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import families_that_fit, named_baseline
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.search.explorer import Explorer
 from tests.cli.support import small
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="hpn's uplinks are taken to have a cable")
 def test_hpn_does_not_fit_without_a_cable_for_its_uplinks():
     file = small(cluster={"gpus": 64, "host_gbps": 800})
     file["hardware"]["switches"] = [{"name": "s", "price": 9000, "ports": {"800": 16, "400": 32}}]
@@ -20,3 +20,4 @@ def test_hpn_does_not_fit_without_a_cable_for_its_uplinks():
     assert "fat-tree" in families and "hpn" not in families
     with pytest.raises(Unbuildable):
         named_baseline("hpn", campaign)
+    assert Explorer(campaign, 10).ask().known_as

@@ -148,7 +148,9 @@ def _multi_plane(parts: _Parts) -> Iterator[Genome]:
 
 def _hpn(parts: _Parts) -> Iterator[Genome]:
     """Two rail-optimized planes, whose uplinks are twice as fast as the GPUs' ports."""
-    if parts.gpu_ports >= 2 and 2 * parts.nic.gbps in parts.switch.ports:
+    up_gbps = 2 * parts.nic.gbps
+    has_cable = any(cable.gbps == up_gbps for cable in parts.campaign.hardware.cables)
+    if parts.gpu_ports >= 2 and has_cable and up_gbps in parts.switch.ports:
         yield from _clos(parts, parts.rails, copies=2, speed_up=2)
 
 
