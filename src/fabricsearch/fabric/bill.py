@@ -47,9 +47,9 @@ def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
 
 
 def cheapest_bill(bills: Iterable[Bill], limits: Limits) -> Bill:
-    """The first of the cheapest protocols' bills within the limits. Raises Unbuildable if none."""
+    """The first of the cheapest bills within the limits. Raises Unbuildable if none."""
     most_watts = inf if limits.max_watts is None else limits.max_watts
-    bill = min(bills, key=lambda bill: (bill.watts > most_watts, bill.cost, bill.watts))
+    bill = min(bills, key=lambda bill: (max(bill.watts - most_watts, 0), bill.cost, bill.watts))
     check_limit(limits, "max_switches", bill.switches)
     check_limit(limits, "max_watts", bill.watts)
     check_limit(limits, "max_cost", bill.cost)
@@ -68,4 +68,5 @@ def check_limit(limits: Limits, limit: str, value: float) -> None:
     """Raise Unbuildable if `value` is over the named limit."""
     if (most := getattr(limits, limit)) is not None and value > most:
         what = _WHAT[limit].format(f"{value:,.15g}")
-        raise Unbuildable(limit, f"the wiring {what}, over limits.{limit} ({most:,.15g})")
+        problem = f"the wiring {what}, over limits.{limit} ({most:,.15g})"
+        raise Unbuildable(limit, problem, 0 if limit == "max_tiers" else value / most - 1)

@@ -75,10 +75,13 @@ def upgrades_for(
     return Upgrades(trunk, link - first_link[trunk], np.array(kinds)[kind[trunk] + rise[link], 1])
 
 
-def upgrades_hold(needs: Needs, old: Catalogue, new: Catalogue) -> bool:
+def same_upgrades(needs: Needs, old: Catalogue, new: Catalogue) -> bool:
     """Whether `new` is sure to upgrade the same links as `old`, under which `needs` was found."""
-    if _layout(needs, old) == _layout(needs, new):
-        return True
+    return _layout(needs, old) == _layout(needs, new)
+
+
+def has_no_upgrades(needs: Needs, new: Catalogue) -> bool:
+    """Whether the wiring had none, and is sure to need none under `new`."""
     models = {(band.gbps, new.cable_for(band.gbps, band.longest)) for band in needs.bands}
     kinds = Counter(gbps for gbps, _ in models)
     return not any(band.reach for band in needs.bands) and all(

@@ -7,7 +7,7 @@ includes the price of power; ties go to fewer watts, and then to the first name.
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from decimal import Decimal
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache, partial
 from math import lcm
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
 MONEY_UNITS = 10**9
 POWER_UNITS = 10**3
 ANY_LENGTH = 2**31 - 1
+_KEPT_VARIANTS = 256
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
 Ports = tuple[tuple[int, int], ...]
@@ -30,14 +31,27 @@ Ports = tuple[tuple[int, int], ...]
 
 
 class Part(NamedTuple):
-    """A model at its price. Parts compare by `cost`, which is the price with that of its power."""
+    """A model at its price. Parts compare by `weight`: their `cost`, and any premium."""
 
-    cost: int
+    weight: int
     milliwatts: int
     name: str
     price: int
+    cost: int
+    """The price with that of its power."""
     cost_per_step: int = 0
-    """For a cable, what each half metre adds to `cost` and `price`."""
+    """For a cable, what each half metre adds to `weight`, `price` and `cost`."""
+
+
+class Premiums(NamedTuple):
+    """For each kind of part, a charge for each milliwatt that steers the choice but is not paid."""
+
+    switch: int = 0
+    nic: int = 0
+    cable: int = 0
+
+
+NO_PREMIUMS = Premiums()
 
 
 class Cages(NamedTuple):
@@ -90,18 +104,20 @@ class Catalogue:
     A wiring is bought from one of its `protocols`, each a catalogue of one protocol's switches.
     """
 
-    def __init__(self, campaign: Campaign, switches: Sequence[Switch] = ()) -> None:
+    def __init__(
+        self, campaign: Campaign, switches: Sequence[Switch] = (), premiums: Premiums = NO_PREMIUMS
+    ) -> None:
         hardware = campaign.hardware
         switches = switches or hardware.switches
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
-        self.switches = [(self._part(switch), switch) for switch in switches]
-        self.nics = [(self._part(nic), nic) for nic in hardware.nics]
+        self.switches = [(self._part(switch, premiums.switch), switch) for switch in switches]
+        self.nics = [(self._part(nic, premiums.nic), nic) for nic in hardware.nics]
         self.cables: dict[int, list[tuple[Part, int]]] = {}
         """For each speed, its cables and their reach in half metres."""
         for cable in hardware.cables:
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
-            part = self._part(cable)._replace(cost_per_step=per_step)
+            part = self._part(cable, premiums.cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
         self.speeds = np.array(sorted(self.cables), np.int32)
         self.switch_for = cache(self._switch_for)
@@ -110,12 +126,14 @@ class Catalogue:
         self.cable_for = cache(self._cable_for)
         self.cable_for_all = cache(self._cable_for_all)
         self._cards = cache(self._cheapest_cards)
+        self.under = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, switches))
+        """The same parts, chosen under some premiums."""
         names = sorted({switch.protocol for switch in switches}, key=str)
         self.protocol = names[0] if len(names) == 1 else None
         self.protocols: list[Catalogue] = [self]
         if len(names) > 1:
             groups = ([switch for switch in switches if switch.protocol == name] for name in names)
-            self.protocols = [Catalogue(campaign, group) for group in groups]
+            self.protocols = [Catalogue(campaign, group, premiums) for group in groups]
 
     def protocols_for(self, switches: Iterable[Ports]) -> list["Catalogue"]:
         """The protocols that have a switch for each of these sets of ports; at least one."""
@@ -136,9 +154,10 @@ class Catalogue:
             )
         return fitting
 
-    def _part(self, model: Switch | Nic | Cable) -> Part:
+    def _part(self, model: Switch | Nic | Cable, premium: int) -> Part:
         price, milliwatts = to_units(model.price, MONEY_UNITS), to_units(model.watts, POWER_UNITS)
-        return Part(price + milliwatts * self.cost_per_milliwatt, milliwatts, model.name, price)
+        cost = price + milliwatts * self.cost_per_milliwatt
+        return Part(cost + milliwatts * premium, milliwatts, model.name, price, cost)
 
     def _switch_for(self, ports: Ports) -> Part:
         """The cheapest switch with these ports."""
@@ -188,7 +207,7 @@ class Catalogue:
             raise Unbuildable("cable_reach", f"no cable in hardware.cables runs at {gbps}G")
         if reaching := [part for part, reach in self.cables[gbps] if steps <= reach]:
             return min(
-                reaching, key=lambda part: (part.cost + part.cost_per_step * steps, part[1:])
+                reaching, key=lambda part: (part.weight + part.cost_per_step * steps, part[1:])
             )
         raise Unbuildable(
             "cable_reach",
@@ -231,4 +250,4 @@ class Catalogue:
 
 
 def _cards_order(cards: tuple[Part, ...]) -> tuple[int, int, tuple[Part, ...]]:
-    return sum(card.cost for card in cards), sum(card.milliwatts for card in cards), cards
+    return sum(card.weight for card in cards), sum(card.milliwatts for card in cards), cards

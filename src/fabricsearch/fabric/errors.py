@@ -8,12 +8,13 @@ class Unbuildable(InputError):
 
     `limit` is a field of the campaign's limits, or one of `genome`, `cable_list`, `size`,
     `switch_ports`, `nic_ports`, `cable_reach` and `connectivity`. A search may also give a wiring
-    up as `beaten`, or hand it back for its `effort`.
+    up as `beaten`, or hand it back for its `effort`. `excess` is the share by which a total is over
+    its limit.
     """
 
-    def __init__(self, limit: str, problem: str) -> None:
+    def __init__(self, limit: str, problem: str, excess: float = 0) -> None:
         super().__init__(problem)
-        self.limit = limit
+        self.limit, self.excess = limit, excess
 
     def __reduce__(self) -> tuple[type["Unbuildable"], tuple[object, ...]]:
-        return Unbuildable, (self.limit, str(self))
+        return Unbuildable, (self.limit, str(self), self.excess)

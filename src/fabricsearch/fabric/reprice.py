@@ -6,7 +6,7 @@ import msgspec
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.bill import Bill, cheapest_bill, check_limit, price
-from fabricsearch.fabric.cages import upgrades_hold
+from fabricsearch.fabric.cages import has_no_upgrades, same_upgrades
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.needs import Needs
@@ -24,6 +24,8 @@ class Repricer:
         self._needs_tell = floor_of(old.cluster) == floor_of(new.cluster) and has >= had
         self._old_catalogue, self._catalogue = Catalogue(old), Catalogue(new)
         self._limits = new.limits
+        self._had_cheapest = old.limits.max_watts is None
+        """If not, a wiring may have had cooler cables, and so other upgrades."""
         self._decoder = msgspec.msgpack.Decoder(Needs)
 
     def price(self, needs: bytes) -> Bill | None:
@@ -38,9 +40,13 @@ class Repricer:
         # The summary does not say which of the old protocols it was made for.
         olds, bills = self._old_catalogue.protocols_for(switches), []
         for new in self._catalogue.protocols_for(switches):
-            holds = all(upgrades_hold(summary, old, new) for old in olds)
+            holds = has_no_upgrades(summary, new) or (
+                self._had_cheapest and all(same_upgrades(summary, old, new) for old in olds)
+            )
             if not holds or (bill := price(summary, new)) is None:
                 return None
             bills.append(bill)
         check_limit(self._limits, "max_tiers", summary.tiers)
+        if all(bill.watts > (self._limits.max_watts or inf) for bill in bills):
+            return None  # Cooler parts may keep the limit.
         return cheapest_bill(bills, self._limits)
