@@ -3,8 +3,8 @@
     python -m benchmarks.search.recheck CAMPAIGN_ID [--band 2000] [--sample 200] [--at-once 64]
 
 The cluster is the one that FABRICSEARCH_SERVERS names. Its workers re-check what the campaign left
-out, as a user's evaluations. The band is the wirings nearest the screen's front, but for those that
-tie with a cheaper one. The sample is of all the others.
+out, as a user's evaluations. The band is the wirings nearest the screen's front.
+The sample is of all the others.
 """
 
 import argparse
@@ -16,7 +16,6 @@ import numpy as np
 from fabricsearch.client import Client
 from fabricsearch.search.front import Points, front_of, non_dominated, point_of, points_of
 from fabricsearch.search.match import MATCH, NEAR_FASTEST, matched_share
-from fabricsearch.search.recheck import cheapest_of_ties
 from fabricsearch.simulate.result import STAGES, Result
 
 
@@ -34,8 +33,7 @@ def left_out(screen: list[Result], rechecked: set[str], band: int, sample: int) 
     """The rest of the screen's front, the band, and the sample."""
     front = [member for member in front_of(screen) if member.key not in rechecked]
     taken = rechecked | {member.key for member in front}
-    untied = [screen[index] for index in cheapest_of_ties(points_of(screen))]
-    near = nearest_first([result for result in untied if result.key not in taken], screen)[:band]
+    near = nearest_first([result for result in screen if result.key not in taken], screen)[:band]
     taken |= {result.key for result in near}
     others = [result for result in screen if result.key not in taken]
     return front + near + Random(1).sample(others, min(sample, len(others)))

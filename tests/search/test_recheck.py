@@ -81,6 +81,16 @@ def test_a_wiring_with_parts_that_do_nothing_cannot_reach_the_front_by_luck():
         assert any(result.key.startswith("idle") for result in saved) == rechecked
 
 
+def test_a_wiring_that_only_ties_with_an_unlike_one_is_rechecked_if_such_are_faster():
+    screen, fine = two_stages(0, 1)
+    rails = Genome((Attached(400, 8, stride=8),))
+    twins = [replace(r, key=f"rails-{r.key}", cost=r.cost * 1.001, design=rails) for r in screen]
+    twins[:100] = [replace(twin, known_as=twin.key) for twin in twins[:100]]
+    fine |= {t.key: replace(t, stage="fine", step_time_s=0.981 * t.step_time_s) for t in twins}
+    saved, _ = recheck(twins[:100] + screen + twins[100:], fine)
+    assert matched_share(points_of(saved), points_of(front_of(fine.values()))) >= 0.99
+
+
 def test_a_gap_that_follows_the_build_is_learnt_and_costs_few_rechecks():
     """On rails the fine stage is 3% faster, and the screen's scores give no sign of which are."""
     screen, fine = two_stages(0, 1)
@@ -134,3 +144,12 @@ def test_a_member_stands_in_for_others_only_if_its_recheck_gave_scores():
     rechecks.review(0)
     [second] = rechecks.queued()
     assert second.key != first.key and not rechecks.complete
+
+
+@pytest.mark.xfail(strict=True, reason="a wiring beyond the band is never re-checked")
+def test_a_lone_wiring_that_the_screen_underrates_reaches_the_fine_front():
+    screen = [scored(n, 100 + n, 10 - n / 100, 0.8) for n in range(200)]
+    fine = {result.key: replace(result, stage="fine") for result in screen}
+    screen.append(scored("underrated", 250, 8.8, 0.8))
+    fine["underrated"] = scored("underrated", 250, 8.1, 0.8, "fine")
+    assert fine["underrated"] in recheck(screen, fine)[0]

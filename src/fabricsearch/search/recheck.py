@@ -6,7 +6,10 @@ from collections.abc import Iterable
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
 from fabricsearch.search.residuals import Indices, Residuals
 from fabricsearch.search.task import Task
@@ -28,13 +31,14 @@ class Rechecks:
     """Re-checks users' designs, each textbook family's own front, and then waves.
 
     A wave covers the screen's front, and the band: whatever the fine front might still fail to
-    match. The band leaves out a wiring that ties with a cheaper one, as that has parts which do
-    nothing, and could win only by its hash seeds.
+    match. The band leaves out a wiring that ties with a cheaper one of the same tiers, as its side
+    links do nothing, and it could win only by its hash seeds.
     """
 
     def __init__(self) -> None:
         self._tasks: list[Task] = []
         self._screen_points = array("d")
+        self._frames = array("q")
         self._traits = Traits()
         self._index: dict[str, int] = {}
         self._builds: dict[str, list[Point]] = defaultdict(list)
@@ -77,6 +81,7 @@ class Rechecks:
             self._index[result.key] = len(self._tasks)
             self._tasks.append(task)
             self._screen_points.extend(point)
+            self._frames.append(_frame_of(result.design))
             leads_family = result.known_as and self._add_build(result.known_as, point)
             if leads_family or result.source == "user":
                 self.request(task)
@@ -147,7 +152,7 @@ class Rechecks:
             return self._indices([])
         checked, fine = self._indices(scored), as_points(scored.values())
         residuals = Residuals(screen, self._traits, checked[-_MOST_SCORES:], fine[-_MOST_SCORES:])
-        candidates = self._unasked(cheapest_of_ties(screen))
+        candidates = self._unasked(_cheapest_of_ties(screen, np.array(self._frames)))
         return band_wave(residuals, candidates, self._indices(self._pending), fine)
 
     def _request_all(self, indices: Indices, screen: Points) -> None:
@@ -165,11 +170,18 @@ class Rechecks:
         return np.array([self._index[key] for key in keys if key in self._index], dtype=np.intp)
 
 
-def cheapest_of_ties(screen: Points) -> Indices:
-    """The wirings that cost least among those of their step time and resilience."""
+def _frame_of(design: Design) -> int:
+    """The same for genomes that differ only in their side links."""
+    if not isinstance(design, Genome):
+        return hash(design)
+    return hash(tuple([replace(t, dimensions=()) if t.dimensions else t for t in design.tiers]))
+
+
+def _cheapest_of_ties(screen: Points, frames: NDArray[np.int64]) -> Indices:
+    """The wirings that cost least among those of their frame, step time and resilience."""
     scores = screen[:, 1:].round(_DIGITS)
-    order = np.lexsort((screen[:, _COST], scores[:, 1], scores[:, 0]))
+    order = np.lexsort((screen[:, _COST], scores[:, 1], scores[:, 0], frames))
     starts = np.ones(len(order), dtype=np.bool_)
-    starts[1:] = (np.diff(scores[order], axis=0) != 0).any(axis=1)
+    starts[1:] = (np.diff(scores[order], axis=0) != 0).any(axis=1) | (np.diff(frames[order]) != 0)
     costs = screen[order, _COST]
     return np.sort(order[costs <= costs[starts][np.cumsum(starts) - 1]])
