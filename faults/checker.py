@@ -325,8 +325,8 @@ def complete(history: History) -> Iterator[str]:
             continue
         spent = log.spent(status.final_position or 0)
         screens = log.count("screen", status.final_position or 0)
-        exhausted = status.stopped_because == "exhausted" and 2 * screens > most_spent
-        if spent < status.budget and not exhausted:
+        is_dry = status.stopped_because in ("exhausted", "stalled") and 2 * screens > most_spent
+        if spent < status.budget and not is_dry:
             yield f"{status}, with only {spent} saved"
         for member in uncovered(rows):
             yield f"{status}, but neither {member} nor a match for it was re-checked"

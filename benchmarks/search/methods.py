@@ -53,6 +53,8 @@ class Setting(NamedTuple):
     tuning: Tuning = TUNED
     deadline: float = math.inf
     """On the monotonic clock."""
+    explorers: list[Explorer] | None = None
+    """If given, it collects those that the method makes."""
 
 
 Evaluations = Iterator[tuple[Result, float]]
@@ -131,8 +133,7 @@ class _Outsourced(Proposer):
 
 def outsourced(setting: Setting) -> Evaluations:
     """The production search, as a busy breeder runs it."""
-    explorer = Explorer(setting.campaign, setting.budget, proposer=_Outsourced(setting))
-    return Cluster(setting.scorer, workers=1000).run(explorer)
+    return Cluster(setting.scorer, workers=1000).run(_explorer(setting, _Outsourced(setting)))
 
 
 class _OneFamily(Space):
@@ -177,9 +178,12 @@ def in_families(setting: Setting) -> Evaluations:
         )
 
 
-def _explorer(setting: Setting) -> Explorer:
-    proposer = Proposer(setting.space, setting.seed, setting.tuning, setting.budget)
-    return Explorer(setting.campaign, setting.budget, proposer=proposer)
+def _explorer(setting: Setting, proposer: Proposer | None = None) -> Explorer:
+    proposer = proposer or Proposer(setting.space, setting.seed, setting.tuning, setting.budget)
+    explorer = Explorer(setting.campaign, setting.budget, proposer=proposer)
+    if setting.explorers is not None:
+        setting.explorers.append(explorer)
+    return explorer
 
 
 def random_search(setting: Setting) -> Evaluations:

@@ -31,11 +31,13 @@ def run_one(options: argparse.Namespace, job: tuple[str, str, int]) -> None:
     run = Run(name, method + options.label, seed, PROOF)
     with closing(Scorer(campaign, options.cores, options.slow_s)) as scorer:
         tuning, deadline = Tuning(**options.tuning), started + options.most_s
-        setting = Setting(campaign, space, scorer, options.budget, seed, tuning, deadline)
+        setting = Setting(campaign, space, scorer, options.budget, seed, tuning, deadline, [])
         most = None if method in ("enumeration", "textbook") else options.first or options.budget
         results = islice(METHODS[method](setting), most)
         log = list(takewhile(lambda _: time.monotonic() < deadline, results))
         run.follow(log)
+        if setting.explorers:
+            run.verdict = setting.explorers[-1].trust().verdict
         run.refused_s = {limit: s for limit, s in scorer.cpu_s.items() if limit}
         run.save(options.out)
         if options.logs:

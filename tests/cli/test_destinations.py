@@ -224,7 +224,7 @@ def test_a_run_does_not_log_into_its_input(here, command):
 
 @pytest.mark.parametrize("store", ["empty", "older"])
 def test_a_store_that_lacks_a_run_s_results_does_not_replace_them(here, first_run, command, store):
-    assert command("run", "c.yaml", "--out", "out", "--evaluations", 20).status == 0
+    assert command("run", "c.yaml", "--out", "out", "--evaluations", 70).status == 0
     results = (here / "out/results.jsonl").read_bytes()
     for path in (here / "out").glob("store.sqlite*"):
         path.unlink()

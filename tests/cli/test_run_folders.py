@@ -29,7 +29,7 @@ def check_unfinished(command):
 def test_a_killed_extension_says_so_and_its_old_store_is_refused(here, command):
     shutil.copytree("out", "before")
     with spawn("run", "c.yaml", "--out", "out", "--workers", 1, "--evaluations", 99_999) as process:
-        until(lambda: screened(here / "out") > 20)
+        until(lambda: screened(here / "out") > 70)
         process.kill()
     check_unfinished(command)
     for name in STORE:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import front_of
@@ -32,7 +32,7 @@ def front_is_covered(world):
     return all(matches(rechecked, member) for member in front_of(world.results("screen")))
 
 
-@pytest.mark.parametrize(("budget", "workers"), [(1, 8), (50, 1), (500, 200)])
+@pytest.mark.parametrize(("budget", "workers"), [(50, 1), (500, 200)])
 def test_it_saves_exactly_the_budget_and_covers_the_whole_front(budget, workers):
     world = World(small_campaign())
     explorer = Explorer(world.campaign, budget)
@@ -40,6 +40,17 @@ def test_it_saves_exactly_the_budget_and_covers_the_whole_front(budget, workers)
     assert explorer.stopped_because == "budget"
     assert len(world.results("screen")) == explorer.spent == budget
     assert len(set(asked)) == len(asked)
+    assert front_is_covered(world)
+
+
+@pytest.mark.parametrize(("budget", "workers"), [(1, 8), (5, 1), (10, 200)])
+def test_a_budget_below_the_textbook_builds_screens_them_all_and_no_more(budget, workers):
+    world = World(small_campaign())
+    explorer = Explorer(world.campaign, budget)
+    world.run(explorer, workers)
+    assert explorer.stopped_because == "budget"
+    builds = {build.candidate.wiring.key for build in baselines(world.campaign)}
+    assert keys(world.results("screen")) == builds and len(builds) > budget
     assert front_is_covered(world)
 
 
@@ -63,7 +74,7 @@ def test_seeds_come_first_and_once_unless_they_are_outside_the_space():
     seeds = [
         Task("screen", design, rivals=NO_FRONT) for design in (too_deep, *(r.design for r in front))
     ]
-    world, asked = World(small_campaign()), []
+    world, asked = World(small_campaign(search=UNSEEDED)), []
     for budget in (len(front) // 2, len(front), len(front) + 50):  # Each is a new breeder.
         explorer = Explorer(world.campaign, budget)
         explorer.start_from(seeds)
@@ -71,9 +82,23 @@ def test_seeds_come_first_and_once_unless_they_are_outside_the_space():
             explorer.tell(result)
         asked += world.run(explorer, workers=1)
     screened = [(r.key, r.source, r.known_as) for r in world.results("screen")]
-    assert screened[: len(front)] == [(r.key, r.source, r.known_as) for r in front]
+    assert screened[: len(front)] == [(r.key, "search", None) for r in front]
     assert len(screened) == len(set(screened)) == len(front) + 50
     assert seeds[0] not in asked
+
+
+def test_seeds_keep_to_a_small_budget_and_the_textbook_still_follows():
+    earlier, world = World(small_campaign(search=UNSEEDED)), World(small_campaign())
+    earlier.run(Explorer(earlier.campaign, 100))
+    seeds = [Task("screen", result.design) for result in earlier.results("screen")]
+    explorer = Explorer(world.campaign, 10)
+    explorer.start_from(seeds)
+    world.run(explorer)
+    builds = {build.candidate.wiring.key for build in baselines(world.campaign)}
+    assert keys(world.results("screen")) == builds | keys(earlier.results("screen")[:10])
+    explorer.extend(200)
+    world.run(explorer)
+    assert keys(world.results("screen")) >= keys(earlier.results("screen"))
 
 
 def test_without_start_from_known_nothing_comes_from_the_textbook():
@@ -102,9 +127,10 @@ def test_a_lost_task_comes_again_once_however_often_it_is_reported():
 
 
 def test_a_lost_recheck_comes_again_and_holds_up_the_end():
-    world = World(small_campaign())
+    world = World(small_campaign(search=UNSEEDED))
     explorer = Explorer(world.campaign, 1)
-    world.carry_out(explorer.ask(), explorer)
+    while not world.log:
+        world.carry_out(explorer.ask(), explorer)
     assert explorer.ask(fine=False) is None
     recheck = explorer.ask()
     explorer.lost(recheck)
@@ -155,8 +181,25 @@ def test_with_nothing_buildable_the_message_names_the_limit(limit):
     world = World(small_campaign(nic_ports=1, max_tiers=2, **limit))
     explorer = Explorer(world.campaign, 100)
     world.run(explorer)
-    assert explorer.stopped_because == "exhausted"
+    assert explorer.stopped_because == "stalled"
     assert next(iter(limit)) in explorer.message
+
+
+def test_a_long_run_of_refusals_does_not_show_that_nothing_is_left():
+    explorer = Explorer(small_campaign(), 100)
+    while task := explorer.ask():
+        explorer.unbuildable(task, "max_cost")
+    assert explorer.stopped_because == "stalled"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_wirings_just_over_a_tight_limit_lead_to_one_that_keeps_it(seed):
+    shape = {"gpus": 2048, "ports": 32, "nic_ports": 1}
+    spines = Upper(0, 400, 1, 1, pod_size=29, dimensions=(Dimension("mesh", 400, 3),))
+    cheap = assemble(Genome((Attached(400, 31), spines)), small_campaign(**shape))
+    world = World(small_campaign(**shape, search={"seed": seed}, max_cost=cheap.bill.cost))
+    asked = world.run(Explorer(world.campaign, 1), workers=20, until=lambda: world.log)
+    assert world.log and len(asked) < 5000
 
 
 def test_a_search_says_what_keeps_wirings_out_before_it_ends():

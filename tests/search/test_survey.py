@@ -1,14 +1,15 @@
+from itertools import product
 from pathlib import Path
 from random import Random
 
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.fabric.genome import Attached
+from fabricsearch.fabric.genome import Attached, Upper
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.explorer import Explorer
+from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.survey import Survey
-from tests.search.world import World, small_campaign
+from tests.search.world import small_campaign
 
 ROOT = Path(__file__).parents[2]
 
@@ -34,15 +35,43 @@ def test_it_soon_draws_joined_tiers_that_cross_at_full_size(seed):
     assert sum(a.stride == b.stride and a.fold == 1 < b.fold for a, b in pairs) >= 5
 
 
-def test_every_way_of_attaching_gpus_is_drawn_before_no_family_is_owed_a_turn():
-    campaign = load_campaign(ROOT / "benchmarks/search/campaigns/16k/four-ports.yaml")
-    space = Space(campaign)
-    survey, drawn = Survey(space, Random(1)), []
-    assert "3x100G a GPU, top-of-rack, 1 tier, side links" in survey.untried(0)
-    while survey.untried(0):
-        drawn += filter(None, [survey.draw()])
+def listed(space, seed=1):
+    return set(filter(None, map(space.snap, Survey(space, Random(seed)).listed)))
+
+
+def large(name):
+    return Space(load_campaign(ROOT / f"benchmarks/search/campaigns/16k/{name}.yaml"))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_it_lists_tiers_that_cross_at_full_size(seed):
+    campaign = load_campaign(ROOT / "examples/16k.yaml")
+    zcubes = {build.genome for build in textbook_builds(campaign, "zcube")}
+    assert zcubes and zcubes <= listed(Space(campaign), seed)
+
+
+def test_every_way_of_attaching_gpus_is_listed():
+    space = large("four-ports")
+    found = list(map(ports, listed(space)))
     for count in (1, 2):
-        assert all(sorted(way) in map(ports, drawn) for way in space.regular.ways(count))
+        assert all(sorted(way) in found for way in space.regular.ways(count))
+
+
+def test_folds_that_are_no_power_of_two_are_listed_and_drawn():
+    space = large("racks-72-experts")
+    survey = Survey(space, Random(1))
+    for genomes in (listed(space), filter(None, (survey.draw() for _ in range(3000)))):
+        assert {genome.tiers[0].fold for genome in genomes} >= {3, 6, 9}
+
+
+def test_two_tiers_of_the_fastest_ports_are_listed_on_any_rails_and_oversubscribed():
+    pairs = [genome.tiers for genome in listed(large("racks-72-quad")) if len(genome.tiers) == 2]
+    found = {
+        (leaf.stride, round(leaf.group / top.uplinks))
+        for leaf, top in pairs
+        if isinstance(top, Upper) and leaf.gbps == top.gbps == 800 and leaf.fold == 1
+    }
+    assert found >= set(product((4, 8, 9, 12, 18, 36, 72), (1, 2, 3)))
 
 
 @pytest.mark.parametrize(
@@ -55,14 +84,3 @@ def test_draws_are_legal(shape):
     space = Space(campaign)
     assert genomes
     assert all(space.snap(genome) == genome for genome in genomes)
-
-
-def test_a_short_search_names_untried_families_and_a_successor_knows_that_none_is_left():
-    world = World(small_campaign(gpus=128, search={"start_from_known": False}))
-    explorer = Explorer(world.campaign, 1500)
-    assert len(explorer.trust().open_families) > 3
-    world.run(explorer, workers=20)
-    successor = Explorer(world.campaign, 1500)
-    for result in world.log:
-        successor.tell(result)
-    assert explorer.proposer.untried() == successor.proposer.untried() == []

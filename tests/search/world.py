@@ -72,7 +72,7 @@ class World:
         try:
             _, wiring, bill = assemble(task.design, self.campaign)
         except Unbuildable as error:
-            explorer.unbuildable(task, error.limit)
+            explorer.unbuildable(task, error.limit, error.excess)
             return
         if (task.stage, wiring.key) in self._saved:
             explorer.duplicate(task, wiring.key)

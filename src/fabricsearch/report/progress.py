@@ -19,6 +19,7 @@ _EXHAUSTED = "A longer search would add nothing."
 _ENDINGS = {
     "budget": "the whole budget was searched",
     "exhausted": "no new wiring could be found",
+    "stalled": "a long hunt found no new wiring, though there may be more",
 }
 
 

@@ -12,6 +12,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
+from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.proposer import Proposer
@@ -23,7 +24,7 @@ from fabricsearch.simulate.result import NO_FRONT, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
 MAX_FRUITLESS = 20_000
-"""The search is exhausted after this many tasks in a row that built no new wiring."""
+"""The search has stalled after this many tasks in a row that built no new wiring."""
 _FRUITLESS_TO_TELL = 100
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
@@ -52,6 +53,7 @@ class Explorer:
         self.proposer = proposer or Proposer(Space(campaign), campaign.search.seed, budget=budget)
         self._rechecks = Rechecks()
         self._trust = TrustTracker()
+        self._coverage = Coverage(self.proposer, self._trust.members)
         self._screening: dict[Design, Task] = {}
         self._waiting = deque(_textbook_tasks(campaign))
         self._first_tasks = len(self._waiting)
@@ -66,7 +68,7 @@ class Explorer:
         self._rivals = Rivals()
         self._rivals_due = 0
         for task in self._waiting:
-            self.proposer.exclude(task.design)
+            self.proposer.claim(task.design)
         self._screened: set[Design] = set()
         self._stopgap: Stopgap | None = None
 
@@ -75,7 +77,7 @@ class Explorer:
         task = self._rechecks.take() if fine else None
         if self._stopgap:
             return task or self._next_stopgap(self._stopgap)
-        task = task or self._next_late() or (self._next_waiting() if self._owes_first() else None)
+        task = task or self._next_late() or self._next_owed()
         if task is None and len(self._screening) < self._room(self.spent):
             # The search may run dry just now, which is the last call for late builds.
             task = self._next_waiting() or self._next_proposal() or self._next_late()
@@ -92,6 +94,7 @@ class Explorer:
         self._fruitless = 0
         self._screened.add(result.design)
         self.proposer.tell(result)
+        self._coverage.ended(result.design, is_saved=True)
         task = self._screening.pop(result.design, None)
         self._beaten.pop(result.design, None)
         if task and not result.known_as:
@@ -100,12 +103,16 @@ class Explorer:
     def duplicate(self, task: Task, key: str) -> None:
         """The task's wiring turned out to be that of a result that is already saved."""
         if task.stage == "screen" and self._end_screen(task):
+            self._coverage.ended(task.design, is_saved=False)
             self.duplicates += 1
             self._fruitless += 1
             self._note_known(task, key)
 
-    def unbuildable(self, task: Task, limit: str) -> None:
-        """The task's wiring breaks the named limit, is `beaten`, or is too much `effort` yet."""
+    def unbuildable(self, task: Task, limit: str, excess: float = 0) -> None:
+        """The task's wiring breaks the named limit, is `beaten`, or is too much `effort` yet.
+
+        `excess` is the share by which it is over a limit on a total.
+        """
         if task.stage == "fine":
             self._rechecks.abandon(task)
         elif not self._end_screen(task):
@@ -114,6 +121,13 @@ class Explorer:
             self._handed_back.add(task.design)
             self._late.append(task)
         else:
+            self._coverage.ended(task.design, is_saved=False)
+            if (
+                excess
+                and isinstance(task.design, Genome)
+                and self.proposer.space.allows(task.design)
+            ):
+                self.proposer.near_misses.add(task.design, excess)
             self._refusals[limit] += 1
             self._fruitless += 1
             if limit == "beaten" and task.known_as:
@@ -132,7 +146,7 @@ class Explorer:
         self._waiting = deque([*first.values(), *textbook.values()])
         self._first_tasks = len(self._waiting)
         for design in first:
-            self.proposer.exclude(design)
+            self.proposer.claim(design)
 
     def hand_over(self) -> Handover:
         """What a successor needs for `start_early`."""
@@ -161,7 +175,7 @@ class Explorer:
             self._rechecks.request(task)
         elif all(task.design != each.design for each in self._unfinished()):
             self._wanted.append(task)
-            self.proposer.exclude(task.design)
+            self.proposer.claim(task.design)
 
     def recheck_own(self, key: str) -> None:
         """A user has proposed this wiring, whose screen has been told."""
@@ -173,7 +187,7 @@ class Explorer:
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
-        trust = self._trust.trust([] if self._is_dry() else self.proposer.untried())
+        trust = self._trust.trust([] if self.proposer.exhausted else self._coverage.open_families())
         return replace(trust, beaten=list(self._beaten.values()))
 
     @property
@@ -182,11 +196,13 @@ class Explorer:
         return self._rechecks.pending
 
     @property
-    def stopped_because(self) -> Literal["budget", "exhausted"] | None:
+    def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """Why there is nothing left to do, once `ask` has found that to be so."""
         if self._stopgap or self._screens_to_come() or not self._rechecks.complete:
             return None
-        return "budget" if self.spent >= self.budget else "exhausted"
+        if self.spent >= self.budget:
+            return "budget"
+        return "exhausted" if self.proposer.exhausted else "stalled"
 
     @property
     def message(self) -> str | None:
@@ -222,12 +238,18 @@ class Explorer:
 
     def _screens_to_come(self) -> int:
         if self.spent >= self.budget or (self._is_dry() and not self._waiting and not self._wanted):
-            return len(self._screening) + len(self._late) + len(self._waiting) * self._owes_first()
+            return len(self._screening) + len(self._late) + len(self._waiting)
         return self.budget - self.spent
 
-    def _owes_first(self) -> bool:
-        """Whether a predecessor's screens have used up the budget's places for the first tasks."""
-        return self.spent >= self.budget >= self._first_tasks
+    def _next_owed(self) -> Task | None:
+        """The first tasks go on past the budget, but for the search's own if it was too small."""
+        while self._waiting and self.spent >= self.budget:
+            task = self._waiting.popleft()
+            if task.source == "search" and not task.known_as and self.budget < self._first_tasks:
+                self._wanted.append(task)
+            elif self._start_screen(task):
+                return task
+        return None
 
     def _next_late(self) -> Task | None:
         while self._late and (
@@ -245,7 +267,7 @@ class Explorer:
         return self._screening.setdefault(task.design, task)
 
     def _is_dry(self) -> bool:
-        return self.proposer.exhausted or self._fruitless >= MAX_FRUITLESS
+        return self.proposer.is_dry or self._fruitless >= MAX_FRUITLESS
 
     def _next_waiting(self) -> Task | None:
         while self._waiting:
@@ -258,7 +280,7 @@ class Explorer:
             if task := self._start_screen(self._wanted.popleft()):
                 return task
         rivals = self._current_rivals()
-        if self._is_dry() or (genome := self.proposer.propose()) is None:
+        if self._is_dry() or not (genome := self._coverage.propose() or self.proposer.propose()):
             return None
         return self._screening.setdefault(genome, Task("screen", genome, rivals=rivals))
 
@@ -286,8 +308,7 @@ def most_in_flight(spent: int, budget: int) -> int:
 def _textbook_tasks(campaign: Campaign) -> list[Task]:
     """One task for each distinct build.
 
-    A short budget may not reach them all, so each family's leanest build at each bandwidth and
-    oversubscription comes before any second one.
+    Each family's leanest build at each bandwidth and oversubscription comes before any second one.
     """
     if not campaign.search.start_from_known:
         return []

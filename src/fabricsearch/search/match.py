@@ -82,6 +82,12 @@ def reached(front: Points, targets: Points) -> NDArray[np.bool_]:
     return found
 
 
+def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
+    """Indexed by target and offer."""
+    columns = np.ascontiguousarray(offers.T)
+    return np.asarray(np.logical_and.reduce([columns[i] <= targets[:, i, None] for i in range(3)]))
+
+
 def _reached_by_table(front: Points, targets: Points) -> NDArray[np.bool_]:
     """The same, for a few points.
 

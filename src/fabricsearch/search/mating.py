@@ -48,7 +48,10 @@ class Mating:
         if self._chance() < self._tidy_share:
             wish = variation.tidied(wish)
         child = space.snap(wish) if is_new(wish) else None
-        if child is None or child == mother:
-            return None
-        bulk = space.bulk(child)
-        return child if bulk <= FREE_BULK or bulk <= _BULK_STEP * space.bulk(mother) else None
+        return child if child and child != mother and is_lean(space, child, mother) else None
+
+
+def is_lean(space: Space, child: Genome, mother: Genome) -> bool:
+    """Whether the child has few switches, or not many more than its mother."""
+    bulk = space.bulk(child)
+    return bulk <= FREE_BULK or bulk <= _BULK_STEP * space.bulk(mother)

@@ -12,13 +12,16 @@ from fabricsearch.search.archive import Archive
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
+from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
-from fabricsearch.search.survey import LEAST_SHARE, Survey
+from fabricsearch.search.survey import Survey
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.simulate.result import Result
 
 _BROOD = 8
 _LEAST_FIRST_DRAWS = 150
+_MISSES_A_RESULT = 50
+"""With so many near misses for each saved result, half the mothers are near misses."""
 _WHOLE_LOG = 2000
 _SIFT_EVERY = 16_384
 _CATCH_UP = 8
@@ -33,14 +36,18 @@ class Proposer:
     def __init__(
         self, space: Space, seed: int, tuning: Tuning = TUNED, budget: int = 100_000
     ) -> None:
+        self.is_dry = False
+        """Whether it has nothing more to propose."""
         self.exhausted = False
+        """Whether that is because it has proposed every genome of the space."""
+        self.near_misses = NearMisses()
         self.offered: deque[Genome] = deque()
         """Children of `couples`, bred elsewhere. Those that are new stand in for its own."""
-        self._space = space
+        self.space = space
         self._tuning = tuning
         self._random = Random(seed)
         self._dice = Dice(self._random)
-        self._survey = Survey(space, self._random)
+        self.survey = Survey(space, self._random)
         self._first_draws = min(tuning.first_draws, max(_LEAST_FIRST_DRAWS, budget // 6))
         self._mating = Mating(space, self._dice, tuning)
         self._archive = Archive(tuning, self._dice)
@@ -56,12 +63,12 @@ class Proposer:
     @property
     def dead_ends(self) -> Counter[str]:
         """How often each limit has stopped a genome before it was proposed."""
-        return self._space.dead_ends
+        return self.space.dead_ends
 
     def understudy(self, seed: int) -> "Proposer":
         """One with no parents yet, which will only breed. Neither repeats what the other saw."""
         tuning = self._tuning._replace(draw_share=0)
-        other = Proposer(self._space, seed, tuning)
+        other = Proposer(self.space, seed, tuning)
         other._seen = self._seen
         return other
 
@@ -70,17 +77,15 @@ class Proposer:
         self._file_arrivals()
         return [self._couple() for _ in range(count)]
 
-    def untried(self) -> list[str]:
-        """The families that have not had their turns yet."""
-        return self._survey.untried(self.scored)
-
     def can_breed_from(self, design: Design) -> bool:
         """Whether it is a genome whose structure this campaign allows."""
-        return isinstance(design, Genome) and self._space.allows(design)
+        return isinstance(design, Genome) and self.space.allows(design)
 
-    def exclude(self, design: Design) -> None:
-        """Never propose this design."""
+    def claim(self, design: Design) -> bool:
+        """Never propose this design. Whether it is new."""
+        is_new = design not in self._seen
         self._seen.add(design)
+        return is_new
 
     def tell(self, result: Result) -> None:
         """Take in a saved screen result."""
@@ -89,7 +94,7 @@ class Proposer:
         if (
             point
             and isinstance(design, Genome)
-            and (result.source == "search" or self._space.allows(design))
+            and (result.source == "search" or self.space.allows(design))
         ):
             self.scored += 1
             self._arrivals.append((design, point))
@@ -100,10 +105,9 @@ class Proposer:
         """A new genome, or None if none is left, or none has turned up in a long hunt."""
         self._file_arrivals()
         for genome in self._candidates():
-            if genome and genome not in self._seen:
-                self._seen.add(genome)
+            if genome and self.claim(genome):
                 return genome
-        self.exhausted = True
+        self.is_dry = True
         return None
 
     def _sift(self) -> None:
@@ -134,6 +138,7 @@ class Proposer:
                 steps += 1
                 yield genome
             if steps < _SWEEP_STEPS:
+                self.exhausted = True
                 return
 
     def _draw_share(self) -> float:
@@ -141,14 +146,14 @@ class Proposer:
         tuning, scored, first = self._tuning, self.scored, self._first_draws
         if not tuning.draw_share:
             return 0 if scored else 1
-        owed = LEAST_SHARE * self._survey.is_owed(scored)
+        parents = scored + len(self.near_misses)
         late = tuning.draw_share * min(1, first / (scored + 1))
-        return max(1 - scored / _LEAST_FIRST_DRAWS, 1 - len(self._seen) / first, owed, late)
+        return max(1 - parents / _LEAST_FIRST_DRAWS, 1 - len(self._seen) / first, late)
 
     def _draw(self) -> Genome | None:
         regular = self._dice.random() < self._tuning.regular_share
-        genome = self._survey.draw() if regular else self._space.draw(self._random)
-        return genome if genome and self._space.bulk(genome) <= FREE_BULK else None
+        genome = self.survey.draw() if regular else self.space.draw(self._random)
+        return genome if genome and self.space.bulk(genome) <= FREE_BULK else None
 
     def _breed(self) -> Genome | None:
         return self._mating.child(self._couple(), self._is_new_wish)
@@ -161,6 +166,9 @@ class Proposer:
 
     def _couple(self) -> Couple:
         archive, chance = self._archive, self._dice.random
+        misses = len(self.near_misses)
+        if misses and chance() * (misses + _MISSES_A_RESULT * self.scored) < misses:
+            return Couple(self.near_misses.mother())
         if chance() < self._tuning.population_share:
             father = (
                 archive.tournament().genome if chance() < self._tuning.crossover_share else None

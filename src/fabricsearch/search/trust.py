@@ -24,7 +24,7 @@ _CATCH_UP_EVERY = 8192
 
 
 class _EarlierFront:
-    """The front of the first so many quarters of a growing log."""
+    """The front of what was reused, and of the first so many quarters of the rest of a log."""
 
     def __init__(self, log: "array[float]", quarters: int) -> None:
         self._log = log
@@ -32,9 +32,9 @@ class _EarlierFront:
         self._points = as_points([])
         self.evaluations = 0
 
-    def catch_up(self) -> None:
-        """Take in what now falls within its quarters."""
-        end = len(self._log) // 3 * self._quarters // 4
+    def catch_up(self, reused: int) -> None:
+        """Take in what now falls within its quarters. Reused results come first in a log."""
+        end = reused + (len(self._log) // 3 - reused) * self._quarters // 4
         more = np.array(self._log[3 * self.evaluations : 3 * end]).reshape(-1, 3)
         points = np.concatenate([self._points, more[~np.isnan(more[:, 0])]])
         self._points, self.evaluations = points[non_dominated(points)], end
@@ -58,6 +58,8 @@ class TrustTracker:
         self._families: list[str] = []
         self._place: dict[str, int] = {}
         self._tried: Counter[str] = Counter()
+        self._reused = 0
+        """They were found in another space, so they do not show how far this one is searched."""
 
     def add(self, result: Result) -> None:
         """Take in the next saved result. Fine ones and users' own say nothing of the search."""
@@ -66,6 +68,7 @@ class TrustTracker:
         self._place[result.key] = len(self._families)
         self._families.append(family := family_of(result.design))
         self._tried[family] += 1
+        self._reused += result.source == "reused"
         self._front.add(result)
         self._log.extend(point_of(result) or _NO_SCORES)
         if not len(self._families) % _CATCH_UP_EVERY:
@@ -80,7 +83,7 @@ class TrustTracker:
         return self._front.members()
 
     def trust(self, untried: Sequence[str] = ()) -> Trust:
-        """The evidence so far, given the families that have not had their turns."""
+        """The evidence so far, given the families in which something must still be tried."""
         self._catch_up()
         now, three_quarters = self._front.points(), self._earlier[-1]
         places = np.array([self._place[m.key] for m in self._front.members()], dtype=np.int64)
@@ -93,9 +96,10 @@ class TrustTracker:
             for some in (places, self._late_finds(now, places))
         )
         families = [Family(name, tried, on_front[name]) for name, tried in self._tried.items()]
-        enough = len(self._families) >= SETTLED_EVALUATIONS and not untried
+        evaluations = len(self._families) - self._reused
+        enough = evaluations >= SETTLED_EVALUATIONS and not untried
         return Trust(
-            evaluations=len(self._families),
+            evaluations=evaluations,
             front_size=len(now),
             new_members=int((places >= three_quarters.evaluations).sum()),
             matched_share=share,
@@ -109,7 +113,7 @@ class TrustTracker:
 
     def _catch_up(self) -> None:
         for front in self._earlier:
-            front.catch_up()
+            front.catch_up(self._reused)
 
     def _late_finds(self, now: Points, places: NDArray[np.int64]) -> NDArray[np.int64]:
         """The places of the members that keep the front from having settled.

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.search.front import Points, non_dominated
-from fabricsearch.search.match import MATCH, NEAR_FASTEST, near_fastest, reached, slackened
+from fabricsearch.search.match import MATCH, NEAR_FASTEST, near_fastest, reached, reaches, slackened
 from fabricsearch.search.residuals import Guess, Indices, Residuals
 
 NEAR_SHARE = 0.25
@@ -34,7 +34,7 @@ def front_wave(screen: Points, members: Indices, asked: Indices) -> Indices:
     targets = _targets(screen[members], (1 + NEAR_FASTEST + _ROUNDING) * screen[:, _TIME].min())
     missing = np.flatnonzero(~reached(screen[asked], targets))
     missing = missing[:: 1 + len(missing) // _MOST_CONSIDERED]
-    settles = _reaches(screen[members[missing]], targets[missing])
+    settles = reaches(screen[members[missing]], targets[missing])
     return members[missing[greedy_cover(settles, np.ones(len(missing)), len(missing))[0]]]
 
 
@@ -52,7 +52,7 @@ def band_wave(residuals: Residuals, candidates: Indices, pending: Indices, fine:
     settles, is_near = [], []
     for scores, is_missed in zip(draws, missed, strict=True):
         members = scores[is_missed][non_dominated(scores[is_missed])]
-        settles.append(_reaches(scores, _targets(members, near_s)))
+        settles.append(reaches(scores, _targets(members, near_s)))
         is_near.append(members[:, _TIME] <= near_s)
     units = NEAR_WORTH * near_fastest(front).sum(), WORTH * len(front)
     worths = 1 / (_DRAWS * np.where(np.concatenate(is_near), *units))
@@ -95,9 +95,3 @@ def _targets(points: Points, near_s: float) -> Points:
     """The worst scores that would do in place of each."""
     close, far = (slackened(points, MATCH.scaled(share - _ROUNDING)) for share in (NEAR_SHARE, 1))
     return np.where(points[:, _TIME, None] <= near_s, close, far)
-
-
-def _reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
-    """Indexed by target and offer."""
-    columns = np.ascontiguousarray(offers.T)
-    return np.asarray(np.logical_and.reduce([columns[i] <= targets[:, i, None] for i in range(3)]))

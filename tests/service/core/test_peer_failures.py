@@ -20,7 +20,7 @@ def screens(world, campaign):
 async def test_with_few_wirings_each_is_saved_once_and_the_search_ends(world):
     campaign = await world.submit(campaign_named("tiny", 1000))
     status = await world.finished(campaign, within_s=600)
-    assert (status.state, status.stopped_because) == ("done", "exhausted")
+    assert (status.state, status.stopped_because) == ("done", "stalled")
     assert status.saved["screen"] == 12 and status.duplicates > 100
     assert set(world.physics.computations.values()) == {1}
 
@@ -145,7 +145,7 @@ async def test_a_front_far_larger_than_any_population_is_exact(world):
 async def test_an_empty_front_names_the_limit_that_nothing_meets(world):
     world.physics.screen_s = 0.0001
     status = await world.finished(await world.submit(campaign_named("empty", 100)), within_s=900)
-    assert status.stopped_because == "exhausted" and "max_cost" in status.message
+    assert status.stopped_because == "stalled" and "max_cost" in status.message
 
 
 @simulated(screen_s=0.1)

@@ -179,7 +179,8 @@ def endings(history, c):
             continue
         history.expect(
             "complete",
-            status["spent"] >= status["budget"] or status["stopped_because"] == "exhausted",
+            status["spent"] >= status["budget"]
+            or status["stopped_because"] in ("exhausted", "stalled"),
             "done short of the budget",
             line,
             id=c.id,

@@ -19,7 +19,7 @@ from fabricsearch.fabric.catalogue import Ports
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import attached_size, ceil_div, upper_size
 from fabricsearch.fabric.space.legal import Legal, with_ports
-from fabricsearch.fabric.space.values import MOST, divisors, nearest
+from fabricsearch.fabric.space.values import MOST, between, divisors, nearest
 
 Networks = tuple[tuple[int, int], ...]
 """For each attached tier, the speed and the number of the ports that a GPU has on it."""
@@ -29,7 +29,7 @@ Model = dict[int, int]
 _GPU_EIGHTHS = (2, 3, 4, 4, 4, 4, 5, 6, 6, 7)
 _FILLS = (1, 1, 1, 1, 2, 2, 4, 8)
 """Links between switches take one part in so many of the ports that are left."""
-_FOLDS = (2, 4, 8, 16, 32)
+MOST_FOLD = 32
 
 
 class Outline(NamedTuple):
@@ -40,15 +40,6 @@ class Outline(NamedTuple):
     """If not, some attached tier has no links to other switches, so GPUs must relay for it."""
     structures: list[Genome]
     ways: list[Networks]
-
-    def example(self, networks: Networks) -> Genome:
-        """A wish with those ports, and no other gene set."""
-        tiers = self.structures[0].tiers
-        attached = [
-            Attached(gbps, 1, copies, dimensions=blank.dimensions)
-            for blank, (gbps, copies) in zip(tiers, networks, strict=False)
-        ]
-        return Genome((*attached, *tiers[len(networks) :]), self.structures[0].bundles)
 
 
 class _Cut(NamedTuple):
@@ -67,6 +58,7 @@ class Regular:
         self._legal = legal
         self._gpus = campaign.cluster.gpus
         self._rails = divisors(campaign.cluster.gpus_per_server)
+        self._folds = between(2, MOST_FOLD, divisors(self._gpus), (2, 4, 8, 16, 32))
         self.models: list[Model] = [model.ports for model in campaign.hardware.switches]
         self.ways = cache(lambda count: list(self._networks(count)))
         """The ways to share a GPU's ports among so many attached tiers."""
@@ -101,16 +93,18 @@ class Regular:
         evenly = model[gbps] // _link_sets(structure)[0]
         group = evenly if eighths == 4 else model[gbps] * eighths // 8
         rails = random.choice((*self._rails, 1, self._rails[-1], self._rails[-1]))
-        fold = random.choice(_FOLDS) if random.random() < 0.4 / len(networks) ** 2 else 1
+        fold = random.choice(self._folds) if random.random() < 0.4 / len(networks) ** 2 else 1
         attached = [self._attached(networks[0], group, rails, fold, random)]
         for ports in networks[1:]:
             last, luck = attached[-1], random.random()
             stride, fold = last.stride, 1
             across = ceil_div(self._gpus, stride * last.group)
             if luck < 0.35:
-                stride *= random.choice((last.group, last.group, across, random.choice(_FOLDS)))
+                any_fold = random.choice(self._folds)
+                stride *= random.choice((last.group, last.group, across, any_fold))
             elif luck < 0.75:
-                fold = max(1, min(last.group // 2, random.choice((across, 2 * across, *_FOLDS))))
+                fold = random.choice((across, 2 * across, *self._folds))
+                fold = max(1, min(last.group // 2, fold))
             else:
                 stride = random.choice(self._rails)
             attached.append(self._attached(ports, group * gbps // ports[0], stride, fold, random))
@@ -178,13 +172,17 @@ class Regular:
         return tier.copies * (rails if random.random() < 0.65 else random.choice(divisors(rails)))
 
 
-def _upper(blank: Upper, below: _Cut, down: int, is_top: bool, random: Random) -> Upper:
+def top_switches(block: int, uplinks: int, down: int) -> int:
     """The fewest switches, of so many ports down, that each get the same links from one below."""
+    least = ceil_div(block * uplinks, down)
+    return next((count for count in divisors(uplinks) if count >= least), least)
+
+
+def _upper(blank: Upper, below: _Cut, down: int, is_top: bool, random: Random) -> Upper:
     block = ceil_div(below.size, below.planes)
     if not is_top:
         block = ceil_div(block, max(random.choice((1, 2, 4, 8)), ceil_div(block, down)))
-    least = ceil_div(block * below.links, down)
-    switches = next((count for count in divisors(below.links) if count >= least), least)
+    switches = top_switches(block, below.links, down)
     pod_size = 0 if is_top else block * below.planes
     return Upper(blank.parent, blank.gbps, below.links, switches, pod_size, below.planes)
 

@@ -15,6 +15,7 @@ from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.layout import REMEMBERED, Layout, spanning_tier
 from fabricsearch.fabric.space.legal import Legal
+from fabricsearch.fabric.space.plain import Plain
 from fabricsearch.fabric.space.regular import Outline, Regular
 from fabricsearch.fabric.space.values import (
     MOST,
@@ -52,11 +53,12 @@ class Space:
         self._bounds = Bounds(campaign)
         self._legal = Legal(campaign)
         self.regular = Regular(campaign, self._legal)
+        self.plain = Plain(campaign, self._legal, self.regular)
         self._snapping = self._layout(nearest)
         self._snapping.remember()
         self.sizes = lru_cache(REMEMBERED)(partial(tier_sizes, gpus=campaign.cluster.gpus))
         """The switches in each of some tiers."""
-        self.speeds = self._legal.speeds
+        self.speeds, self.folds = self._legal.speeds, self._legal.folds
         self.gpus, self.server = campaign.cluster.gpus, campaign.cluster.gpus_per_server
         self.dead_ends: Counter[str] = Counter()
         """How often each limit has stopped a genome."""

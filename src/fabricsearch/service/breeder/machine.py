@@ -111,6 +111,8 @@ class Breeder:
         if self._setbacks.is_overrun:
             return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because = None if self._backlog else explorer.stopped_because
+        if stopped_because == "exhausted" and self._setbacks.left_out:
+            stopped_because = "stalled"
         return Outcome(
             answers=answers,
             stopped_because=stopped_because,
@@ -155,7 +157,7 @@ class Breeder:
             return
         self._setbacks.settle(task)
         if not report.key:
-            self._refused(task, report.limit, report.problem)
+            self._refused(task, report.limit, report.problem, report.excess)
         elif isinstance(task, Result):
             pass
         elif report.key in self._saved[task.stage] or not (self._caught_up or report.yours):
@@ -163,9 +165,9 @@ class Breeder:
         else:
             self._reported.setdefault((task.stage, report.key), []).append(task)
 
-    def _refused(self, task: Leased, limit: str, problem: str) -> None:
+    def _refused(self, task: Leased, limit: str, problem: str, excess: float = 0) -> None:
         if isinstance(task, Task):
-            self._explorer.unbuildable(task, limit)
+            self._explorer.unbuildable(task, limit, excess)
         elif self._backlog:
             self._backlog.refused(task, problem)
 

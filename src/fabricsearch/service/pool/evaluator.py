@@ -73,7 +73,7 @@ class EvaluatorLoop:
         try:
             return self._prove(job) if job.step == "proof" else self._do(job)
         except Unbuildable as error:
-            return Refused(job.task, self._cpu_s(), error.limit, str(error))
+            return Refused(job.task, self._cpu_s(), error.limit, str(error), error.excess)
         except InputError as error:
             return Refused(job.task, self._cpu_s(), "input", str(error))
         except MemoryError:

@@ -59,6 +59,7 @@ class Refused(_Event, frozen=True):
 
     limit: str
     problem: str
+    excess: float = 0
 
 
 class Crashed(_Event, frozen=True):

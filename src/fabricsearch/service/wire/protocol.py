@@ -70,6 +70,8 @@ class Report(_Message, frozen=True, omit_defaults=True):
     """Whether that processor time led to the saved result."""
     setback: Setback | None = None
     """This worker could not score it, for that `problem`. Another may."""
+    excess: float = 0
+    """The share by which it is over that `limit`, if that is on a total."""
 
 
 class Children(_Message, frozen=True):

@@ -141,7 +141,8 @@ class Worker:
             return
         self._runs.drop(job)
         if isinstance(event, Refused):
-            self._end(job, Report(job.campaign, job.lease, "", event.limit, event.problem))
+            refusal = Report(job.campaign, job.lease, "", event.limit, event.problem)
+            self._end(job, replace(refusal, excess=event.excess))
         elif isinstance(event, Scored):
             job.finish(event.result)
             self._settle_account(job)

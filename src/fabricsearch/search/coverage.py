@@ -1,0 +1,125 @@
+"""What a search must try before it can have settled, whatever chance has brought it."""
+
+from collections import deque
+from collections.abc import Callable
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.dice import Dice
+from fabricsearch.search.family import family_of
+from fabricsearch.search.front import Point, as_points, points_of
+from fabricsearch.search.match import MATCH, matched, near_fastest, reaches, slackened
+from fabricsearch.search.mating import FREE_BULK, is_lean
+from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.proposer import Proposer
+from fabricsearch.simulate.result import Result
+
+COVERED_SHARE = 0.99
+_EARNED, _REFUND = 0.5, 0.9
+"""A proposal of its own costs 1. It earns the first by each other one, and gets the second back
+for one that is not saved. So it has a third of the budget, and a successor soon catches up."""
+_MOST_CREDIT, _LOOK_EVERY, _CENTRES_A_LOOK = 64, 200, 8
+_NAMED_FROM = 200
+"""The families still to try are named from so many of the list's wishes."""
+
+
+class Coverage:
+    """Goes through the survey's list, and then through the neighbours of the front's members.
+
+    A *centre* is a member all of whose neighbours are proposed. It stands for those that it
+    matches. A successor starts both again, and skips what is saved.
+    """
+
+    def __init__(self, proposer: Proposer, members: Callable[[], list[Result]]) -> None:
+        self._proposer, self._space, self._members = proposer, proposer.space, members
+        self._neighbours = Neighbours(self._space, Dice(Random(0)))
+        self._credit = 0.0
+        self._out: set[Genome] = set()
+        self._covered: list[Point] = []
+        self._centres: deque[tuple[Genome, Point]] = deque()
+        self._wishes: deque[Genome] = deque()
+        """What is left of the first centre's neighbours."""
+        self._until_look = 0
+
+    def propose(self) -> Genome | None:
+        """None if it is the breeder's turn, or nothing is owed."""
+        if self._credit >= 1 and (genome := self._next_listed() or self._next_neighbour()):
+            self._credit -= 1
+            self._out.add(genome)
+            return genome
+        self._credit = min(_MOST_CREDIT, self._credit + _EARNED)
+        return None
+
+    def ended(self, design: object, is_saved: bool) -> None:
+        """Take in how anyone's proposal ended."""
+        if design in self._out:
+            self._out.remove(design)
+            self._credit += 0 if is_saved else _REFUND
+
+    def open_families(self) -> list[str]:
+        """Those with listed wirings still to try, or else with members that no centre matches."""
+        if listed := self._proposer.survey.listed:
+            some = (listed[index] for index in range(min(len(listed), _NAMED_FROM)))
+            return sorted(set(map(family_of, some)))
+        members, is_open = self._open_members()
+        near = near_fastest(points_of(members))
+        if all(
+            (is_open & among).sum() <= (1 - COVERED_SHARE) * among.sum()
+            for among in (near, np.ones_like(near))
+        ):
+            return []
+        return list(dict.fromkeys(family_of(members[i].design) for i in np.flatnonzero(is_open)))
+
+    def _next_listed(self) -> Genome | None:
+        listed, space = self._proposer.survey.listed, self._space
+        while listed:
+            genome = space.snap(listed.popleft())
+            if genome and space.bulk(genome) <= FREE_BULK and self._proposer.claim(genome):
+                return genome
+        return None
+
+    def _next_neighbour(self) -> Genome | None:
+        if not self._centres:
+            self._look()
+        while self._centres:
+            centre, point = self._centres[0]
+            while self._wishes:
+                genome = self._space.snap(self._wishes.popleft())
+                if genome and is_lean(self._space, genome, centre) and self._proposer.claim(genome):
+                    return genome
+            self._covered.append(point)
+            self._centres.popleft()
+            self._begin_centre()
+        return None
+
+    def _begin_centre(self) -> None:
+        if self._centres:
+            self._wishes = deque(self._neighbours.of(self._centres[0][0]))
+
+    def _look(self) -> None:
+        """Choose a few centres: for the fastest open member, its match that matches most others."""
+        self._until_look -= 1
+        if self._until_look > 0:
+            return
+        members, is_open = self._open_members()
+        points = points_of(members)
+        targets = slackened(points, MATCH)
+        while is_open.any() and len(self._centres) < _CENTRES_A_LOOK:
+            first = np.where(is_open, points[:, 1], np.inf).argmin()
+            offers = np.flatnonzero((points <= targets[first]).all(axis=1))
+            offers = offers[:: 1 + len(offers) // 32]
+            reach = reaches(points[offers], targets[is_open]).T
+            best = int(reach.sum(axis=1).argmax())
+            is_open[is_open] = ~reach[best]
+            centre = members[offers[best]].design
+            assert isinstance(centre, Genome)
+            self._centres.append((centre, tuple(points[offers[best]].tolist())))
+        self._begin_centre()
+        self._until_look = 0 if self._centres else _LOOK_EVERY
+
+    def _open_members(self) -> tuple[list[Result], NDArray[np.bool_]]:
+        members = [each for each in self._members() if self._proposer.can_breed_from(each.design)]
+        return members, ~matched(as_points(self._covered), points_of(members))

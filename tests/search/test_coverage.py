@@ -1,0 +1,86 @@
+"""A search has not settled until it has tried the plain wirings and its front's neighbours."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.dice import Dice
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.mating import FREE_BULK
+from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.trust import SETTLED_EVALUATIONS
+from tests.search.world import scored, small_campaign
+
+CAMPAIGN = small_campaign(gpus=96, search={"start_from_known": False})
+BEST = Genome((Attached(400, 11, stride=2), Upper(0, 400, 5, 4)))
+
+
+def told(log, budget):
+    explorer = Explorer(CAMPAIGN, budget)
+    for result in log:
+        explorer.tell(result)
+    return explorer
+
+
+def still_log(source):
+    """One wiring beats all the others, and came first."""
+    log = [scored("best", 1, 1, 1, design=BEST, source=source)]
+    return log + [scored(n, 2, 2, 0, source=source) for n in range(SETTLED_EVALUATIONS)]
+
+
+def screen_until_settled(explorer):
+    tried = []
+    while len(tried) % 100 or explorer.trust().verdict != "settled":
+        tried.append(explorer.ask(fine=False).design)
+        explorer.tell(scored(f"new-{len(tried)}", 2, 2, 0, design=tried[-1]))
+    return set(tried)
+
+
+def test_a_still_front_settles_only_after_the_list_and_its_neighbours():
+    explorer, space = told(still_log("search"), 10**5), Space(CAMPAIGN)
+    assert explorer.trust().verdict == "too_short"
+    assert len(explorer.trust().open_families) > 3
+    tried = screen_until_settled(explorer) | {BEST}
+    for wishes in (space.plain.wishes(), Neighbours(space, Dice(Random(0))).of(BEST)):
+        owed = {g for g in map(space.snap, wishes) if g and space.bulk(g) <= FREE_BULK}
+        assert len(owed) > 15 and owed <= tried
+
+
+def test_a_new_member_that_no_centre_matches_keeps_its_family_open():
+    explorer = told(still_log("search"), 10**5)
+    screen_until_settled(explorer)
+    other = Genome((Attached(400, 6, copies=2, stride=8), Upper(0, 400, 3, 5)))
+    explorer.tell(scored("other", 0.98, 1, 1, design=other))
+    assert explorer.trust().verdict != "settled"
+    assert "2x400G a GPU, rails, 2 tiers" in explorer.trust().open_families
+
+
+def test_reused_results_are_no_evidence():
+    explorer = told(still_log("reused"), 10**5)
+    assert (explorer.trust().evaluations, explorer.trust().verdict) == (0, "too_short")
+    assert len(screen_until_settled(explorer)) >= SETTLED_EVALUATIONS
+
+
+def test_a_find_soon_after_many_reused_results_is_early():
+    log = [*still_log("reused"), scored("find", 0.5, 1, 1)]
+    log += [replace(log[1], key=f"own-{n}", source="search") for n in range(10)]
+    assert told(log, 100).trust().matched_share == 1
+
+
+@pytest.mark.parametrize("gene", ["group", "copies", "stride", "fold"])
+def test_neighbours_vary_each_gene_of_the_leaves(gene):
+    space = Space(CAMPAIGN)
+    wishes = Neighbours(space, Dice(Random(0))).of(BEST)
+    values = {getattr(genome.tiers[0], gene) for genome in filter(None, map(space.snap, wishes))}
+    wanted = {"group": {10, 12}, "copies": {2}, "stride": {1, 4, 8}, "fold": {2, 3, 4, 6}}
+    assert values >= wanted[gene]
+
+
+@pytest.mark.xfail(strict=True, reason="an irregular wiring far from the front is left to chance")
+def test_a_settled_search_has_tried_an_irregular_wiring_that_would_lead():
+    leaves = Attached(400, 9, stride=3, fold=3, dimensions=(Dimension("ring", 400, 5, 2),))
+    odd = Space(CAMPAIGN).snap(Genome((leaves, Upper(0, 400, 3, 5))))
+    assert odd in screen_until_settled(told(still_log("search"), 10**5))
