@@ -131,11 +131,15 @@ class _Switches:
         """Those that are neither named like their tier's others, nor cabled like them."""
         numbered = sum(map(_is_numbered, self._names.values()))
         has_leaves = all("leaf" in words for words in self._tiers.get(1, ()))
+        gpu_links = sum(self._size(n)[0] for each in self._tiers.get(1, {}).values() for n in each)
         for tier, families in self._tiers.items():
             ranked = sorted(families, key=lambda words: self._weight(words, families[words]))
             usual = families[main := ranked[-1]]
             sizes = {self._size(node) for node in usual}
             for words, nodes in families.items():
+                # Storage or a manager would not take a fabric's share of the leaves' links.
+                links = sum(self._size(node)[0] for node in nodes)
+                is_a_tier = len(families) == 1 and len(nodes) > 1 and 2 * links >= gpu_links
                 is_akin = bool(set(words) & (set(main) | _ROLES))
                 for node in nodes:
                     name = self._names[node]
@@ -144,7 +148,7 @@ class _Switches:
                         yield node, "is not named like a switch"
                     elif tier > 1 and self._is_in_line(node) and not set(words) & _ROLES:
                         yield node, "only carries one switch's cables on, as a patch panel does"
-                    elif tier > 1 and has_leaves and not _UPPER_WORD.search(name):
+                    elif tier > 1 and has_leaves and not (is_a_tier or _UPPER_WORD.search(name)):
                         yield node, "is not named like a switch, as the leaves are"
                     elif words == main or (tier == 1 and len(nodes) > 1):
                         continue
