@@ -27,6 +27,7 @@ from fabricsearch.fabric.textbook import host_sizes
 
 _SWITCH_NAME = re.compile(r"spine|leaf|switch|(?<![a-z])(lf|sp|tor|sw)(?![a-z])")
 _SWITCH_PORT = re.compile(r"swp\d|sw\d+p\d|ethernet\d|et-\d")
+_BUS_ADDRESS = re.compile(r"([0-9a-f]{1,4}:){1,2}[0-9a-f]{1,2}\.[0-7]")
 
 _Host = dict[str, tuple[str, float]]
 
@@ -287,6 +288,8 @@ def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[s
     plugs = {port: plug for host in hosts for port, plug in host.items()}
     usual = max(groups(ports, lambda port: (family(plugs[port][0]), plugs[port][1])), key=len)
     ports = ports if len(usual) % size else usual
+    if all(map(_BUS_ADDRESS.fullmatch, ports)):
+        ports = sorted(ports, key=lambda port: [int(each, 16) for each in re.split("[:.]", port)])
     each = max(len(ports) // size, 1)
     return [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
 
