@@ -79,9 +79,11 @@ def check_values(cables: list[Cable]) -> None:
 def single_ports(cables: list[Cable]) -> Iterator[Cable]:
     """A row whose ports are a range or a list, as one cable for each."""
     cells = {port for cable in cables for port in (cable.a_port, cable.b_port)}
-    spans = (_RANGE.fullmatch(cell[:_LONGEST]) for cell in cells)
+    spans = [span for cell in cells if (span := _RANGE.fullmatch(cell[:_LONGEST]))]
     # Beside `3-4` as a lane of a split port there is `3-1`.
-    split = {span[1] + span[2] for span in spans if span and int(span[3]) <= max(int(span[2]), 1)}
+    split = {span[1] + span[2] for span in spans if int(span[3]) <= int(span[2])}
+    # And `0-1` is a lane only beside such.
+    split |= {span[1] + span[2] for span in spans if span[1] + "1" in split and span[3] == "1"}
     ports_in, total = cache(lambda cell: _ports_in(cell, split)), 0
     for cable in cables:
         one, other = ports_in(cable.a_port), ports_in(cable.b_port)
@@ -125,6 +127,10 @@ def _ports_in(cell: str, split: set[str]) -> list[str]:
     if (inner := _BRACKETS.fullmatch(text)) and not inner[2].strip().isdigit():
         before, text, after, split = inner[1], inner[2].replace(":", "-"), inner[3], set()
     first, *others = [part for part in _AND.split(text) if part] or [text]
+    if others and (last := re.search(r"(?<=[0-9])[^\W\d_]+(?=[0-9]+$)", first)):
+        others = [
+            part.removeprefix(last[0]) if stem_of(part) == last[0] else part for part in others
+        ]
     if others and any(stem_of(part) not in ("", stem_of(first)) for part in others):
         return [text]  # Such as `Slot 1, Port 2`.
     head = (span[1] if (span := _RANGE.fullmatch(first)) else first).rstrip("0123456789")
