@@ -7,8 +7,10 @@ from itertools import pairwise
 
 from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.cable_speeds import speeds_in
 from fabricsearch.fabric.sheets.cells import NIC_STEMS, Merged, links_of, stem_of
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
+from fabricsearch.fabric.sheets.marks import unknown_words
 from fabricsearch.fabric.sheets.tables import Cable
 
 _BOND = re.compile(
@@ -16,6 +18,8 @@ _BOND = re.compile(
     r"bridge-aggregation|team|peerlink|vlan|irb|lo|loopback)[-_ .]?[0-9.]*"
 )
 _PART = re.compile(r"(.*[0-9])(s|[./:])([0-9]{1,9})")
+_LANE = re.compile(r"(.*[0-9])(?:s|[./:-]|\W*(?:lane|ch|ln?)\W*)[0-9]")
+_AFTER = re.compile(r"(?<=[0-9])[^0-9]+$")
 _STRAND = re.compile(r"(?<![a-z])[tr]x(?![a-z])", re.I)
 _FEW_WAYS = 6
 _MOST_LANES = 16
@@ -138,7 +142,7 @@ def _check_bundle(cable: Cable) -> None:
         )
 
 
-def odd_ports(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
+def odd_ports(cables: list[Cable], speeds: list[int | None], hosts: set[str]) -> dict[str, str]:
     """Why, going by ports, each doubtful device that is no host may be no switch either."""
     name = cache(plain_name)
     stems: dict[str, Counter[str | None]] = defaultdict(Counter)
@@ -150,7 +154,7 @@ def odd_ports(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
                 stems[name(device)][stem] += 1
                 toward[name(peer)][name(device)][stem] += 1
     unnamed = [device for device, own in stems.items() if set(own) == {None}]
-    doubts = {}
+    doubts = _annotated(cables, hosts) | _by_lane(cables, speeds)
     ways = Counter((name(cable.a), name(cable.b)) for cable in cables)
     uplinks = {pair: rows for pair, rows in ways.items() if stems.keys() >= set(pair)}
     if len(uplinks) > _FEW_WAYS and all(ways[b, a] == rows for (a, b), rows in uplinks.items()):
@@ -176,6 +180,46 @@ def odd_ports(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
         elif len(peers) > 2 and all(_is_lone(each, stems[peer]) for peer, each in peers.items()):
             doubts[device] = "is joined only to ports of a kind of their own, as for management"
     return doubts
+
+
+def _annotated(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
+    """Switches of which only some ports have words after them, as in `swp33 (spare)`."""
+    name = cache(plain_name)
+
+    @cache
+    def has_words(port: str) -> bool:
+        after = found[0] if (found := _AFTER.search(port[:200])) else ""
+        is_marked = port.startswith("(") or after.strip() in ("+", "?", "a/b")
+        return is_marked or bool(len(after) > 1 and unknown_words(after) and not speeds_in(port))
+
+    ports: dict[str, dict[bool, str]] = defaultdict(dict)
+    for device, at in (end for cable in cables for end in cable.ends):
+        if at and name(device) not in hosts:
+            ports[name(device)].setdefault(has_words(at), at)
+    return {
+        device: f"has the port {shown(own[True])}, whose addition may be a quantity or a status"
+        for device, own in ports.items()
+        if len(own) > 1
+    }
+
+
+def _by_lane(cables: list[Cable], speeds: list[int | None]) -> dict[str, str]:
+    """A port's lanes that all go to one port, and add up to other links' speed, may be one link."""
+    name, part_of = cache(plain_name), cache(lambda port: _LANE.fullmatch(plain_port(port)[:200]))
+    is_ours = cache(lambda table: table.header.having("exported rank", "a_label"))
+    lanes: dict[tuple[str, ...], list[int]] = defaultdict(list)
+    for cable, gbps in zip(cables, speeds, strict=True):
+        one, other = part_of(cable.a_port), part_of(cable.b_port)
+        if gbps and one and other and not is_ours(cable.table):
+            lanes[name(cable.a), one[1], name(cable.b), other[1]].append(gbps)
+    used, stated = Counter(key[:2] for key in lanes), set(speeds)
+    for (device, port, _, _), each in lanes.items():
+        if len(each) in (4, 8) and used[device, port] == 1 and sum(each) in stated:
+            return {
+                device: f"has {len(each)} rows from the lanes of its port {shown(port)} to one "
+                f"port, which may be one link of {sum(each)}G; if so, give each link one row"
+            }
+    return {}
 
 
 def _is_lone(used: Counter[str | None], own: Counter[str | None]) -> bool:

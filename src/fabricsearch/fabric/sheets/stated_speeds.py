@@ -24,7 +24,7 @@ from fabricsearch.fabric.sheets.tables import Cable, Table
 
 _PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
 _PORT_SPEEDS |= {"eighthundredgig": 800}
-_FAST_PORT = re.compile("|".join(_PORT_SPEEDS), re.I)
+_FAST_PORT = re.compile("|".join([*_PORT_SPEEDS, "([1248]00)g(?:b?e|ig)"]), re.I)
 
 
 class StatedSpeeds:
@@ -40,12 +40,12 @@ class StatedSpeeds:
         }
         self._amount, self._gbps, self._in = cache(amount_of), cache(gbps_of), cache(speeds_in)
         self._name, self._is_blank = cache(plain_name), cache(lambda cell: not plain_port(cell))
-        self._is_generation = cache(is_generation)
+        self._is_generation, self._unit = cache(is_generation), cache(_bare_unit)
         self._columns, self._other_columns = cache(_speed_columns), cache(_other_columns)
 
     def roughly(self, cable: Cable) -> Fraction | None:
         """The first speed that the row has, unchecked."""
-        cells = ((cable.row.cell(at), unit) for at, unit in self._columns(cable.table))
+        cells = ((cable.row.cell(at), unit) for at, unit in self._with_units(cable))
         return next(filter(None, (self._amount(*each) for each in cells)), None)
 
     def is_offered(self, cable: Cable) -> bool:
@@ -61,10 +61,15 @@ class StatedSpeeds:
                 raise refusal(f"lines {first.line} and {second.line} give one cable two speeds")
         return [self._of(cable) or again.get(id(cable.row)) for cable in cables]
 
+    def _with_units(self, cable: Cable) -> list[tuple[int, Fraction | None]]:
+        """The columns of speeds. A unit is in the title, or alone in the next cell."""
+        beside = cable.row.cell
+        return [(at, self._unit(beside(at + 1)) or unit) for at, unit in self._columns(cable.table)]
+
     def _of(self, cable: Cable) -> int | None:
         """Refuses a speed that is unreadable, or that may not be one link's."""
         header, cell = cable.table.header, cable.row.cell
-        columns = [each for each in self._columns(cable.table) if not self._is_blank(cell(each[0]))]
+        columns = [each for each in self._with_units(cable) if not self._is_blank(cell(each[0]))]
         try:
             speeds = {self._gbps(cell(at), unit): at for at, unit in columns}
         except ValueError as error:
@@ -99,7 +104,8 @@ class StatedSpeeds:
                     "Give the speeds in a column"
                 )
         for _, port in cable.ends if is_inferred else ():
-            if (named := _FAST_PORT.match(port)) and _PORT_SPEEDS[named[0].lower()] < gbps:
+            named = _FAST_PORT.match(port)
+            if named and int(named[1] or _PORT_SPEEDS[named[0].lower()]) < gbps:
                 raise refusal(
                     f"line {cable.line} has the port {shown(port)}, but would be scored at "
                     f"{gbps}G. Give the speeds in a column"
@@ -141,6 +147,11 @@ class StatedSpeeds:
             "skip_columns",
             [*self._mapping.skip_columns, cable.table.header.name(column)],
         )
+
+
+def _bare_unit(cell: str) -> Fraction | None:
+    unit, rest = unit_in(cell)
+    return unit if len(cell) > 2 and not rest.strip() else None
 
 
 def _speed_columns(table: Table) -> list[tuple[int, Fraction | None]]:
