@@ -52,10 +52,12 @@ from fabricsearch.fabric.sheets.hosts import Hosts, find_hosts
 from fabricsearch.fabric.sheets.known import KnownDevices
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
 from fabricsearch.fabric.sheets.links import NewLinks
+from fabricsearch.fabric.sheets.looks import check_colours, check_struck_or_hidden
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
 from fabricsearch.fabric.sheets.other_columns import OtherColumns
 from fabricsearch.fabric.sheets.other_rows import OtherRows
 from fabricsearch.fabric.sheets.ports import odd_ports, physical_cables
+from fabricsearch.fabric.sheets.remarks import Remarks
 from fabricsearch.fabric.sheets.speeds import UNSTATED, speeds_of
 from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
 from fabricsearch.fabric.sheets.tables import Cable, Contents, cables_in
@@ -137,6 +139,7 @@ def _converted(
     cables = left_out.not_ignored([cable for cable in found if any(cable[:4])])
     cables = left_out.only_fabric(with_one_spelling(cables, notes))
     check_values(cables)
+    check_struck_or_hidden(cables, mapping)
     cables = physical_cables(list(single_ports(cables)), left_out)
     if not cables:
         raise refusal("no row joins a GPU or a host to a switch")
@@ -162,7 +165,10 @@ def _converted(
     )
     upper = {device for pair in pairs for device in pair} - lower
     other_rows.check_headings(upper)
+    check_colours(cables, upper, mapping)
     other_columns.check_switches(upper)
+    remarks = Remarks(contents, mapping)
+    remarks.check_counts(cables, ends, known)
 
     stated = _stated_rows(contents, found, cables, hosts, mapping)
     dropped = {name(end) for cable in found for end in (cable.a, cable.b)} - devices
@@ -171,7 +177,7 @@ def _converted(
     given = speeds.of_all(cables, left_out.repeats)
     rows = list(_rows(cables, given, hosts))
 
-    links = NewLinks(campaign, hosts, odd_ports(cables, ends), is_plain)
+    links = NewLinks(campaign, hosts, odd_ports(cables, given, ends), is_plain)
     kept = {id(row): link for row, link in links.read([*rows, *stated])}
     chosen = iter(speeds_of(list(kept.values()), links.graph(), campaign, mapping, notes))
     final = []
@@ -179,6 +185,8 @@ def _converted(
         if id(row) in kept:
             speeds.check(cable, speed := next(chosen), is_inferred=not gbps and not mapping.gbps)
             final.append(row._replace(gbps=str(speed)))
+    if not (all(given) or mapping.gbps):
+        remarks.check_speeds({int(row.gbps) for row in final})
     return _text(notes + left_out.notes(), [*final, *stated])
 
 

@@ -161,6 +161,10 @@ def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) 
             raise _no_header(loose, f"the sheet {shown(sheet.name)}")
         else:
             contents.tables += tables
+            contents.comments += [
+                (f"the comment on {cell} of {shown(sheet.name)}", text)
+                for cell, text in sheet.comments.items()
+            ]
         if loose:
             contents.loose[sheet.name] = loose
     if missing:

@@ -13,6 +13,7 @@ from fabricsearch.fabric.cable_list import OTHER_GPUS
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.sheets.columns import header_of, role_of
 from fabricsearch.fabric.sheets.mapping import Mapping
+from fabricsearch.fabric.sheets.marks import is_gone
 from fabricsearch.fabric.sheets.tables import Contents, Line, Table
 
 GRAPHML = re.compile(r"<graphml\b")
@@ -52,6 +53,7 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
     if (opening := _OPENING.match(text)) and opening["strict"]:
         # A strict graph would keep only one of several cables between two devices.
         text = text[: opening.start("strict")] + text[opening.end("strict") :]
+    comments = _comments(text)
     text = _LEXEME.sub(_without_comments_or_keys, text)
     if _most_edges(text) > cable_list.MAX_CABLE_LIST_LINKS:
         raise refusal(f"it has more than {cable_list.MAX_CABLE_LIST_LINKS:,} links")
@@ -70,9 +72,44 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
             "a device in the DOT file has an empty name, or one that begins with %"
         ) from None
     contents = _contents([*_dot_edges(graph)], mapping)
+    contents.comments += comments
+    _add_labels(graph, nodes, contents)
     contents.switches += [str(node) for node in nodes if node.attr["known_switch"]]
     contents.bare_gpus += [OTHER_GPUS] * bool(dict(graph.graph_attr).get("uncabled_gpus"))
     return contents
+
+
+def _comments(text: str) -> list[tuple[str, str]]:
+    comments, line, start = [], 1, 0
+    for found in _LEXEME.finditer(text):
+        if not found.lastgroup:
+            line, start = line + text.count("\n", start, found.start()), found.start()
+            comments.append((f"the comment on line {line}", found[0].strip("/*# ")))
+    return comments
+
+
+def _add_labels(graph: Any, nodes: list[Any], contents: Contents) -> None:
+    """A subgraph's label is the heading of its edges, and so is a node's word that it is gone."""
+    headings = {}
+    for each in (graph, *_subgraphs(graph)):
+        label = dict(each.graph_attr).get("label") or ""
+        contents.comments.append(("a graph's label", label))
+        for edge in each.edges_iter() if each is not graph else ():
+            ends = edge[0], edge.attr["tailport"] or "", edge[1], edge.attr["headport"] or ""
+            is_own = label and label != dict(graph.graph_attr).get("label")
+            headings[tuple(map(str, ends))] = label if is_own else each.name or ""
+    gone = {str(node): said for node in nodes for said in node.attr.values() if is_gone(said)}
+    [table] = contents.tables
+    for at, line in enumerate(table.lines if headings or gone else ()):
+        own = gone.get(line.cells[0]) or gone.get(line.cells[2])
+        table.lines[at] = line._replace(heading=own or headings.get(tuple(line.cells[:4]), ""))
+
+
+def _subgraphs(graph: Any) -> Iterator[Any]:
+    waiting = list(graph.subgraphs_iter())
+    while waiting:
+        yield (subgraph := waiting.pop())
+        waiting += subgraph.subgraphs_iter()
 
 
 def _without_comments_or_keys(found: re.Match[str]) -> str:
@@ -101,14 +138,12 @@ def _speeds(graph: Any) -> dict[str, str]:
 
 
 def _check_subgraphs(graph: Any, usual: dict[str, str]) -> None:
-    waiting = list(graph.subgraphs_iter())
-    while waiting:
-        if _speeds(subgraph := waiting.pop()).items() - usual.items():
+    for subgraph in _subgraphs(graph):
+        if _speeds(subgraph).items() - usual.items():
             raise refusal(
                 f"the subgraph {shown(subgraph.name or '')} has a speed of its own, which may not "
                 "be that of its edges. Give it to them, as in `edge [gbps=200]`"
             )
-        waiting += subgraph.subgraphs_iter()
 
 
 def _most_edges(text: str) -> int:

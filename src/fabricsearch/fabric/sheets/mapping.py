@@ -15,6 +15,7 @@ from fabricsearch.fabric.cable_speeds import gbps_of
 from fabricsearch.fabric.errors import Unbuildable
 
 _MOST_PATTERNS = 1000
+_FLAGS = ("uncabled_gpus", "skip_remarks")
 
 
 class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
@@ -30,6 +31,8 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
     """Columns that say nothing about the wiring."""
     skip_rows: tuple[str, ...] = ()
     """Rows that are left out, as in `Status=Removed` or `line=7`."""
+    skip_remarks: bool = False
+    """Titles, footnotes and comments give no row's quantity or speed."""
     ignore: tuple[str, ...] = ()
     """Devices, or `device:port`, whose cables are left out."""
     hosts: tuple[str, ...] = ()
@@ -42,6 +45,9 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
     """Devices that are switches, and whose cables are meant, however odd."""
     uncabled_gpus: bool = False
     """GPUs with no cable, or with fewer than the others, are meant."""
+
+    def skips(self, column: str) -> bool:
+        return column in map(plain_name, self.skip_columns)
 
     def gpu_ports(self) -> list[list[str]]:
         """`nics` in their plain spelling, with a list for every GPU."""
@@ -58,7 +64,7 @@ def read_mapping(text: str) -> Mapping:
         raise InputError(*document.repeated)
     if isinstance(values := document.values, dict):
         values = {
-            key: [value] if isinstance(value, str) and key != "uncabled_gpus" else value
+            key: [value] if isinstance(value, str) and key not in _FLAGS else value
             for key, value in values.items()
             if value is not None
         }
@@ -85,7 +91,7 @@ def pattern_of(names: Iterable[str]) -> re.Pattern[str]:
     return re.compile("|".join(each) or "(?!)")
 
 
-def question(problem: str, key: str, example: Iterable[object]) -> Unbuildable:
+def question(problem: str, key: str, example: Iterable[object] | bool) -> Unbuildable:
     """A refusal that shows the line of a mapping that would settle it."""
     return refusal(
         f"{problem}. Say so in a mapping, with a line such as\n  {mapping_line(key, example)}\n"
@@ -94,5 +100,5 @@ def question(problem: str, key: str, example: Iterable[object]) -> Unbuildable:
     )
 
 
-def mapping_line(key: str, values: Iterable[object]) -> str:
-    return f"{key}: {as_yaml(values)}"
+def mapping_line(key: str, values: Iterable[object] | bool) -> str:
+    return f"{key}: {'true' if values is True else as_yaml(values)}"

@@ -16,6 +16,7 @@ def _any_of(words: str) -> re.Pattern[str]:
     return re.compile(rf"(?<![a-z])({words})(?![a-z])", re.I)
 
 
+_LEAST_PAIRS = 4
 _MANAGEMENT = "mgmt|mgt|management|oob|bmc|ipmi|ilo|idrac|console"
 MANAGEMENT = _any_of(_MANAGEMENT)
 
@@ -35,7 +36,8 @@ _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
     r"dac|aoc|acc|aec|copper|optics?|optical|fib(re|er)|mmf|smf|mpo|passive|cable|link|"
-    r"uplink|downlink|plane|rail|pod|fabric|network|compute|gpu|back-? ?end|[a-z]"
+    r"host|server|leaf|spine|core|switch|to|isl|uplink|downlink|"
+    r"plane|rail|pod|fabric|network|compute|gpu|back-? ?end|[a-z]"
 )
 
 
@@ -62,7 +64,34 @@ def unknown_words(text: str) -> str:
     return " ".join(re.findall(r"[^\W\d_]+", _HARMLESS.sub(" ", text[:500]))).lower()
 
 
-def singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
+def set_apart(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
+    """A cable whose mark, in any language, is that of a few `switches` or of their last links."""
+    if len(set(marks)) < 2:
+        return None
+    return _singled_out(cables, marks, switches) or _unlike_its_parallels(cables, marks, switches)
+
+
+def _unlike_its_parallels(
+    cables: list[Cable], marks: list[str], switches: set[str]
+) -> Cable | None:
+    """Pair after pair of switches has some cables with one mark, and as many more with another."""
+    name = cache(plain_name)
+    pairs: dict[frozenset[str], list[int]] = defaultdict(list)
+    for at, cable in enumerate(cables):
+        if not switches.isdisjoint(pair := frozenset((name(cable.a), name(cable.b)))):
+            pairs[pair].append(at)
+    own = {pair: tuple(marks[at] for at in rows) for pair, rows in pairs.items()}
+    mixed = {pair: each for pair, each in own.items() if len(set(each)) > 1}
+    if len(mixed) < _LEAST_PAIRS or len(set(mixed.values())) > 1:
+        return None
+    devices, first = frozenset().union(*mixed), next(iter(mixed))
+    if len(set(own[first])) > 2 or any(pair <= devices for pair in own.keys() - mixed.keys()):
+        return None
+    usual = Counter(marks)
+    return cables[min(reversed(pairs[first]), key=lambda at: (not marks[at], usual[marks[at]]))]
+
+
+def _singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
     """A cable whose mark, in any language, is on all the rows of a few switches and on no other.
 
     The other switches of the kind share one mark, so it is no name of a rack or a plane.

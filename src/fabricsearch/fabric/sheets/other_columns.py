@@ -12,7 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.columns import Role
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, singled_out, unknown_words
+from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, set_apart, unknown_words
 from fabricsearch.fabric.sheets.tables import Cable, Line, Table, by_table
 
 _MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
@@ -26,6 +26,9 @@ _COUNT = re.compile(
 _PORTS = re.compile(r"[0-9] ?[-\u2013,;+&] ?[a-z]*[0-9]", re.I)
 _LAST_NUMBER = re.compile(r"([^0-9]*|.*[^0-9])([0-9]{1,9})")
 _PANEL = re.compile(r"dcim\.(front|rear)port")
+_VOID = re.compile(r"[-\u2013\u2014]+|none|n/?a|0", re.I)
+_INDEX = re.compile(r"(lag |link |cable |uplink )?(member|index|#|no\.?|number)|link|lane", re.I)
+"""Titles under which parallel cables are numbered."""
 _LEAST_SERIALS = 8
 _MOST_MARKS = 6
 
@@ -55,14 +58,24 @@ class OtherColumns:
                 )
 
     def check_switches(self, upper: set[str]) -> None:
-        """No mark may set apart some of the `upper` switches, which have no GPU."""
+        """No mark may set apart some `upper` switches, which have no GPU, or their last links."""
         for table, cables in self._tables.items():
-            for column in table.header.having(*_MARKS):
-                marks = [cable.row.cell(column) for cable in cables]
-                is_doubtful = table.header.roles[column] != "part" or "" in marks
-                odd = singled_out(cables, marks, upper) if is_doubtful else None
-                if odd and (unknown_words(mark := odd.row.cell(column)) or has_number(mark)):
-                    raise self._ask_mark(odd, column)
+            for column in table.header.having(*_MARKS, "harmless", "speed", "quantity"):
+                role, cells = table.header.roles[column], [c.row.cell(column) for c in cables]
+                if _INDEX.fullmatch(title := table.header.name(column)):
+                    continue
+                said = {cell: _mark(cell, role, title) for cell in set(cells)}
+                if role == "part" and "" not in said:  # Every row names its own.
+                    said = {cell: _mark(cell, "harmless") for cell in said}
+                odd = set_apart(cables, [said[cell] for cell in cells], upper)
+                if not (odd and said[odd.row.cell(column)]):
+                    continue
+                if role in ("speed", "quantity"):
+                    raise refusal(
+                        f"{odd.said(column)}, unlike other rows, so it may be no cable. Fill in "
+                        "such cells, or delete their rows"
+                    )
+                raise self._ask_mark(odd, column)
 
     def _check_beside(self, table: Table, column: int) -> None:
         """It may name no device but the row's own."""
@@ -78,9 +91,10 @@ class OtherColumns:
             if not (is_like or known.has(cell)):
                 seen.add(cell)
             elif key_of(cell) not in (key_of(line.cell(end)) for end in table.header.ends):
-                raise self._ask(
+                raise _ask(
                     Cable("", "", "", "", "", line, table),
                     column,
+                    self._mapping,
                     "so there may be a second table or further cables. Give them a table of their "
                     "own, under a header such as `Leaf, Port, Spine, Port`. If the column has no "
                     "cables, leave it out",
@@ -98,13 +112,6 @@ class OtherColumns:
         """A row without ports may stand for several cables."""
         header = table.header
         uncounted = [each for each in cables if not (each.a_port or each.b_port or each.quantity)]
-        if "heading" not in map(plain_name, self._mapping.skip_columns):
-            for heading, cable in {each.row.heading: each for each in uncounted[::-1]}.items():
-                if _COUNT.search(heading[:200]):
-                    raise refusal(
-                        f"line {cable.line} is under the heading {shown(heading)}, which may give "
-                        "its quantity. Put that in a column Quantity"
-                    )
         if uncounted and (first := _quantity_shown_once(cables)):
             raise refusal(
                 f"line {first.line} has no quantity, and the row above has one, as if their cells "
@@ -120,7 +127,7 @@ class OtherColumns:
                 if _may_count(
                     cell, "unknown" if title.endswith("label") and len(cells) < len(among) else role
                 ):
-                    raise self._ask_count(cable, column)
+                    raise ask_count(cable, column, self._mapping)
 
     def _check_steps(self, table: Table, cables: list[Cable]) -> None:
         """Ports 1, 5, 9 beside a 4, or beside 4, 8, 12, are the first of each row's four."""
@@ -146,7 +153,7 @@ class OtherColumns:
                     fits += [cable] * (is_fit and not is_taken)
                     misfits += not is_fit or is_taken
             if len(fits) > 3 * misfits + 1 and not _is_constant(cables, column):
-                raise self._ask_count(fits[0], column)
+                raise ask_count(fits[0], column, self._mapping)
 
     def _check_marks(self, cables: list[Cable], column: int) -> None:
         """Rows of one kind must not differ in a mark whose meaning is unknown."""
@@ -191,21 +198,39 @@ class OtherColumns:
             [*self._mapping.skip_rows, f"{title}={cable.row.cell(column)}"],
         )
 
-    def _ask_count(self, cable: Cable, column: int) -> Unbuildable:
-        line = mapping_line("quantity", [cable.table.header.name(column)])
-        return self._ask(
-            cable,
-            column,
-            f"which may be the row's quantity or its ports. If it is the number of links, give "
-            f"`{line}`. If ports, give each cable a row. If neither, leave it out",
-        )
 
-    def _ask(self, cable: Cable, column: int, problem: str) -> Unbuildable:
-        names = [*self._mapping.skip_columns, cable.table.header.name(column)]
-        return refusal(
-            f"{cable.said(column)}, {problem} with `{mapping_line('skip_columns', names)}` in a "
-            "mapping, the file NAME.mapping.yaml"
-        )
+def ask_count(cable: Cable, column: int, mapping: Mapping) -> Unbuildable:
+    how = "If it is the number of links, write it in digits in a column Quantity"
+    if cable.row.cell(column).isdigit():
+        line = mapping_line("quantity", [cable.table.header.name(column)])
+        how = f"If it is the number of links, give `{line}`"
+    return _ask(
+        cable,
+        column,
+        mapping,
+        f"which may be the row's quantity or its ports. {how}. If ports, give each cable a row. "
+        "If neither, leave it out",
+    )
+
+
+def _ask(cable: Cable, column: int, mapping: Mapping, problem: str) -> Unbuildable:
+    names = [*mapping.skip_columns, cable.table.header.name(column)]
+    return refusal(
+        f"{cable.said(column)}, {problem} with `{mapping_line('skip_columns', names)}` in a "
+        "mapping, the file NAME.mapping.yaml"
+    )
+
+
+def _mark(cell: str, role: Role, title: str = "") -> str:
+    """What a cell says that may concern whether its cable is there."""
+    if role in ("harmless", "speed"):
+        is_void = _VOID.fullmatch(cell) and (cell != "0" or "len" in title.lower())
+        return "none" * bool(is_void or is_other_network(cell))
+    if role == "quantity":
+        return "none" * (not cell)
+    if _VOID.fullmatch(cell) or (role == "status" and not cell):
+        return "none"
+    return cell if unknown_words(cell) or has_number(cell) else ""
 
 
 def _may_count(cell: str, role: Role) -> bool:

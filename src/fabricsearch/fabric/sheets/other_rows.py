@@ -12,7 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.columns import gives_ranks, is_inventory
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, singled_out
+from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, set_apart
 from fabricsearch.fabric.sheets.tables import (
     Cable,
     Contents,
@@ -73,7 +73,7 @@ class OtherRows:
         ):
             problem = f"{cable.table} may not be this fabric's, by its sheet or its switches"
             raise self._ask_table(cable.table, problem)
-        if "heading" in map(plain_name, self._mapping.skip_columns):
+        if self._mapping.skips("heading"):
             return
         for sheet in {table.sheet: 0 for table in self._tables}:
             own = [cable for cable in cables if cable.table.sheet == sheet]
@@ -90,7 +90,7 @@ class OtherRows:
         if len(kinds := dict.fromkeys(marks)) < 2:
             return None
         odd = next((mark for mark in kinds if is_gone(mark) or is_other_network(mark)), None)
-        return cables[marks.index(odd)] if odd else singled_out(cables, marks, upper)
+        return cables[marks.index(odd)] if odd else set_apart(cables, marks, upper)
 
     def _sheets(self, but: str | None = None) -> list[str]:
         sheets = (table.sheet for table in self._contents.tables if table.sheet != but)

@@ -25,7 +25,7 @@ class Line(NamedTuple):
     place: str
     cells: Sequence[str]
     heading: str = ""
-    """The last row above it that had only one cell."""
+    """The last row above it that had only words."""
 
     def cell(self, column: int) -> str:
         return self.cells[column].strip() if 0 <= column < len(self.cells) else ""
@@ -80,6 +80,8 @@ class Contents:
     hidden: list[Table] = field(default_factory=list)
     unread: list[str] = field(default_factory=list)
     """The sheets that are hidden or that the mapping leaves out."""
+    comments: list[tuple[str, str]] = field(default_factory=list)
+    """Words that are in no row, each after its place."""
     switches: list[str] = field(default_factory=list)
     """Devices that the file declares to be switches."""
     bare_gpus: list[str] = field(default_factory=list)
@@ -101,7 +103,8 @@ def tables_in(
             continue
         if len(filled) > _MOST_COLUMNS and current:
             raise refusal(f"line {number}{of_sheet} has more than {_MOST_COLUMNS} cells")
-        heading = filled[0].strip() if len(filled) == 1 else heading
+        is_heading = len(filled) == 1 or (len(filled) < 4 and _is_heading(cells, current))
+        heading = filled[0].strip() if is_heading else heading
         line = Line(f"{number}{of_sheet}", cells, heading)
         may_head = _may_head(line, current) if current else len(loose) < ROWS_BEFORE_HEADER
         headers = headers_in(cells, width, mapping) if may_head else []
@@ -110,11 +113,19 @@ def tables_in(
                 current = [Table(sheet, line.place, header) for header in headers]
                 tables += current
             continue
-        if len(filled) == 1 or not current:
+        if is_heading or not current:
             loose.append(line)
         for table in current:
             table.lines.append(line)
     return [table for table in tables if table.lines], loose
+
+
+def _is_heading(cells: Sequence[str], tables: list[Table]) -> bool:
+    """As `Removed, see rev B` is: it has one end, with no number, and that end has no port."""
+    if len(tables) != 1:
+        return False
+    a, port, b, other = map(Line("", cells).cell, tables[0].header.ends)
+    return bool(a) and not (b or other or _DIGIT.search(a) or port[-1:].isdigit())
 
 
 def _may_head(line: Line, tables: list[Table]) -> bool:

@@ -3,6 +3,7 @@
 import io
 import re
 import zipfile
+from collections import defaultdict
 from collections.abc import Iterator
 from datetime import date, time, timedelta
 from functools import cache
@@ -13,11 +14,16 @@ from python_calamine import CalamineError, CalamineWorkbook, SheetTypeEnum, Shee
 
 from fabricsearch.fabric.cable_rows import refusal
 from fabricsearch.fabric.sheets.cells import DATE_MARK, Merged
+from fabricsearch.fabric.sheets.looks import HIDDEN, STRUCK, Styled
+from fabricsearch.fabric.sheets.styles import Styles
 
 MAX_CELLS = 2**24
 """In the rectangles from A1 that hold the sheets' values. The library keeps every one of them."""
 
 _PLACE = re.compile(r"([A-Za-z]{1,7})([0-9]{1,10})")
+
+_Looks = dict[int, dict[int, str]]
+"""By a row's number, and by its columns from 0."""
 
 
 class Sheet(NamedTuple):
@@ -26,11 +32,13 @@ class Sheet(NamedTuple):
     name: str
     hidden: bool
     rows: list[list[str]]
+    comments: dict[str, str]
 
 
 def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
     """Formulas give their saved values, and a merged cell's value fills its first column."""
-    _Scan().check(archive)
+    styles = Styles(archive)
+    looks = _Scan(styles).check(archive)
     try:
         with CalamineWorkbook.from_filelike(io.BytesIO(data)) as book:
             for each in book.sheets_metadata:
@@ -40,7 +48,12 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
                 cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
                 rows = [[c if type(c) is str else _text(c) for c in row] for row in cells]
                 _fill(rows, sheet.merged_cell_ranges or [])
-                yield Sheet(each.name, each.visible != SheetVisibleEnum.Visible, rows)
+                for number, own in looks.get(styles.parts.get(each.name, ""), {}).items():
+                    if 0 < number <= len(rows):
+                        rows[number - 1] = row = Styled(rows[number - 1])
+                        row.looks = own
+                is_hidden = each.visible != SheetVisibleEnum.Visible
+                yield Sheet(each.name, is_hidden, rows, styles.comments(each.name))
     except CalamineError as error:
         raise refusal(f"the workbook cannot be read ({error}); save it again as .xlsx") from None
 
@@ -59,16 +72,21 @@ class _Scan:
     A sheet may be any part of the archive, so each that is XML is looked through.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, styles: Styles) -> None:
+        self._styles, self._look, self._is_hidden, self._is_filtered = styles, "", False, False
+        self._looks: _Looks = {}
         self._is_stale, self._earlier_cells = False, 0
         self._row = self._column = self._rows = self._columns = 0
         self._place, self._is_text, self._is_formula = "", False, False
         self._value: str | None = None
 
-    def check(self, archive: zipfile.ZipFile) -> None:
+    def check(self, archive: zipfile.ZipFile) -> dict[str, _Looks]:
+        """Returns each part's looks. What a filter or a folded group hides is as any other row."""
+        looks = {}
         for part in sorted(archive.infolist(), key=lambda part: part.filename != "xl/workbook.xml"):
             self._earlier_cells += self._rows * self._columns
             self._row = self._column = self._rows = self._columns = 0
+            self._looks, self._is_filtered = defaultdict(dict), False
             self._parser = expat.ParserCreate()
             self._parser.StartElementHandler = self._start
             try:
@@ -79,16 +97,27 @@ class _Scan:
                     raise refusal(
                         f"the workbook is damaged ({error}); save it again as .xlsx"
                     ) from None
+            is_filtered = self._is_filtered or self._styles.has_filtered_table(part.filename)
+            looks[part.filename] = {
+                row: own
+                for row, own in self._looks.items()
+                if not (is_filtered and HIDDEN in own.values())
+            }
+        return looks
 
     def _start(self, tag: str, attributes: dict[str, str]) -> None:
         match tag.rpartition(":")[2]:
             case "c":
                 self._place, self._is_text = attributes.get("r", ""), attributes.get("t") == "str"
                 self._column += 1
+                self._look = self._styles.looks.get(attributes.get("s", ""), "")
                 if place := _PLACE.fullmatch(self._place):
                     self._row, self._column = int(place[2]), _column_number(place[1])
             case "v" | "is":
                 self._grow()
+                if self._look or self._is_hidden:
+                    is_hidden = self._is_hidden and self._look != STRUCK
+                    self._looks[self._row][self._column - 1] = HIDDEN if is_hidden else self._look
                 if self._is_formula:
                     self._value = ""
                     self._parser.CharacterDataHandler = self._add_text
@@ -98,6 +127,10 @@ class _Scan:
             case "row":
                 number = attributes.get("r", "")[:10]
                 self._row, self._column = int(number) if number.isdecimal() else self._row + 1, 0
+                is_folded = attributes.get("outlineLevel", "0") != "0"
+                self._is_hidden = attributes.get("hidden") in ("1", "true") and not is_folded
+            case "filterColumn":
+                self._is_filtered = True
             case "calcPr":
                 self._is_stale = attributes.get("fullCalcOnLoad", "").strip() in ("1", "true")
 

@@ -1,0 +1,141 @@
+"""Where rows leave their number or their speed unsaid, no other words in the file may say it."""
+
+import re
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import cache
+
+from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.cable_rows import shown
+from fabricsearch.fabric.cable_speeds import USUAL_GBPS, speeds_in
+from fabricsearch.fabric.sheets.known import KnownDevices, has_number
+from fabricsearch.fabric.sheets.mapping import Mapping, question
+from fabricsearch.fabric.sheets.marks import is_other_network, unknown_words
+from fabricsearch.fabric.sheets.other_columns import ask_count
+from fabricsearch.fabric.sheets.tables import Cable, Contents, by_table
+
+_IN_WORDS = {"two": 2, "twice": 2, "double": 2, "doubled": 2, "dual": 2, "twin": 2, "pair": 2}
+_IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 6, "eight": 8}
+_IN_WORDS |= {"sixteen": 16}
+_LINK = r"(?:up)?links?|cables?|connections?|parallel|per|each|every"
+_THING = r"spine|lea[fv]|switch|host|node|server|rack|gpu|rail|plane|pod|tier|unit|port|fib|lane"
+_NUMBER = re.compile(
+    rf"(?:(?<![\w.:/#-])|(?<=\b[x\xd7]))(?P<number>[0-9]{{1,2}}|{'|'.join(_IN_WORDS)})"
+    r"(?:(?=[x\xd7])|\b(?![.,:/-][0-9]))(?! ?(?:m|ft|[gt]b?|ru?|u)\b)"
+    rf"(?![\sx\xd7-]*(?:(?!{_LINK})\w+[ -])?(?:{_THING}))"
+)
+"""But not a length, a part of a date or a name, or a number of other things."""
+_LEADS = re.compile(r"(^|[^\w\s]|\b(of|by|x|is|are|has|have|with|for|as|times|qty|uses?))\s*$")
+_OF_A_LEAF = re.compile(r"(?!.*(spine|pair|row)).*(per|each|every) (leaf|host|server).*", re.I)
+_ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
+_MOST_OVERSUPPLY = 4
+"""No leaf has more uplinks than this for each of its GPUs' links."""
+_MOST_PORTS = 4
+_LONGEST = 2000
+
+
+class Remarks:
+    """Titles, footnotes, sheets' names and comments, each with its place."""
+
+    def __init__(self, contents: Contents, mapping: Mapping) -> None:
+        self._mapping = mapping
+        skipped = set(map(plain_name, mapping.skip_rows))
+        remarks = [(f"the sheet {shown(each.sheet)}", each.sheet) for each in contents.tables]
+        remarks += [
+            (f"line {line.place}", " ".join(cell for cell in line.cells if cell.strip()))
+            for lines in contents.loose.values()
+            for line in lines
+            if plain_name(f"line={line.place}") not in skipped
+        ]
+        remarks += contents.comments
+        self._places = {text[:_LONGEST]: place for place, text in reversed(remarks)}
+        if mapping.skip_remarks:
+            self._places.clear()
+
+    def check_counts(self, cables: list[Cable], ends: set[str], known: KnownDevices) -> None:
+        """`ends` are the hosts or GPUs."""
+        name, down, up = cache(plain_name), list[Cable](), list[Cable]()
+        for cable in cables:
+            (down if name(cable.a) in ends or name(cable.b) in ends else up).append(cable)
+        if unsure := _uncounted(up):
+            ratio = len(down) / len(up)
+            most = max(_MOST_OVERSUPPLY * ratio, 2)
+            self._check_cells(unsure, most, known, is_short=ratio > 1)
+            degrees = set(Counter(name(end) for each in up for end in (each.a, each.b)).values())
+            self._check_words(
+                unsure[0],
+                most,
+                lambda text, count: count in degrees and bool(_OF_A_LEAF.fullmatch(text)),
+            )
+        if unsure := _uncounted(down):
+            self._check_cells(unsure, _MOST_PORTS, known, is_short=False)
+            self._check_words(unsure[0], _MOST_PORTS, lambda text, _: bool(_ABOVE.search(text)))
+
+    def _check_cells(
+        self, cables: list[Cable], most: float, known: KnownDevices, is_short: bool
+    ) -> None:
+        """If leaves are short of uplinks, a word that is on all of them must be a known one."""
+        for table, own in by_table(cables).items():
+            for column in table.header.having("unknown", "note", "part", "harmless"):
+                role, title = table.header.roles[column], table.header.name(column).lower()
+                cells = {cable.row.cell(column): cable for cable in reversed(own)}
+                if title in ("label", "unit") and len(cells) == 1:  # So it labels nothing.
+                    role = "note"
+                is_strict = is_short and role != "part" and len(cells) == 1
+                for cell, cable in reversed(cells.items()) if role != "harmless" else ():
+                    if cell.isdigit() and len(cells) > 1:  # Such as the rows' own numbers.
+                        continue
+                    is_count = _counts_in(cell, most) and not known.named_in(cell)
+                    if is_count or (is_strict and unknown_words(cell) and not has_number(cell)):
+                        raise ask_count(cable, column, self._mapping)
+
+    def _check_words(self, cable: Cable, most: float, explains: Callable[[str, int], bool]) -> None:
+        """`explains` tells whether a remark's number counts something other than such rows."""
+        for text, place in reversed(self._places.items()):
+            is_about_links = re.search(_LINK, text, re.I) or len(text.split()) < 4
+            if is_about_links and not all(explains(text, each) for each in _counts_in(text, most)):
+                raise question(
+                    f"line {cable.line} has no ports, and {place} says {shown(text)}, which may "
+                    "give its quantity. If so, put that in a column Quantity, or in DOT's `count`. "
+                    "If each row is one cable, pass over such words",
+                    "skip_remarks",
+                    True,
+                )
+
+    def check_speeds(self, scored: set[int]) -> None:
+        """For a file that lacks speeds."""
+        for text, place in reversed(self._places.items()):
+            others = speeds_in(text) & (USUAL_GBPS - scored)
+            # A part may be faster than its link.
+            is_said = others and (min(others) < max(scored) or re.search(_LINK, text, re.I))
+            if is_said and not is_other_network(text):
+                at = " and ".join(f"{gbps}G" for gbps in sorted(scored))
+                raise question(
+                    f"{place} says {shown(text)}, but the links would be scored at {at}. Give the "
+                    "speeds in a column, or as a mapping's `gbps`. If those words are about "
+                    "something else, pass over them",
+                    "skip_remarks",
+                    True,
+                )
+
+
+def _counts_in(text: str, most: float) -> list[int]:
+    return [count for count in _numbers_in(text[:_LONGEST].lower()) if 1 < count <= most]
+
+
+def _numbers_in(text: str) -> Iterator[int]:
+    """Those that count something. The 2 of `hall 2` names it."""
+    for found in _NUMBER.finditer(text):
+        if found["number"] in _IN_WORDS:
+            yield _IN_WORDS[found["number"]]
+        elif _LEADS.search(text[max(found.start() - 20, 0) : found.start()]) or re.match(
+            rf"[x\xd7*]|\s(?:{_LINK})", text[found.end() :]
+        ):
+            yield int(found["number"])
+
+
+def _uncounted(cables: list[Cable]) -> list[Cable]:
+    """A row shows that it is one cable by its ports or its quantity, or if all rows have twins."""
+    bare = [each for each in cables if not (each.a_port or each.b_port or each.quantity)]
+    rows = Counter(frozenset((each.a, each.b)) for each in bare)
+    return bare if 1 in rows.values() else []

@@ -1,0 +1,238 @@
+"""What a file says beside its rows: in styles, comments, footnotes and marks on parallel cables."""
+
+import re
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.fabric.design import CableList
+from tests.fabric.campaigns import CABLES, NICS, campaign
+from tests.fabric.test_odd_files import PAIRS, THIRD, with_edges
+from tests.fabric.test_sheets import (
+    DOWN,
+    HEADER,
+    ROWS,
+    TWO_SPEEDS,
+    UP,
+    built,
+    design_of,
+    dot,
+    plain,
+    renamed,
+    sheet,
+)
+from tests.fabric.workbooks import as_workbook
+from tests.report.test_site_names import READABLE, exported
+
+MORE = [[a, f"swp3{b[2]}", b, f"swp3{a[2]}"] for a, b, _ in PAIRS]
+"""A fourth cable for each leaf and spine."""
+BARE = [[a, "", b, ""] for a, b, _ in PAIRS]
+EDGES = [f"{a} -- {b}" for a, b, _ in PAIRS]
+
+
+def with_rows(rows, style=None, **options):
+    def touch(page):
+        for at, row in enumerate(rows, len(ROWS) + 1):
+            page.write_row(at, 0, row, page.book.add_format(style))
+            page.set_row(at, options=options)
+
+    return as_workbook({"Cover": [["Offer"]], "Links": [HEADER, *ROWS]}, touch)
+
+
+def marked(title, usual, odd, rows=MORE, others=ROWS):
+    return sheet(
+        [[*row, usual] for row in others] + [[*row, odd] for row in rows], [*HEADER, title]
+    )
+
+
+def refusal_of(data, *rest):
+    with pytest.raises(InputError) as refusal:
+        design_of(data, *rest)
+    return str(refusal.value)
+
+
+SET_APART = {
+    "struck out": with_rows(MORE, {"font_strikeout": True}),
+    "hidden": with_rows(THIRD, hidden=True),
+    "coloured FF0000": with_rows(THIRD, {"font_color": "red"}),
+    "coloured FFFF00": with_rows(MORE, {"bg_color": "yellow"}),
+    "entfällt": marked("Notes", "", "entfällt"),
+    "Phase": marked("Phase", 1, 2),
+    "Include": marked("Include", 1, 0),
+    "Cable type": marked("Cable type", "AOC", "-", THIRD),
+    "Length": marked("Length", 30, 0),
+    "Status": marked("Status", "Installed", ""),
+    "Ausbau": sheet([*ROWS, ["Ausbau"], *MORE]),
+    "Removed": sheet([*ROWS, ["Removed", "see rev B"], *THIRD]),
+    "Future": with_edges(dot(THIRD, 'subgraph cluster_x { label="Future"').decode(), ROWS),
+    "retired": with_edges(dot(THIRD, "sp2 [status=retired]").decode()[:-1], ROWS),
+}
+
+
+@pytest.mark.parametrize("mark", SET_APART)
+def test_rows_that_are_set_apart_are_asked_about_and_both_answers_work(mark):
+    message = refusal_of(data := SET_APART[mark])
+    assert mark in message
+    without = design_of(data, re.search(r"skip_rows: .*", message)[0])
+    assert built(without) == built(CableList(plain()))
+    assert built(design_of(data, re.search(r"`(skip_columns: .*?)`", message)[1]))[1].links > 96
+
+
+def test_a_sheet_of_further_parallel_cables_is_asked_about():
+    data = as_workbook({"A": [HEADER, *ROWS], "Upgrade kit": [HEADER, *MORE]})
+    mapping = re.search(r"\n  (sheets: .*)", refusal_of(data))[1]
+    assert built(design_of(data, mapping)) == built(CableList(plain()))
+
+
+@pytest.mark.parametrize("column", [("Speed", 400, "-"), ("Qty", 1, "")])
+def test_a_column_that_is_read_is_never_offered_to_be_skipped(column):
+    message = refusal_of(marked(*column))
+    assert "Fill in" in message and "skip_columns" not in message
+
+
+COUNTED = {
+    **{
+        words: marked(title, "", words, BARE, DOWN)
+        for title, words in [
+            ("Notes", "bundle of 3"),
+            ("Notes", "dreifach"),
+            ("Remarks", "3*400G"),
+            ("Cable", "AOC (3 off)"),
+            ("Description", "three in parallel"),
+            ("Unit", "3"),
+        ]
+    },
+    "three cables": sheet([*DOWN, *BARE, ["Note: each uplink row stands for three cables"]]),
+    "(x3)": as_workbook({"Hosts": [HEADER, *DOWN], "Up (x3)": [HEADER, *BARE]}),
+    "3 Kabel": as_workbook(
+        {"A": [HEADER, *DOWN, *BARE]}, lambda page: page.write_comment("C50", "3 Kabel")
+    ),
+    "x3": with_edges("".join(f"{edge}; // x3\n" for edge in EDGES)),
+    "triple links": with_edges("\n".join(["/* triple links */", *EDGES])),
+    "3 links per pair": with_edges("\n".join(['label="3 links per pair"', *EDGES])),
+    "three": with_edges("\n".join(f"{edge} [label=three]" for edge in EDGES)),
+    "2 links each": ("# 2 links each\n" + plain()).encode(),
+}
+
+
+@pytest.mark.parametrize("words", COUNTED)
+def test_words_that_may_count_a_row_without_ports_are_asked_about(words):
+    message = refusal_of(data := COUNTED[words])
+    assert words in message and "quantity" in message
+    mapping = re.search(r"skip_remarks: true|skip_columns: \[.*?\]", message)[0]
+    assert built(design_of(data, mapping))[1].links in (48 + len(PAIRS), 96)
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        sheet([*ROWS, ["Note: uplinks run at 200G"]]),
+        as_workbook({"Cover": [["Uplink speed", "200G"]], "A": [HEADER, *ROWS]}),
+        with_edges("// all at 200G", ROWS),
+        sheet(DOWN + [[a, f"200GE1/0/{p[3:]}", b, f"200GE1/0/{q[3:]}"] for a, p, b, q in UP]),
+    ],
+)
+def test_a_speed_that_stands_anywhere_is_not_overruled(data):
+    assert re.search("200G.*would be scored at 400G", refusal_of(data))
+
+
+def test_a_unit_may_have_a_column_of_its_own():
+    rows = [[*row, 400, "Gb/s"] for row in DOWN] + [[*row, 25, "GB/s"] for row in UP]
+    design = design_of(sheet(rows, [*HEADER, "Speed", "Unit"]), "", TWO_SPEEDS)
+    meant = CableList(re.sub(r"(sp.),400", r"\1,200", plain()))
+    assert built(design, TWO_SPEEDS) == built(meant, TWO_SPEEDS)
+
+
+@pytest.mark.parametrize("lane", ["{}s{}", "{}/{}", "{} lane {}"])
+def test_a_row_for_each_lane_is_asked_about(lane):
+    hardware = {
+        "switches": [{"name": "sw", "price": 1, "ports": {400: 32, 100: 128}}],
+        "nics": NICS[:1],
+        "cables": [*CABLES[1::2], {"name": "o", "gbps": 100, "max_m": 500, "price": 300}],
+    }
+    question = campaign(48, cluster={"gpus_per_server": 4}, hardware=hardware)
+    rows = [[*row, 400] for row in DOWN] + [
+        [a, lane.format(p, n), b, lane.format(q, n), 100] for a, p, b, q in UP for n in range(4)
+    ]
+    message = refusal_of(data := sheet(rows, [*HEADER, "Speed"]), "", question)
+    assert "one link of 400G" in message
+    design = design_of(data, re.search(r"`(switches: .*?)`", message)[1], question)
+    for format in READABLE:
+        again = design_of(exported(design, format, question), "", question)
+        assert built(again, question) == built(design, question)
+
+
+@pytest.mark.parametrize("port", ["{} (spare)", "({})", "{} LAG"])
+def test_words_beside_some_ports_are_asked_about(port):
+    rows = [[a, port.format(p), b, port.format(q)] for a, p, b, q in MORE]
+    assert "a quantity or a status" in refusal_of(sheet(ROWS + rows))
+
+
+@pytest.mark.parametrize("lanes", ["s0-1", "s0/s1", "/0-1"])
+def test_two_lanes_in_a_cell_are_two_cables(lanes):
+    rows = [[a, p + lanes, b, q + lanes] for a, p, b, q in MORE]
+    assert built(design_of(sheet(DOWN + rows)))[1].links == 48 + 2 * len(MORE)
+
+
+def filtered(page):
+    page.autofilter(0, 0, len(ROWS), 3)
+    page.filter_column(2, "x == lf0")
+    for at, row in enumerate(ROWS, 1):
+        page.set_row(at, options={"hidden": row[2] != "lf0"})
+
+
+def banded(page):
+    for at, row in [*enumerate(ROWS, 1)][48::2]:
+        page.write_row(at, 0, row, page.book.add_format({"bg_color": "#eeeeee"}))
+
+
+def old_lengths(page):
+    page.write_column("E1", ["Length", 5, 5], page.book.add_format({"font_strikeout": True}))
+
+
+SOUND = {
+    **{
+        touch.__name__: as_workbook({"A": [HEADER, *ROWS]}, touch)
+        for touch in (filtered, banded, old_lengths)
+    },
+    "a folded group": as_workbook(
+        {"A": [HEADER, *ROWS]}, lambda page: page.set_row(5, options={"hidden": 1, "level": 1})
+    ),
+    "numbered links": sheet(
+        [[*row, ""] for row in DOWN] + [[*row, at % 6 // 2] for at, row in enumerate(UP)],
+        [*HEADER, "Link #"],
+    ),
+    "spines by another name": sheet(
+        [[a, p, b.replace("sp", "backbone"), q] for a, p, b, q in ROWS]
+    ).replace(b"lf", b"leaf"),
+    "numbered rows": "\n".join(
+        f"{at or ''},{row}" for at, row in enumerate(plain().split("\n"))
+    ).encode(),
+    "comments": with_edges("// Hall 2, rev 3: 400G, 3 links to each spine", ROWS),
+    **{
+        title: f'"{title}"\n{plain()}'.encode()
+        for title in ("Page 2 of 4", "6 uplinks per leaf", "2 units, 4 rails", "3 m cables")
+    },
+}
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_asides_that_leave_one_reading_are_passed_over(name):
+    assert built(design_of(SOUND[name])) == built(CableList(plain()))
+
+
+def test_nics_that_are_named_by_bus_address_are_offered_in_its_order():
+    buses = dict(zip([row[1] for row in DOWN], ["18", "4f", "9a", "c0"], strict=False))
+    data = sheet(renamed("n{}".format, lambda port: f"0000:{buses[port]}:00.0"))
+    mapping = re.search(r"nics: .*", refusal_of(data))[0]
+    assert built(design_of(data, mapping)) == built(CableList(plain()))
+
+
+@pytest.mark.xfail(strict=True, reason="a cell's number format is not read")
+def test_a_quantity_in_a_number_format_is_asked_about():
+    def touch(page):
+        style = page.book.add_format({"num_format": '"3 x "0"G"'})
+        page.write_column("E50", [400] * len(BARE), style)
+
+    with pytest.raises(InputError):
+        design_of(as_workbook({"A": [[*HEADER, "Speed"], *DOWN, *BARE]}, touch))
