@@ -16,6 +16,9 @@ _LEAST_ESTIMATE_S = 2
 """The last few tasks take as long as the slowest of them, whatever the pace."""
 _SCREENS_SHARE, _NEARLY_DONE = 0.85, 0.99
 _EXHAUSTED = "A longer search would add nothing."
+_STALLED = (
+    "The search stalled, so a better wiring may be missing. Try another seed before you order."
+)
 _ENDINGS = {
     "budget": "the whole budget was searched",
     "exhausted": "no new wiring could be found",
@@ -143,6 +146,8 @@ def trust_sentence(status: Status) -> str:
         return "Some wirings could not be scored, so a better one may be missing."
     if status.stopped_because == "exhausted":
         return f"The search found no more wirings to try. {_EXHAUSTED}"
+    if status.stopped_because == "stalled":
+        return _STALLED
     return {
         "settled": "The search has settled. Before a large order, still try another seed.",
         "moving": "The search had not settled, so extend it before you order.",
@@ -160,9 +165,9 @@ def trust_section(status: Status) -> Section:
     trust = status.search
     if trust is None or not trust.evaluations:
         return Section(title, status_notes(status))
-    is_complete = status.stopped_because == "exhausted" and not _is_incomplete(status)
+    ending = None if _is_incomplete(status) else status.stopped_because
     sentences = [
-        _EXHAUSTED if is_complete else trust.advice(),
+        {"exhausted": _EXHAUSTED, "stalled": _STALLED}.get(ending or "") or trust.advice(),
         f"{trust.new_members:,} of the {text.count(trust.front_size, 'wiring')} on the screen's "
         f"front came in the last quarter. The first three quarters already matched "
         f"{trust.matched_share:.1%} of that front within 1% of cost and 0.5% of step time, and "
