@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import re
 import shutil
 import socket
@@ -17,6 +18,7 @@ from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
+from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import own_status
@@ -42,6 +44,19 @@ async def test_working_nodes_keep_their_votes_until_those_that_replace_them_vote
     for name in ("n2", "n3"):
         assert "was removed" in await nodes.ends(name)
     assert await names(nodes) == ["n1", "n4", "n5"]
+    await nodes.check()
+
+
+async def test_a_successor_that_never_ran_passes_its_place_on_or_gives_it_back(cluster):
+    nodes = await cluster()
+    await nodes.admin(Admin.replace, "n2", nodes.spare_address())
+    await nodes.admin(Admin.remove, "n4")
+    assert [*nodes.plan.nodes] == ["n1", "n2", "n3"]
+    for name in ("n2", "n5"):
+        await nodes.admin(Admin.replace, name, nodes.spare_address())
+    nodes.start("n6")
+    assert "was removed" in await nodes.ends("n2")
+    assert await names(nodes) == [*nodes.plan.nodes] == ["n1", "n3", "n6"]
     await nodes.check()
 
 
@@ -100,6 +115,24 @@ async def test_a_node_that_is_retired_as_it_joins_gets_no_vote(cluster):
     nodes.resume("n4")
     assert "was removed" in await nodes.ends("n4")
     assert await names(nodes) == ["n1", "n2", "n3"]
+
+
+async def test_a_node_that_is_upgraded_while_it_has_left_to_rejoin_comes_back(cluster):
+    """One of 0.4.0 has its member removed after a reboot, and notes no version of etcd."""
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    path = nodes.data("n3") / "member.json"
+    record = json.loads(path.read_bytes())
+    del record["etcd_version"], record["checksum"]
+    path.write_text(json.dumps(record))
+    via, roster, *_ = await nodes.agreement()
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        while member := roster.find("n3"):
+            with contextlib.suppress(Unavailable):
+                await remote.remove(via, member)
+            via, roster, *_ = await nodes.agreement()
+    nodes.start("n3")
+    await nodes.check()
 
 
 async def test_a_lost_node_is_replaced_while_the_store_is_full(cluster):

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import errno
+import re
 import shutil
 from itertools import product
 
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import proof
 from fabricsearch.service.node.disk import MARKS_VARIABLE, Disk
-from fabricsearch.service.node.etcd_log import ENTRY, LogEnd, frame, numbers, segments
+from fabricsearch.service.node.etcd_log import ENTRY, LogEnd, frame, numbers, segments, store_file
 from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Roster
@@ -114,11 +115,28 @@ def test_another_clusters_data_is_left_alone(disk, tmp_path):
 
 
 def test_etcd_3_6_is_refused_straight_after_an_early_3_5(disk, tmp_path):
-    disk.open_for((3, 5, 25))
+    def run(*version):
+        (opened := disk_in(tmp_path)).open_for(version)
+        opened.vouch()
+
+    run(3, 5, 25)
     with pytest.raises(InputError, match=r"from 3\.5\.26"):
-        disk_in(tmp_path).open_for((3, 6, 0))
-    for version in ((3, 5, 26), (3, 6, 0)):
-        disk_in(tmp_path).open_for(version)
+        run(3, 6, 0)
+    run(3, 5, 26)
+    run(3, 6, 0)
+
+
+@pytest.mark.parametrize("series", [b"3.4", b"3.5", b"3.6"])
+def test_on_a_disk_of_an_older_release_etcd_3_6_starts_only_if_it_ran_there(disk, series):
+    store = store_file(disk.etcd)
+    noted = b"clusterVersion" + series
+    content, count = re.subn(rb"clusterVersion3\.\d", noted, store.read_bytes())
+    assert count
+    store.write_bytes(content)
+    assert disk.is_of_older_release
+    refusal = pytest.raises(InputError, match=f"last ran etcd {series.decode()}:")
+    with contextlib.nullcontext() if series == b"3.6" else refusal:
+        disk.open_for((3, 6, 0))
 
 
 def test_a_record_with_any_one_bit_changed_is_not_believed(disk, tmp_path):

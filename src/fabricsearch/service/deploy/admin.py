@@ -86,8 +86,11 @@ class Admin:
             plan = layout.without_node(self.plan, name)
             if not plan.nodes:
                 raise InputError(f"{name} is the only node")
+            reprieved = self._run(lambda remote: self._predecessors(remote, name))
             self._run(lambda remote: self._remove(remote, name, plan, len(plan.nodes)))
             self._adopt(plan)
+            if reprieved:
+                self._adopt(self._run(self._current_plan))
 
     def replace(self, name: str, address: Address) -> str:
         """`add`, and `remove`. A node that works keeps its vote until the new one has its own."""
@@ -95,12 +98,14 @@ class Admin:
             self._run(lambda remote: self._check_replaceable(remote, name))
             rest, size = layout.without_node(self.plan, name), len(self.plan.nodes)
             layout.with_node(rest, address)
-            if not (stays := self._run(lambda remote: self._can_stay(remote, name, address))):
+            succeeded = self._run(lambda remote: self._predecessors(remote, name))
+            if self._run(lambda remote: self._can_stay(remote, name, address)):
+                succeeded.append(name)
+            else:
                 self._run(lambda remote: self._remove(remote, name, rest, size))
             self._run(self._allot)
             plan, new_name = layout.with_node(layout.without_node(self.plan, name), address)
-            if stays:
-                self._run(lambda remote: self._note_successor(remote, name, new_name))
+            self._run(lambda remote: self._note_successor(remote, succeeded, new_name))
             self._adopt(plan, new_name)
         return new_name
 
@@ -185,9 +190,16 @@ class Admin:
                 f"{name} is the only planned node that votes: start a new one before it goes"
             )
 
-    async def _note_successor(self, remote: Remote, name: str, successor: str) -> None:
-        via = (await self._agreement(remote, self.plan)).via
-        await Ledger(remote, self.plan.cluster, via).note_successor(name, successor)
+    async def _predecessors(self, remote: Remote, name: str) -> list[str]:
+        """The members that still wait for this node to take their place."""
+        via, roster, *_ = await self._agreement(remote, self.plan)
+        successions = await Ledger(remote, self.plan.cluster, via).successions()
+        return [old for old, new in successions if new == name and roster.find(old)]
+
+    async def _note_successor(self, remote: Remote, names: list[str], successor: str) -> None:
+        for name in names:
+            via = (await self._agreement(remote, self.plan)).via
+            await Ledger(remote, self.plan.cluster, via).note_successor(name, successor)
 
     async def _status(self, remote: Remote) -> ClusterStatus:
         async def look_at(nodes: dict[str, Address]) -> list[NodeStatus]:

@@ -87,6 +87,10 @@ class Tree:
     def pairs(self, table: bytes) -> list[Pair]:
         return [(each.key, self.value(each)) for node in self.nodes(table) for each in node.entries]
 
+    def cluster_version(self) -> str:
+        """The series of etcd that all members run at least, as in 3.4.0."""
+        return dict(self.pairs(b"cluster"))[b"clusterVersion"].decode()
+
     def value(self, entry: Entry) -> bytes:
         return self._exactly(entry.size, entry.offset)
 

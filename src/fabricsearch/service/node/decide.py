@@ -242,12 +242,18 @@ def _is_ahead_of(me: Report, agreed: Roster) -> bool:
     """Whether this log has commits that the working nodes lack. One is a vote that they deny."""
     if me.log is None:
         return False
-    had_vote = any(voter.name == me.name for each in me.rosters[:1] for voter in each.voters)
     return (
         me.committed > agreed.position
         or has_forked(me.log.term, me.committed, agreed.eras)
-        or (had_vote and agreed.find(me.name) is None)
+        or any(_is_denied(me, own, agreed) for own in me.rosters[:1])
     )
+
+
+def _is_denied(me: Report, own: Roster, agreed: Roster) -> bool:
+    if own.find(me.name) not in own.voters or agreed.find(me.name):
+        return False
+    known = [each for each in own.voters if agreed.find(each.name) or each.name in agreed.retired]
+    return not me.may_have_left or len(known) < own.majority
 
 
 def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:

@@ -42,7 +42,7 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     peer_url: str | None = None
     roster: Roster
     etcd_version: tuple[int, ...] = ()
-    """The one that last ran on it."""
+    """The one that last ran on it. 0.4.0 wrote none."""
     checksum: int | None = None
     """Of the rest. 0.4.0 wrote none."""
 
@@ -68,6 +68,7 @@ class Disk:
         """As last examined. It stays while the store is taken for a draft."""
         self.whole = self.proven = False
         self._examined: list[tuple[int, int]] = []
+        self._etcd_version: tuple[int, ...] = ()
         self._take_over()
 
     @property
@@ -77,6 +78,10 @@ class Disk:
     @property
     def roster(self) -> Roster:
         return self._record.roster
+
+    @property
+    def is_of_older_release(self) -> bool:
+        return not self._record.etcd_version
 
     def examine(self, *, seal: bool = False, thoroughly: bool = False) -> None:
         """Read the log, and see whether it is proven current. The member must be stopped."""
@@ -101,6 +106,9 @@ class Disk:
         """Take the disk as current from now on."""
         self.proof.renew(self.log.end.position if self.log else 0)
         self.proven = True
+        if self._record.etcd_version != self._etcd_version:
+            with contextlib.suppress(OSError):
+                self._save(replace(self._record, etcd_version=self._etcd_version))
 
     def doubt(self, *, damaged: bool = False) -> None:
         """Forget the proof. A damaged store is never again started, given out or built on."""
@@ -122,15 +130,13 @@ class Disk:
 
     def open_for(self, etcd_version: tuple[int, ...]) -> None:
         """Refuse an etcd that would read the members wrongly."""
-        last = self._record.etcd_version
+        last = self._record.etcd_version or self._series()
         if self.log and last and last < _LAST_BEFORE_3_6 and etcd_version >= (3, 6):
             raise InputError(
                 f"this node last ran etcd {'.'.join(map(str, last))}: run it on 3.5, "
                 "from 3.5.26, before 3.6"
             )
-        if last != etcd_version:
-            with contextlib.suppress(OSError):
-                self._save(replace(self._record, etcd_version=etcd_version))
+        self._etcd_version = etcd_version
 
     def become(self, member: Member) -> None:
         self._save(replace(self._record, peer_url=member.peer_url))
@@ -210,6 +216,17 @@ class Disk:
         elif not self._ballast.exists():
             with self._ballast.open("wb") as file:
                 os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)
+
+    def _series(self) -> tuple[int, ...]:
+        """That of the cluster's oldest etcd, if the store tells. It does not tell the patch."""
+        with (
+            contextlib.suppress(OSError, ValueError, LookupError, struct.error),
+            store_file(self.etcd).open("rb", buffering=0) as file,
+        ):
+            read = partial(os.pread, file.fileno())
+            version = bolt.Tree(read, bolt.newest_meta(read)).cluster_version()
+            return tuple(map(int, version.split(".")[:2]))
+        return ()
 
     def _take_over(self) -> None:
         found, spare = map(_read_record, (self._record_path, self._spare_path))

@@ -99,6 +99,7 @@ class MemberKeeper:
             held=stopped and not disk.proven,
             paused=stopped and disk.proven,
             reached=max(disk.proof.reached, disk.roster.position),
+            may_have_left=disk.is_of_older_release,
             failing=self._failures >= FAILURES_TO_REJOIN,
             trusted=time.monotonic() < self._trusted_until,
             serving=self.serving and self._led,

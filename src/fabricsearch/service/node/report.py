@@ -70,6 +70,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The position up to which this log is known to be committed."""
     reached: int = 0
     """A position that this node has seen committed, whether or not its log still has it."""
+    may_have_left: bool = False
+    """Its member last ran under 0.4.0 or earlier, whose nodes left the cluster to rejoin it."""
     failing: bool = False
     """Its member keeps ending."""
     trusted: bool = False
