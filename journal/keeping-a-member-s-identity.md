@@ -31,10 +31,10 @@ came back at that moment.
 
 - **The leader remembers where a member's log ended.** Under the same ID it sends a whole copy to a node that has just fetched everything. A
   new leader remembers nothing, so a node that was far behind has the lead handed over first.
-- **A member cannot start on an empty log,** since it would vote for anyone. So the leader's copy is no way back for a voter, and a node whose
-  peers all run 0.3.0 waits for one to be upgraded.
-- **A fetched member votes before any comparison.** The comparison of hashes before voting is gone. Values are checked as they are fetched, no
-  answer rests on one member, and the stores are compared once the node serves.
+- **A member cannot start on an empty log,** since it would vote for anyone. So the leader's copy is no way back for a voter. Beside nodes
+  of 0.3.0 it makes a log for itself: [bugs/rebooted-node-waits-among-nodes-of-0.3.0.md](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md).
+- **A fetched member votes as soon as it starts,** so its store must be compared before that, as a file:
+  [bugs/fetched-member-votes-on-unchecked-values.md](bugs/fetched-member-votes-on-unchecked-values.md).
 - **A full store cannot record an era,** and yet must be served: [bugs/era-in-a-full-store-moves-positions.md](bugs/era-in-a-full-store-moves-positions.md).
 - **Nodes of 0.4.0 ignore a jump in the store:** [bugs/old-node-serves-in-a-later-era.md](bugs/old-node-serves-in-a-later-era.md).
 

@@ -1,6 +1,6 @@
 # An upgraded node that reboots cannot rejoin nodes of 0.3.0
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 In an upgrade from 0.3.0, an upgraded node that reboots waits for as long as it asks an old node for the store, with "cannot give its
 contents: it runs 0.3.0, or its data is damaged". Upgrading the next of three nodes then stops the majority for that time.
@@ -12,5 +12,11 @@ node's upgrade. It served once all were upgraded, and nothing was lost. A node o
 
 `validation/reboot_in_an_upgrade.py` shows it. It needs the command of 0.3.0, so it is no test.
 
-It is not fixed. A voter on an empty log would vote for anyone, and making up a log from etcd's own snapshot would be code for 0.3.0 alone. The node
-says that its peer must be upgraded too, and rejoins once one is. `tests/service/node/test_fetching_faults.py` has a test that is expected to fail.
+Fix: A voter on an empty log would vote for anyone, and leaving the cluster to rejoin it would shrink the majority. So the node makes what a leader's copy
+would have left. It writes a key through the peer, takes the file from that peer's etcd, and writes a snapshot of Raft's at the file's position, with no entry after it.
+The position follows all that the node ever confirmed. Its term and members are the cluster's, if they were the same before the write and after the copy began.
+
+Cost: The whole store comes on one connection, cannot resume, and is compared only once the node serves. A store that refuses all writes gives no such position, so there the
+node still waits. The made-up snapshot was run on etcd 3.4.23 only. `service/node/whole_copy.py` can go once upgrades from 0.3.0 are no longer offered.
+
+Test: `tests/service/node/test_fetching_faults.py`.

@@ -109,7 +109,7 @@ async def test_a_node_that_was_long_away_fetches_only_what_changed_and_is_the_sa
     await nodes.check()
 
 
-async def test_a_value_that_changed_on_disk_is_never_served_and_is_mended(cluster):
+async def test_a_value_that_changed_on_disk_is_found_before_the_node_votes(cluster):
     nodes = await cluster()
     await put(nodes, 1, PRICE)
     await nodes.save()
@@ -120,6 +120,9 @@ async def test_a_value_that_changed_on_disk_is_never_served_and_is_mended(cluste
     await nodes.check()
     assert await values_at(nodes, "n3", b"fill/0") == [PRICE]
     await holds_itself(nodes, "n3", b"fill/0", [PRICE])
+    steps = [nodes.log("n3").index(words) for words in ("data differs", "step: Inherit")]
+    assert steps == sorted(steps)
+    assert "given up" not in nodes.log("n3")
 
 
 async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):

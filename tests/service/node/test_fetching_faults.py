@@ -24,8 +24,9 @@ from tests.service.node.test_fetching import (
     store_file,
     values_at,
 )
+from tests.service.node.test_joining import members_of
 from tests.store.etcd_cluster import patiently
-from tests.waiting import eventually
+from tests.waiting import eventually, pause
 
 
 @pytest.fixture
@@ -69,6 +70,7 @@ async def test_a_node_that_fetches_after_an_alarm_does_not_apply_what_was_refuse
     await nodes.check()
     assert await values_at(nodes, "n3", b"refused") == []
     await holds_itself(nodes, "n3", b"refused", [])
+    assert "given up" not in nodes.log("n3")
 
 
 async def test_a_node_that_is_killed_after_an_alarm_does_not_apply_what_was_refused(cluster, odd):
@@ -83,6 +85,7 @@ async def test_a_node_that_is_killed_after_an_alarm_does_not_apply_what_was_refu
     await nodes.check()
     assert await values_at(nodes, "n3", b"refused") == []
     await holds_itself(nodes, "n3", b"refused", [])
+    assert "given up" not in nodes.log("n3")
 
 
 async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, odd):
@@ -101,6 +104,8 @@ async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, o
     assert await values_at(nodes, "n3", b"fill/0") == [PRICE]
     for name in nodes.processes:
         await holds_itself(nodes, name, b"fill/0", [PRICE])
+    assert "data differs" not in nodes.log("n3")
+    assert "given up" not in nodes.log("n3")
 
 
 @pytest.mark.parametrize(
@@ -129,29 +134,52 @@ async def test_a_node_that_is_always_outrun_takes_the_leader_s_copy_in_the_end(c
     assert nodes.log("n3").count("step: Hold") == COPIES_TO_REFUSE
 
 
-async def test_a_node_stays_out_until_one_of_its_peers_gives_data(cluster, odd):
-    """As those of 0.3.0 do not. On an empty log it would vote for any of them."""
+@pytest.mark.parametrize("disk", ["empty", "rebooted"])
+async def test_a_node_gets_a_whole_copy_from_peers_that_give_no_data(cluster, odd, disk):
+    """As those of 0.3.0 do not. It must then be as good a member as any, and as good a leader."""
     odd("withholding")
-    nodes = await cluster()
-    nodes.kill("n3")
-    shutil.rmtree(nodes.data("n3"))
+    nodes = await cluster(tls=True)
+    members = (await nodes.agreement()).roster.members
+    nodes.cut_power("n3")
+    if disk == "empty":
+        shutil.rmtree(nodes.data("n3"))
+    await put(nodes, 5, bytes(1_000_000))
     nodes.start("n3")
     await nodes.save(100)
-    await nodes.reaches("n3", lambda report: report.held and "0.3.0" in report.awaiting)
-    nodes.kill("n2")
+    await nodes.check()
+    assert (await nodes.agreement()).roster.members == members
+    nodes.kill("n1")
+    await nodes.save(100)
+    nodes.kill()
+    nodes.start("n1", "n3")
+    await nodes.check()
+    nodes.cut_power()
     odd("none")
-    nodes.start("n2")
+    shutil.rmtree(nodes.data("n2"))
+    nodes.start()
+    await nodes.check()
+    assert (await nodes.agreement()).roster.members == members
+
+
+async def test_an_added_node_joins_peers_that_give_no_data(cluster, odd):
+    odd("withholding")
+    nodes = await cluster()
+    await nodes.grow(1)
     await nodes.check()
 
 
-@pytest.mark.xfail(strict=True, reason="it needs a peer's log, which nodes of 0.3.0 do not give")
-async def test_a_node_rejoins_peers_that_give_no_data(cluster, odd):
+@pytest.mark.parametrize("hung", ["node", "member"])
+async def test_a_node_gets_that_copy_while_the_first_of_its_peers_hangs(cluster, odd, hung):
     odd("withholding")
-    nodes = await cluster()
-    nodes.cut_power("n3")
-    nodes.start("n3")
-    report = await nodes.reaches("n3", lambda each: each.serving or "0.3.0" in each.awaiting)
-    assert report.serving
+    nodes = await cluster(5)
+    nodes.cut_power("n5")
+    shutil.rmtree(nodes.data("n5"))
+    pause((nodes.processes["n1"] if hung == "node" else members_of(nodes, "n1")[0]).pid)
+    await nodes.save(100)
+    nodes.start("n5")
+    await nodes.serving("n5")
+    nodes.resume("n1")
+    await nodes.check()
 
 
 async def test_a_node_of_another_cluster_is_given_no_data(cluster):

@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
+import google_crc32c
 import msgspec
 from aiohttp import web
 
@@ -34,6 +35,9 @@ OPEN_S = 5.0
 SMALL_BYTES = 8 * 2**20
 """etcd lets a commit go once it has sent all of it, and the buffers may take a small one whole."""
 log = logging.getLogger(__name__)
+
+Sum = tuple[bytes, int]
+"""A key, and its value's checksum."""
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -68,7 +72,12 @@ class Donor:
         self._held_at = 0.0
 
     def routes(self) -> list[web.RouteDef]:
-        answers = {"contents": self._contents, "values": self._values, "log": self._log}
+        answers = {
+            "contents": self._contents,
+            "values": self._values,
+            "sums": self._sums,
+            "log": self._log,
+        }
         return [
             web.post(f"/{self._site.plan.cluster}/{name}", partial(self._handle, answer))
             for name, answer in answers.items()
@@ -121,6 +130,9 @@ class Donor:
                 return found
             return await asyncio.to_thread(_values_in, await self._hold_anew(), keys)
 
+    async def _sums(self, body: bytes) -> list[Sum]:
+        return await asyncio.to_thread(sums_of, await self._values(body))
+
     async def _log(self, body: bytes) -> etcd_log.Stretch:
         place = msgspec.msgpack.decode(body, type=LogPlace)
         return await asyncio.to_thread(etcd_log.read_on, self._folder, place)
@@ -156,6 +168,10 @@ class Donor:
                 while len(data) < meta.pages * meta.page_bytes:
                     data += await read_more()
                 yield Tree(lambda size, at: bytes(data[at : at + size]), meta)
+
+
+def sums_of(pairs: Sequence[Pair]) -> list[Sum]:
+    return [(key, google_crc32c.value(value)) for key, value in pairs]
 
 
 def _contents_of(tree: Tree, snapshot: Snapshot | None) -> Contents:

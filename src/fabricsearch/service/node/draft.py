@@ -59,6 +59,11 @@ class Draft:
         held = self._held
         return [key for key, size in sizes.items() if key not in held or held[key].size != size]
 
+    def values(self, keys: Iterable[bytes]) -> list[Pair]:
+        """Of those that it holds."""
+        entries = (self._held[key] for key in keys if key in self._held)
+        return [(key, self._read(size, offset)) for key, offset, size in entries]
+
     def add(self, pairs: Iterable[Pair]) -> None:
         """Write entries of the history, which are in order."""
         self._note(self._write_leaves(pairs))

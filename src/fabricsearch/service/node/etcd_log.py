@@ -10,7 +10,6 @@ import google_crc32c
 from fabricsearch.service.system.files import sync, write_private
 
 IDENTITY, ENTRY, STATE, _CHECKSUM, SNAPSHOT = range(1, 6)
-_DATA_TAG = bytes([3 << 3 | 2])
 _SEGMENT_BYTES = 64_000_000
 STRETCH_BYTES = 16 * 2**20
 """Half of it is more than any record."""
@@ -139,7 +138,7 @@ def position_in(path: Path) -> int:
 
 def frame(kind: int, checksum: int, data: bytes) -> bytes:
     """One record, as it is in a file."""
-    record = numbers(kind, checksum) + (_DATA_TAG + _as_varint(len(data)) + data if data else b"")
+    record = numbers(kind, checksum) + (field(3, data) if data else b"")
     padding = -len(record) % 8
     size = len(record) | ((0x80 | padding) << 56 if padding else 0)
     return size.to_bytes(8, "little") + record + bytes(padding)
@@ -147,7 +146,14 @@ def frame(kind: int, checksum: int, data: bytes) -> bytes:
 
 def numbers(*values: int) -> bytes:
     """A protobuf message's integer fields, numbered from 1."""
-    return b"".join(bytes([at << 3]) + _as_varint(value) for at, value in enumerate(values, 1))
+    return b"".join(field(at, value) for at, value in enumerate(values, 1))
+
+
+def field(number: int, value: int | bytes) -> bytes:
+    """One of a protobuf message's."""
+    if isinstance(value, int):
+        return bytes([number << 3]) + _as_varint(value)
+    return bytes([number << 3 | 2]) + _as_varint(len(value)) + value
 
 
 def _as_varint(value: int) -> bytes:

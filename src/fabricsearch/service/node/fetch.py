@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from fabricsearch.service.log.integrity import is_whole_history
+from fabricsearch.service.node import kept_values
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bolt import Pair
 from fabricsearch.service.node.disk import read_ahead
@@ -32,6 +33,7 @@ NEAR_BYTES = 512 * 2**20
 _SNAPSHOTS_APART = 5000
 """Members take theirs at nearly the same entries, so one that is less far ahead is no newer."""
 PIECE_BYTES = 2 * 2**20
+COMPARED_BYTES = 16 * 2**20
 PIECE_KEYS = 4000
 STREAMS = 2
 """From each peer."""
@@ -51,6 +53,7 @@ class Fetcher:
         self._opened: Draft | None = None
         self._tail: LogTail | None = None
         self._shunned_until: dict[Address, float] = {}
+        self._uncompared = deque[list[bytes]]()
         self._was_whole = False
         self._fresh_until = 0.0
 
@@ -76,12 +79,15 @@ class Fetcher:
         contents = await self._remote.fetch(via, "contents", None, Contents, PATIENCE_S)
         if not self._opened:
             await asyncio.to_thread(self._open, contents)
+        while self._uncompared:
+            await kept_values.mend(self._remote, self._draft, self._uncompared[0], via, others)
+            self._uncompared.popleft()
         lacking = await asyncio.to_thread(self._draft.lacking, contents.sizes)
         lacking_bytes = sum(map(contents.sizes.__getitem__, lacking))
         self._follow(via, contents, is_near=lacking_bytes < NEAR_BYTES)
         listed = time.monotonic()
         async with self._syncing():
-            await self._gather(via, others, deque(_pieces(lacking, contents.sizes)))
+            await self._gather(via, others, deque(_pieces(lacking, contents.sizes, PIECE_BYTES)))
         gathered = time.monotonic()
         await asyncio.to_thread(self._draft.save, contents.sizes, contents.tables)
         left = await asyncio.to_thread(self._draft.lacking, contents.sizes)
@@ -106,6 +112,9 @@ class Fetcher:
     def _open(self, contents: Contents) -> None:
         """Dead values are dropped at once, so that new ones take their place."""
         self._opened = Draft(store_file(self._folder))
+        lacking = {*self._opened.lacking(contents.sizes)}
+        kept = [key for key in contents.sizes if key not in lacking]
+        self._uncompared = deque(_pieces(kept, contents.sizes, COMPARED_BYTES))
         self._opened.save(contents.sizes, contents.tables)
 
     def _follow(self, via: Address, contents: Contents, *, is_near: bool) -> None:
@@ -197,13 +206,13 @@ def _damaged_in(pairs: Sequence[Pair]) -> list[bytes]:
     return [key for key, value in pairs if not is_whole_history(key, value)]
 
 
-def _pieces(keys: Sequence[bytes], sizes: Mapping[bytes, int]) -> Iterator[list[bytes]]:
+def _pieces(keys: Sequence[bytes], sizes: Mapping[bytes, int], most: int) -> Iterator[list[bytes]]:
     piece: list[bytes] = []
     size = 0
     for key in keys:
         piece.append(key)
         size += sizes[key]
-        if size >= PIECE_BYTES or len(piece) == PIECE_KEYS:
+        if size >= most or len(piece) == PIECE_KEYS:
             yield piece
             piece, size = [], 0
     if piece:

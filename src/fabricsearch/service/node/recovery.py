@@ -12,9 +12,10 @@ from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.etcd_log import LogEnd
 from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.leadership import change_leader
-from fabricsearch.service.node.remote import Agreement, Remote, Withheld
+from fabricsearch.service.node.remote import Agreement, NotOffered, Remote, Withheld
 from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.whole_copy import copy_whole
 from fabricsearch.store.base import Unavailable
 
 FAR_ENTRIES = 2000
@@ -30,10 +31,12 @@ class Recovery:
         self._site, self._remote, self._disk = site, remote, disk
         self._fetcher: Fetcher | None = None
         self._shunned_until: dict[Address, float] = {}
+        self._copy_from: Address | None = None
+        """A peer that offers no parts of its data. All is then copied at once, with the log."""
         self.is_at_work = False
 
     def is_fresh(self) -> bool:
-        return self._fetcher is not None and self._fetcher.is_fresh()
+        return bool(self._copy_from or (self._fetcher and self._fetcher.is_fresh()))
 
     async def fetch(self, agreement: Agreement | None, donor: Address | None) -> None:
         """One round, from the majority that has agreed, or else from `donor`."""
@@ -53,6 +56,9 @@ class Recovery:
             try:
                 await self._fetcher.go_round(donor, helpers)
             except Withheld as error:
+                if isinstance(error, NotOffered) and agreement:
+                    self._copy_from = donor
+                    return
                 self._shunned_until[donor] = time.monotonic() + SHUNNED_S
                 advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
                 raise Withheld(f"{error}: {advice}") from error
@@ -69,7 +75,10 @@ class Recovery:
         assert self._fetcher
         had = self._disk.log.end.position if self._disk.log else 0
         async with self._drafting():
-            await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
+            if donor := self._copy_from:
+                await self._copy(donor, member, agreement)
+            else:
+                await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
             fetched = await asyncio.to_thread(self._disk.read_draft)
             if not (fetched and fetched.tail and fetched.end >= floor):
                 raise Unavailable("the log that was fetched ends too soon")
@@ -81,8 +90,21 @@ class Recovery:
             with contextlib.suppress(Unavailable):
                 await change_leader(self._remote, agreement, peers)
 
+    async def _copy(self, donor: Address, member: Member, agreement: Agreement | None) -> None:
+        self.close()
+        if not agreement:
+            raise Unavailable("the other nodes have lost their majority")
+        self.is_at_work = True
+        folder = await asyncio.to_thread(self._disk.draft, in_place=True)
+        try:
+            before = await self._remote.confirm(donor)
+            await copy_whole(self._site, self._remote, before, folder, member)
+        except Withheld:
+            self._shunned_until[donor] = time.monotonic() + SHUNNED_S
+            raise
+
     def close(self) -> None:
-        self.is_at_work = False
+        self.is_at_work, self._copy_from = False, None
         if self._fetcher:
             self._fetcher.close()
             self._fetcher = None

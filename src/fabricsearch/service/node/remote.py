@@ -38,7 +38,11 @@ Part = TypeVar("Part")
 
 
 class Withheld(Unavailable):
-    """The node is of a release that gives none of its data, or cannot read its own."""
+    """The node does not give that part of its data, or cannot read it."""
+
+
+class NotOffered(Withheld):
+    """The node's release has no such call."""
 
 
 class _Listed(msgspec.Struct):
@@ -140,6 +144,8 @@ class Remote:
         asking = self._gateway.session.post(url, data=msgspec.msgpack.encode(request))
         try:
             async with asyncio.timeout(timeout_s), asking as reply:
+                if reply.status == HTTPStatus.NOT_FOUND:
+                    raise NotOffered(f"the node at {address} does not offer its {path}")
                 if HTTPStatus.BAD_REQUEST <= reply.status < HTTPStatus.INTERNAL_SERVER_ERROR:
                     raise Withheld(f"the node at {address} cannot give its {path}")
                 reply.raise_for_status()
