@@ -101,6 +101,30 @@ def test_busy_machines_save_in_proportion(run):
     assert four_times_busier.handshakes < 20
 
 
+class Distant(Machines):
+    """Idle machines behind slow links. Every call is answered in the end."""
+
+    def __init__(self, delay_s, members):
+        super().__init__(slowness=1)
+        self._delays_s = dict.fromkeys(members, delay_s)
+
+    async def exchange(self, member, method, message):
+        await asyncio.sleep(self._delays_s.get(member, 0))
+        return await super().exchange(member, method, message)
+
+
+GIVEN_UP = pytest.mark.xfail(strict=True, reason="every call is given up after 6 s, so none lands")
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "slow"),
+    [(7, MEMBERS[:2]), (5, MEMBERS), pytest.param(7, MEMBERS, marks=GIVEN_UP)],
+    ids=["a minority", "all", "all, past the limit"],
+)
+def test_saving_goes_on_while_answers_take_seconds(run, delay_s, slow):
+    assert run(Distant(delay_s, slow), commits_beside_readers) > 0
+
+
 @pytest.mark.parametrize("fault", ["hung member", "new leader"])
 def test_a_lost_commit_is_given_up_soon_and_the_next_lands(run, fault):
     machines = Machines(slowness=1)

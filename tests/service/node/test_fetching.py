@@ -125,16 +125,25 @@ async def test_a_value_that_changed_on_disk_is_found_before_the_node_votes(clust
     assert "given up" not in nodes.log("n3")
 
 
-async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):
-    nodes = await cluster()
+async def leader_first(nodes):
     statuses = {name: await own_status(nodes, name) for name in nodes.processes}
     (leader,) = (name for name, each in statuses.items() if each.leader == each.header.member_id)
-    others = sorted({*statuses} - {leader})
+    return leader, *sorted({*statuses} - {leader})
+
+
+async def strand_a_write(nodes, leader):
+    """In the leader's log alone. The others are left paused."""
     async with nodes.store(leader) as store:
         await patiently(store.read)
-        nodes.pause(*others)
+        nodes.pause(*({*nodes.processes} - {leader}))
         with pytest.raises(Unavailable):
             await store.commit(Transaction(puts=[(b"unsaved", PRICE)]))
+
+
+async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):
+    nodes = await cluster()
+    leader, *others = await leader_first(nodes)
+    await strand_a_write(nodes, leader)
     nodes.cut_power(leader)
     assert PRICE in segments(nodes.data(leader) / "etcd")[-1].read_bytes()
     nodes.kill(*others)
