@@ -52,13 +52,18 @@ def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
 
 
 def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
-    """Switch the collectives on one part after another. The gradients and weights come last."""
-    program = job.program
+    """Switch the collectives on one part after another. The gradients and weights come last.
+
+    The least time of the whole step grows with them, as far as they take that long in turn.
+    """
+    program, sent_s = job.program, np.zeros(job.program.step.stages)
     whole_s, times_s = job.times_s(job.table(screen.pace, 1))[0], [program.least_times_s]
     for names in ("context",), ("all_to_all",), ("send_forward", "send_backward"):
         times_s.append(times_s[-1].copy())
         rows = [row for row, one in enumerate(job.collectives) if one.name in names]
         times_s[-1][rows] = whole_s[rows, Moment.USUAL, None]
+        sent_s += (program.times_sent[rows] * times_s[-1][rows]).sum(axis=(0, 1))
+        times_s[-1][-1, Moment.USUAL] = np.minimum(sent_s, whole_s[-1, Moment.USUAL])
     steps_s = program.path.steps_s(np.array([*times_s, whole_s])).tolist()
     costs, stages = program.kinds[0].costs, program.step.stages
     by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
