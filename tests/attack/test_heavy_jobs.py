@@ -1,9 +1,13 @@
 """Laws that both stages keep when a job's traffic outweighs its computation."""
 
 import pytest
+from msgspec.structs import astuple
 
+from fabricsearch.fabric.design import CableList
+from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
 from tests.attack.jobs import heavy_case, scored, through_ports_s, with_cluster
+from tests.fabric.campaigns import cable_list
 from validation.fine.cases import small_campaign, textbook
 
 SEEDS = [*range(50), 85, 117, 142, 143, 308, 421]
@@ -61,3 +65,35 @@ def test_sharded_weights_wait_for_the_slower_link_and_not_for_both(stages, stage
         for tflops in (250, 500, 1000, 2000)
     ]
     assert steps_s == pytest.approx(sorted(steps_s, reverse=True), rel=1e-9)
+
+
+def parts_of(campaign, graph):
+    evaluator = Evaluator(campaign)
+    return evaluator.explain(evaluator.prepare(CableList(cable_list(graph)))).workloads["job"].parts
+
+
+def test_sends_that_fill_a_nic_are_shown_as_the_pipeline_s():
+    """There is one replica, so no gradient is sent."""
+    model = {"layers": 16, "hidden": 2048, "seq_len": 8192}
+    parallel = {"tp": 8, "pp": 4, "virtual_stages": 4}
+    workload = {"model": model, "parallel": parallel, "global_batch": 64}
+    case = on_rails(32, workload, gpu_tflops=100_000, scale_up_gbps=100_000)
+    parts = parts_of(*case)
+    assert parts.data_s == pytest.approx(0, abs=1e-12)
+    assert sum(astuple(parts)) == pytest.approx(packed_s(*case, "screen"))
+
+
+def experts_within_servers(tflops):
+    model = {"layers": 8, "hidden": 4096, "seq_len": 512, "vocab": 1000}
+    model |= {"experts": 8, "top_k": 1, "expert_hidden": 512}
+    parallel = {"tp": 2, "pp": 2, "ep": 2, "virtual_stages": 3}
+    workload = {"model": model, "parallel": parallel, "global_batch": 256}
+    campaign = small_campaign(64, workload, 16, "spray", ((1, 400),), gpu_tflops=tflops)
+    return campaign, textbook("fat-tree:switch:1x400G:4:1", campaign).graph
+
+
+@pytest.mark.parametrize("tflops", [500, 1000, 2000, 4000])
+def test_all_to_alls_within_servers_wait_for_no_send(tflops):
+    case, faster = experts_within_servers(tflops), experts_within_servers(2 * tflops)
+    assert parts_of(*case).expert_s == pytest.approx(0, abs=1e-12)
+    assert packed_s(*faster, "screen") <= packed_s(*case, "screen")

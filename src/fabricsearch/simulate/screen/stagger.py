@@ -162,7 +162,8 @@ def _write_meetings(
     timing = np.array([*(one.timing for one in job.collectives), _MIXED])[collective, None]
     own, gigabits = collective[:, None] == index, terms["gigabits"]
     passes = workload.micro_batches * workload.parallel.virtual_stages * workload.pp_overlap
-    sends = (timing == _BETWEEN) * passes / np.maximum(times[index].sum(axis=0), 1)
+    leaves = _leaves_servers(job, index)
+    sends = (timing == _BETWEEN) * leaves * passes / np.maximum(times[index].sum(axis=0), 1)
     last = np.append(times[:, _LAST].max(axis=1), 1.0)[collective, None]
     in_mix, mixed = last * gigabits.max(axis=1, keepdims=True), timing == _MIXED
     meetings["rule"] = index * stages + np.arange(stages)
@@ -176,8 +177,17 @@ def _write_meetings(
     if workload.parallel.stages_side_by_side:
         reduced[:] = reduced[-1]
     early = (last * (timing == _AFTER)).max() / np.maximum(times[index, _LAST], 1)
-    most: Floats = np.minimum(others * sent / np.maximum(reduced, _TINY), early)
+    most: Floats = leaves * np.minimum(others * sent / np.maximum(reduced, _TINY), early)
     return most
+
+
+def _leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:
+    """By stage, for a collective. One that stays within servers meets nothing on the fabric."""
+    leaves, size = np.zeros(job.workload.parallel.pp, np.bool_), job.cluster.gpus_per_server
+    for traffic, _ in job.collectives[index].rounds:
+        apart = traffic.senders[:, :1] // size != traffic.receivers // size
+        leaves[traffic.stage[apart.any(axis=1)]] = True
+    return leaves
 
 
 @kernel
