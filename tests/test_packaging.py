@@ -36,7 +36,7 @@ def test_the_installed_wheel_runs_a_campaign(wheel, tmp_path):
     site = tmp_path / "site"
     install = [sys.executable, "-m", "pip", "install", "--no-deps", "--no-index", "--target", site]
     subprocess.run([*install, wheel], check=True, capture_output=True)
-    campaign = write_campaign(tmp_path / "campaign.json", small(evaluations=40))
+    campaign = write_campaign(tmp_path / "campaign.json", small(evaluations=60))
     outside = {"cwd": tmp_path, "env": os.environ | {"PYTHONPATH": str(site)}}
 
     where = [sys.executable, "-c", "import fabricsearch; print(fabricsearch.__file__)"]
@@ -44,6 +44,6 @@ def test_the_installed_wheel_runs_a_campaign(wheel, tmp_path):
     run = [site / "bin/fabricsearch", "run", campaign, "--out", "out", "--workers", "2", "--json"]
     status = json.loads(subprocess.check_output(run, **outside))
 
-    assert (status["state"], status["saved"]["screen"]) == ("done", 40)
+    assert (status["state"], status["saved"]["screen"]) == ("done", 60)
     assert json.loads((tmp_path / "out/front.json").read_bytes())["members"]
     assert (tmp_path / "out/report.html").stat().st_size > 10_000

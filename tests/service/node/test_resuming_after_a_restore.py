@@ -42,7 +42,7 @@ def test_it_gets_every_new_result_or_is_told_to_start_again(tmp_path, monkeypatc
         return list(campaign.results())[len(kept) :]
 
     with cluster() as (client, admin):
-        first = client.submit(small(10))
+        first = client.submit(small(60))
         first.wait()
         kept = list(first.results())
         with file.open("wb") as out:
