@@ -97,3 +97,16 @@ def test_all_to_alls_within_servers_wait_for_no_send(tflops):
     case, faster = experts_within_servers(tflops), experts_within_servers(2 * tflops)
     assert parts_of(*case).expert_s == pytest.approx(0, abs=1e-12)
     assert packed_s(*faster, "screen") <= packed_s(*case, "screen")
+
+
+@pytest.mark.xfail(strict=True, reason="the screen charges sends twice, and the step grows by 14%")
+def test_faster_gpus_do_not_lengthen_a_step_that_waits_for_its_sends():
+    """The fine step falls by 2%."""
+    model = {"layers": 24, "hidden": 1024, "seq_len": 4096, "vocab": 1000}
+    model |= {"experts": 16, "top_k": 2, "expert_hidden": 512, "moe_layers": 2}
+    parallel = {"tp": 4, "pp": 2, "ep": 16, "virtual_stages": 3}
+    workload = {"model": model, "parallel": parallel, "global_batch": 32}
+    campaign = small_campaign(64, workload, 16, "spray", ((1, 400),), gpu_tflops=1000)
+    graph = textbook("fat-tree:switch:1x400G:4:1", campaign).graph
+    faster = with_cluster(campaign, gpu_tflops=4000)
+    assert packed_s(faster, graph, "screen") <= 1.001 * packed_s(campaign, graph, "screen")
