@@ -27,8 +27,8 @@ GLANCE_S = 0.001
 TOGETHER_S = 0.25
 """If each load promises more, the rest are routed in one round of pieces, and not in one each."""
 DELAY_MARGIN = 1 / 3
-"""The stages differ in what the fabric costs, in step time and in resilience. Between two wirings
-of a campaign that gap has varied by up to 0.27 of the cost, so a rival must win by this share."""
+"""The stages differ in what the fabric costs, in step time and in resilience. Between two members
+of a front that gap has varied by up to 0.27 of the cost, so a rival must win by this share."""
 NEWS_S = 0.001
 """Bounds are worked out again only around so much work."""
 _FAILURES = 6.0
