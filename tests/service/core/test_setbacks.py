@@ -136,3 +136,12 @@ async def test_a_worker_that_slept_through_a_cancel_takes_no_campaign_past_its_b
     await world.until(lambda: sum(result["stage"] == "screen" for result in saved) >= 200)
     sleeper.awake.set()
     assert (await world.finished(campaign)).spent == 200
+
+
+@simulated(screen_s=0.1)
+async def test_a_smaller_budget_holds_though_the_extension_follows_the_cancel_at_once(world):
+    campaign = await world.submit(campaign_named("cut short", 5000))
+    await world.until(lambda: len(world.store.results[campaign]) > 100)
+    budget = (await api_of(world).cancel(None, campaign)).spent + 2
+    await api_of(world).extend(None, campaign, budget)
+    assert (await world.finished(campaign)).spent == budget

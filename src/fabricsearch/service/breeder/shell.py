@@ -165,7 +165,7 @@ class BreederShell:
     async def _breed(
         self, view: View, compactor: LogCompactor, start: Start, control: Control
     ) -> None:
-        """Returns when the campaign is no longer running."""
+        """Returns when the campaign has stopped, even if it has been resumed since."""
         self._inherited, view.untold = self._progress, deque()
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, control, stepper)
@@ -198,7 +198,7 @@ class BreederShell:
     async def _follow(
         self, view: View, compactor: LogCompactor, driver: Driver, group: asyncio.TaskGroup
     ) -> bool:
-        """Tell the search what is new. Whether the campaign is still running.
+        """Tell the search what is new. Whether the campaign has kept running.
 
         A glance will do, since `done` is guarded on the log holding nothing newer.
         """
@@ -211,7 +211,7 @@ class BreederShell:
         await _tell(view, driver, but_for=1)
         results = b"\n".join(view.untold.popleft().lines()) if view.untold else b""
         control, guards = view.cursor.control, view.cursor.nothing_newer()
-        if control.state != "running":
+        if control.state != "running" or control.resumed > driver.control.resumed:
             return False
         if guards and control.version != self._ending_in_doubt:
             compactor.told_to = [mark.next_sequence for mark in view.tally.marks]
