@@ -10,7 +10,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Terms, wait
-from fabricsearch.service.common.tries import Tries
+from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Header, decode
@@ -37,8 +37,8 @@ class UserEvaluations:
 
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
-        report, tries = None, Tries()
-        while report is None or report.setback:
+        tries = Tries()
+        while True:
             worker = await self._choose(campaign, header, tries)
             lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
             self._load[worker] += 1
@@ -49,8 +49,9 @@ class UserEvaluations:
             finally:
                 self._load -= Counter([worker])
                 del self._evaluations[lease]
-            if report and report.setback:
-                tries.add(worker, report)
+            if not report.setback:
+                break
+            tries.add(worker, report)
         if not report.key and report.limit != CLOSED:
             raise Unbuildable(report.limit, report.problem)
         return report.key or None
@@ -93,7 +94,7 @@ class UserEvaluations:
             in_turn, key=lambda each: self._load[each.worker] / max(1, each.evaluators)
         ).worker
 
-    async def _lease(self, worker: str, lease: str, tasks: Tasks) -> Report | None:
+    async def _lease(self, worker: str, lease: str, tasks: Tasks) -> Report:
         clock = self._context.clock
         evaluation = self._evaluations[lease] = _Evaluation(clock.now())
         self._context.workers.send(worker, tasks)
@@ -107,4 +108,4 @@ class UserEvaluations:
             [entries] = (await self._context.store.read(control)).spans
             if not entries or decode(entries[0], Control).archived:
                 return Report(tasks.campaign, lease, limit=CLOSED)
-        return None
+        return LAPSED

@@ -145,3 +145,24 @@ async def test_a_smaller_budget_holds_though_the_extension_follows_the_cancel_at
     budget = (await api_of(world).cancel(None, campaign)).spent + 2
     await api_of(world).extend(None, campaign, budget)
     assert (await world.finished(campaign)).spent == budget
+
+
+async def replace_workers_that_meet(world, step):
+    """As where a lack of memory ends the whole agent, and something starts another."""
+    while True:
+        worker = world.start_worker()
+        worker.pool.on_step = lambda job, worker=worker: job.step == step and worker.kill()
+        await asyncio.wait([worker.task])
+
+
+@simulated(workers=0)
+async def test_a_task_that_takes_its_workers_down_is_told_of_and_left_out(world):
+    replacing = asyncio.create_task(replace_workers_that_meet(world, "fine"))
+    campaign = await world.submit(campaign_named("fatal", 1))
+    await asyncio.sleep(20)
+    assert "lost its worker" in (await world.status(campaign)).message
+    status = await world.finished(campaign, within_s=600)
+    assert [each.stage for each in status.search.left_out] == ["fine"]
+    with pytest.raises(Unbuildable, match="nothing is saved.*lost its worker"):
+        await api_of(world).evaluate(None, campaign, DESIGN, "fine")
+    replacing.cancel()

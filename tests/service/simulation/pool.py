@@ -95,6 +95,7 @@ class Pool(EvaluatorPool):
         self.trouble = 0.0
         self.crashes_in = {}
         """The steps that this machine fails at, each with the reason."""
+        self.on_step = lambda job: None
         self.awake = asyncio.Event()
         self.awake.set()
         self.used_s = Counter()
@@ -179,6 +180,7 @@ class _Evaluator:
         kind = physics.kind_of(key := physics.key_of(job.design))
         if kind in FATAL and not isinstance(job.design, CableList):
             physics.crashed[job.campaign_json].add(key)
+        self._pool.on_step(job)
         if job.step in self._pool.crashes_in:
             await self._work(job, physics.screen_s / 10, self._pool.crashes_in[job.step])
         if job.piece:

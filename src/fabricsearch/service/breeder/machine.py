@@ -179,7 +179,9 @@ class Breeder:
             self._refused(task, "workers", f"no worker could price it: it {problem}")
         for name, lease in list(self._leases.items()):
             if self._terms.lapsed(lease.worker, lease.renewed_at, now):
-                if isinstance(task := self._end_lease(name), Task):
+                if self._setbacks.lapsed(task := self._end_lease(name), lease.worker):
+                    continue
+                if isinstance(task, Task):
                     self._explorer.lost(task)
                 elif self._backlog:
                     self._backlog.lost(task)

@@ -1,5 +1,6 @@
 """A breeder's tasks that workers have handed back unscored. It has no clock."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 
 import msgspec
@@ -7,7 +8,7 @@ import msgspec
 from fabricsearch.fabric.design import Design
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
-from fabricsearch.service.common.tries import Tries
+from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.wire.protocol import Report
 from fabricsearch.simulate.result import Result, Stage
 
@@ -15,6 +16,8 @@ _MOST_BYTES = 128 * 1024
 """The notes hold each wiring that is left out, so a campaign stops at some hundreds of them."""
 _PRESENT_S = 15.0
 """A worker counts as there for this long after it last asked for a task or renewed one."""
+_USUAL_LAPSES = 2
+"""Workers come and go, so a task's first lapsed leases say nothing of it."""
 
 Leased = Task | Result
 """A task of the search, or a result of an earlier campaign to price again."""
@@ -29,6 +32,7 @@ class Setbacks:
         self.is_overrun = False
         self._tries: dict[_Name, Tries] = {}
         self._waiting: dict[_Name, Leased] = {}
+        self._lapses: Counter[_Name] = Counter()
         self._heard_at: dict[str, float] = {}
 
     @property
@@ -45,6 +49,14 @@ class Setbacks:
         name = task.stage, task.design
         self._tries.setdefault(name, Tries()).add(worker, report)
         self._waiting[name] = task
+
+    def lapsed(self, task: Leased, worker: str) -> bool:
+        """Count a lease that ended without a report. Whether the task now waits here."""
+        name = task.stage, task.design
+        self._lapses[name] += 1
+        if is_suspect := self._lapses[name] > _USUAL_LAPSES:
+            self.add(task, worker, LAPSED)
+        return is_suspect
 
     def take(self, worker: str, fine: bool, now: float) -> Leased | None:
         """A task that this worker should try."""
@@ -67,8 +79,9 @@ class Setbacks:
 
     def settle(self, task: Leased) -> None:
         """It is saved, or has been refused for a reason of its own."""
-        if self._tries or self._left_out:
+        if self._tries or self._left_out or self._lapses:
             name = task.stage, task.design
+            self._lapses.pop(name, None)
             self._tries.pop(name, None)
             self._left_out.pop(name, None)
             self._waiting.pop(name, None)

@@ -8,6 +8,8 @@ _WEIGHTS: dict[Setback, int] = {"crash": 10, "memory": 10, "interrupted": 1, "cu
 _ENOUGH = 30
 """Three crashes. Evaluators that are killed from outside say much less about the task."""
 _MOST_WORKERS = 32
+LAPSED = Report("", "", problem="lost its worker", setback="interrupted")
+"""Stands for the report that never came. The task may be what ended the worker."""
 
 
 class Tries:
