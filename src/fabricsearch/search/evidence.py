@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import Result, Stage
 
 _FAMILIES_NAMED = 3
 
@@ -38,7 +38,7 @@ class LeftOut(Struct, frozen=True):
     problem: str
 
     @classmethod
-    def of(cls, task: Task, problem: str) -> "LeftOut":
+    def of(cls, task: Task | Result, problem: str) -> "LeftOut":
         return cls(task.stage, task.design, task.source, task.known_as, task.key, problem)
 
     def task(self) -> Task:

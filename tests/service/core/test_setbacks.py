@@ -8,8 +8,14 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.search.evidence import LeftOut
+from fabricsearch.search.task import Task
+from fabricsearch.service.breeder.setbacks import Setbacks
+from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.pool.events import OUT_OF_MEMORY
-from tests.service.core.test_campaigns import api_of
+from fabricsearch.service.wire.protocol import Report
+from tests.service.core.test_campaigns import api_of, put_away
+from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks, users
 from tests.service.simulation.world import campaign_named
@@ -166,3 +172,35 @@ async def test_a_task_that_takes_its_workers_down_is_told_of_and_left_out(world)
     with pytest.raises(Unbuildable, match="nothing is saved.*lost its worker"):
         await api_of(world).evaluate(None, campaign, DESIGN, "fine")
     replacing.cancel()
+
+
+@simulated()
+async def test_results_that_no_worker_can_price_again_are_named_and_not_lost(world):
+    old = await put_away(world, 10)
+    for worker in world.workers:
+        worker.pool.crashes_in = {"reprice": OUT_OF_MEMORY}
+    new = await quote(world, old)
+    status = await world.finished(new)
+    assert "may be incomplete" in status.message and OUT_OF_MEMORY in status.message
+    for worker in world.workers:
+        worker.pool.crashes_in = {}
+    await users.extend(world, new, status.budget + 1, cancel_first=False)
+    assert (await world.finished(new)).search.left_out == []
+    theirs, ours = ({(r["stage"], r["key"]) for r in world.store.results[c]} for c in (old, new))
+    assert theirs <= ours
+
+
+@simulated()
+async def test_a_recheck_is_not_left_out_once_its_wiring_is_saved_under_another_design(world):
+    result = world.physics.result("ab" * 16, "fine", DESIGN, b"")
+    task = Task("fine", CableList(csv="the same wiring"), key=result.key)
+    setbacks = Setbacks([LeftOut.of(task, "hung")])
+    setbacks.settle(result)
+    assert setbacks.left_out == []
+
+
+def test_a_crash_on_a_small_worker_keeps_no_task_from_a_larger_one():
+    tries = Tries()
+    for worker, setback in [("a", "memory"), ("b", "memory"), ("c", "crash")]:
+        tries.add(worker, Report("", "", setback=setback))
+    assert tries.next_workers("abcd") == ["d"]

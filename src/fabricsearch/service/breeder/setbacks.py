@@ -21,14 +21,19 @@ _USUAL_LAPSES = 2
 
 Leased = Task | Result
 """A task of the search, or a result of an earlier campaign to price again."""
-_Name = tuple[Stage, Design]
+_Name = tuple[Stage, str | Design]
+
+
+def _name(task: Leased | LeftOut) -> _Name:
+    """By its key where that is known, since several designs may give one wiring."""
+    return task.stage, task.key or task.design
 
 
 class Setbacks:
     """Such a task waits for another worker. If none can score it, it is left out, and named."""
 
     def __init__(self, left_out: Iterable[LeftOut]) -> None:
-        self._left_out = {(each.stage, each.design): each for each in left_out}
+        self._left_out = {_name(each): each for each in left_out}
         self.is_overrun = False
         self._tries: dict[_Name, Tries] = {}
         self._waiting: dict[_Name, Leased] = {}
@@ -46,13 +51,13 @@ class Setbacks:
         self._heard_at.pop(worker, None)
 
     def add(self, task: Leased, worker: str, report: Report) -> None:
-        name = task.stage, task.design
+        name = _name(task)
         self._tries.setdefault(name, Tries()).add(worker, report)
         self._waiting[name] = task
 
     def lapsed(self, task: Leased, worker: str) -> bool:
         """Count a lease that ended without a report. Whether the task now waits here."""
-        name = task.stage, task.design
+        name = _name(task)
         self._lapses[name] += 1
         if is_suspect := self._lapses[name] > _USUAL_LAPSES:
             self.add(task, worker, LAPSED)
@@ -71,20 +76,19 @@ class Setbacks:
         if not (present := self._present(now)):
             return
         for name in [n for n in self._waiting if not self._tries[n].next_workers(present)]:
+            if self.is_overrun:
+                return
             task, problem = self._waiting.pop(name), self._tries.pop(name).problem
-            if isinstance(task, Task):
-                self._left_out[name] = LeftOut.of(task, problem)
-                self.is_overrun |= len(msgspec.msgpack.encode(self.left_out)) > _MOST_BYTES
+            self._left_out[name] = LeftOut.of(task, problem)
+            self.is_overrun |= len(msgspec.msgpack.encode(self.left_out)) > _MOST_BYTES
             yield task, problem
 
     def settle(self, task: Leased) -> None:
         """It is saved, or has been refused for a reason of its own."""
         if self._tries or self._left_out or self._lapses:
-            name = task.stage, task.design
-            self._lapses.pop(name, None)
-            self._tries.pop(name, None)
-            self._left_out.pop(name, None)
-            self._waiting.pop(name, None)
+            for name in _name(task), (task.stage, task.design):
+                for table in self._lapses, self._tries, self._left_out, self._waiting:
+                    table.pop(name, None)
 
     def message(self) -> str | None:
         """About the tasks that are still being tried."""

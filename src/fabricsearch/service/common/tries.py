@@ -29,7 +29,7 @@ class Tries:
         self.problem = report.problem
         self._weight += _WEIGHTS[report.setback]
         self._workers.add(worker)
-        self._wants_memory = report.setback != "crash"
+        self._wants_memory |= report.setback != "crash"
 
     def next_workers(self, present: Iterable[str]) -> list[str]:
         """Those that should try it, and none once it is hopeless.
