@@ -23,6 +23,14 @@ def caller():
     return callee()
 """
 RUN = "from fabricsearch.fabric.caller import caller as c; print(c(), len(c.stats.cache_hits))"
+READ_ONLY = """
+import os, sys
+def refuse(event, arguments):
+    is_in_cache = event == "open" and os.environ["FABRICSEARCH_CACHE"] in str(arguments[0])
+    if is_in_cache and arguments[2] & (os.O_WRONLY | os.O_RDWR):
+        raise PermissionError
+sys.addaudithook(refuse)
+"""
 READER = """
 from fabricsearch.fabric.jit import kernel
 @kernel
@@ -97,3 +105,9 @@ def test_an_import_within_a_function_counts_too(tmp_path):
         for run, number in enumerate((1, 1, 2))
     ]
     assert runs == [["1", "0"], ["1", "1"], ["1", "0"]]
+
+
+def test_a_cache_that_cannot_be_written_is_read_though_other_folders_can_be(tmp_path):
+    modules = {"callee": CALLEE.format(answer=7), "caller": CALLER}
+    assert answer_and_cache_hits(tmp_path / "image", RUN, **modules) == ["7", "0"]
+    assert answer_and_cache_hits(tmp_path / "site", READ_ONLY + RUN, **modules) == ["7", "1"]

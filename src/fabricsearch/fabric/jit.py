@@ -19,7 +19,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 _SAVE_WAIT_S = 30
 _DIGEST_BYTES = 32
-_LOCATORS = f"{__name__}._Anywhere,InTreeCacheLocator,UserWideCacheLocator,{__name__}._ReadOnly"
+_LOCATORS = f"{__name__}._Anywhere,{__name__}._ReadOnly"
 _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^ *from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _MODULE = re.compile(rb"fabricsearch[\w.]*")
