@@ -101,22 +101,31 @@ async def test_the_status_says_that_a_search_keeps_dying(world):
     assert (await world.status(campaign)).message is None
 
 
-@simulated(screen_s=0.01)
-async def test_a_teams_short_evaluations_take_its_share_and_no_more(world):
+async def share_of_a_sweep(world, other_teams):
     async def sweep(caller):
         for number in range(10**6):
             await api_of(world).evaluate(None, swept, CableList(f"{caller} {number}"), "fine")
 
     swept = await world.submit(campaign_named("swept", 1), "red")
     await world.finished(swept)
-    await world.submit(campaign_named("other", 10**5), "blue")
+    for team in other_teams:
+        await world.submit(campaign_named(f"other {team}", 10**5), team)
     callers = [asyncio.create_task(sweep(caller)) for caller in range(64)]
-    await asyncio.sleep(10)
+    await asyncio.sleep(10 * len(other_teams))
     used = sum((worker.pool.used_s for worker in world.workers), start=Counter())
     for caller in callers:
         caller.cancel()
-    share = sum(s for text, s in used.items() if b"swept" in text) / used.total()
-    assert 0.3 < share < 0.6
+    return sum(s for text, s in used.items() if b"swept" in text) / used.total()
+
+
+@simulated(screen_s=0.01)
+async def test_a_teams_short_evaluations_take_its_share_and_no_more(world):
+    assert 0.3 < await share_of_a_sweep(world, ["blue"]) < 0.6
+
+
+@simulated(screen_s=0.05, workers=1, evaluators=1)
+async def test_they_keep_to_a_share_that_is_less_than_an_evaluator(world):
+    assert 0.15 < await share_of_a_sweep(world, "abcd") < 0.27
 
 
 @simulated()
@@ -204,3 +213,19 @@ def test_a_crash_on_a_small_worker_keeps_no_task_from_a_larger_one():
     for worker, setback in [("a", "memory"), ("b", "memory"), ("c", "crash")]:
         tries.add(worker, Report("", "", setback=setback))
     assert tries.next_workers("abcd") == ["d"]
+
+
+@simulated(screen_s=0.05, workers=1, evaluators=1)
+async def test_evaluations_on_an_idle_machine_leave_their_team_no_debt(world):
+    swept, api = await world.submit(campaign_named("swept", 1), "red"), api_of(world)
+    await world.finished(swept)
+    for number in range(200):
+        await api.evaluate(None, swept, CableList(str(number)), "fine")
+    await world.submit(campaign_named("other", 10**5), "blue")
+    await asyncio.sleep(1)
+    async with asyncio.timeout(10):
+        await api.evaluate(None, swept, DESIGN, "fine")
+    before = len(saved := world.store.results[swept])
+    await api.extend(None, swept, 10**5)
+    await asyncio.sleep(10)
+    assert len(saved) - before > 30

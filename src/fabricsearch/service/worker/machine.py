@@ -178,6 +178,8 @@ class Worker:
     def advance(self, now: float) -> None:
         """Fill the pool."""
         while job := self._next_job():
+            if job.is_users and not job.charged_s:
+                self._charge_a_user(job)
             _, team, campaign_json, _ = self._subject(job)
             self._runs.begin(job, campaign_json, team, self._is_urgent(job))
         self._pieces.advance(self._short_work, now, self._may_go_on)
@@ -235,7 +237,8 @@ class Worker:
             if result := tasks.reused.get(lease):
                 job.earlier = Earlier(result, earlier_json)
             self._demand.shares.enter(supply.account)
-            self._charge(job, supply.account.expected[job.weight].seconds)
+            if not job.is_users:
+                self._charge(job, supply.account.expected[job.weight].seconds)
             self._jobs[job.attempt] = job
             if job.earlier and task.key and task.source == "user":  # Its user may ask for it too.
                 job.key, job.phase = task.key, Phase.CLAIMING
@@ -381,7 +384,10 @@ class Worker:
         return self._demand.next_job(fits)
 
     def _users_are_within_share(self, account: Account) -> bool:
-        """Evaluations go before every search, until their team has its evaluators and its time."""
+        """Evaluations go before every search, until their team has its evaluators and its time.
+
+        A part of an evaluator is had as a whole one for part of the time, or while it is idle.
+        """
         supplies, team, rank = self._demand.supplies, account.team, self._demand.shares.rank
         wanting = [each.account for each in supplies.values() if each.breeder]
         wanting += [supplies[job.campaign].account for job in self._urgent]
@@ -390,9 +396,13 @@ class Worker:
             job.is_users and supplies[job.campaign].account.team == team
             for job in self._unhindered(self._runs.jobs.values())
         )
-        return running < self._pool.processes / (1 + len(others)) or all(
-            rank(account) < rank(other) for other in others.values()
-        )
+        share = self._pool.processes / (1 + len(others))
+        if self._is_busy() and self._demand.shares.is_in_debt(account):
+            share = math.floor(share)
+        return running < share or all(rank(account) < rank(other) for other in others.values())
+
+    def _is_busy(self) -> bool:
+        return len(self._steps_s()) >= self._pool.processes
 
     def _is_urgent(self, job: Job) -> bool:
         """Whether it is a user's, or would wait far longer for the usual task than it takes.
@@ -437,6 +447,12 @@ class Worker:
         account = self._demand.supplies[job.campaign].account
         self._demand.shares.charge(account, total_s - job.charged_s, job.is_spare)
         job.charged_s = total_s
+
+    def _charge_a_user(self, job: Job) -> None:
+        """Only as it begins, or a team would be in debt for all that it has queued."""
+        account = self._demand.supplies[job.campaign].account
+        job.is_spare = not self._is_busy() and self._demand.shares.serve(account)
+        self._charge(job, account.expected[job.weight].seconds)
 
     def _settle_account(self, job: Job) -> None:
         """Replace what the job was expected to take by what it took."""

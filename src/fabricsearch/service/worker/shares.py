@@ -8,6 +8,7 @@ from fabricsearch.simulate.result import Stage
 
 CREDIT_S = 2.0
 """One who was idle is owed at most this long of its own share, so all debts are paid by then."""
+_BURST_S = 1.0
 _SAMPLES = 20
 
 
@@ -91,6 +92,10 @@ class Shares:
         if account.team == other.team:
             return own_s - its_own_s < self._teams[account.team].floor.credit_s / 2
         return team_s - its_team_s < self._floor.credit_s / 2
+
+    def is_in_debt(self, account: Account) -> bool:
+        """Whether its team is further ahead than a burst of its users' evaluations may take it."""
+        return self._teams[account.team].used_s > self._floor.served_s + _BURST_S
 
     def is_owed(self, account: Account) -> bool:
         """Whether its team is owed half of the most that it can be."""
