@@ -8,7 +8,7 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.log.records import Control
-from fabricsearch.service.partition.machine import Partition
+from fabricsearch.service.partition.machine import IDLE_S, Partition
 from fabricsearch.service.partition.state import ControlGuard
 from fabricsearch.service.wire.protocol import (
     Busy,
@@ -158,3 +158,12 @@ def test_a_claim_that_is_released_while_it_waits_is_never_granted(opens_at):
     bench.send(about(Release, 1))
     bench.partition.tick(1)
     assert bench.send(about(Claim, 2), now=1) == [Go(2)]
+
+
+def test_a_claim_that_lapsed_long_ago_still_counts_as_repeated():
+    bench = Bench()
+    assert bench.send(about(Claim, 1)) == [Go(1)]
+    bench.partition.tick(10 * IDLE_S)
+    assert bench.send(about(Claim, 2), now=10 * IDLE_S) == [Go(2)]
+    bench.commit(40)
+    assert bench.counters.repeats == 1

@@ -38,6 +38,7 @@ COMMIT_CAMPAIGNS = 60
 GRACE_S = 0.6
 """How long a new owner grants nothing, while workers tell it of the claims that they hold."""
 IDLE_S = 60.0
+_MOST_IDLE = 256
 
 _RESULT = msgspec.json.Decoder(Result)
 
@@ -75,6 +76,8 @@ class Partition:
         self._counters = counters
         self._early: list[tuple[str, Claim]] = []
         self._states: dict[str, CampaignState] = {}
+        self._lapsed: dict[str, dict[bytes, Holder]] = {}
+        """The claims of campaigns that have gone idle, so that repeats are still counted."""
         self._committing: dict[str, _Part] = {}
 
     def receive(self, worker: str, message: ToPartition, now: float) -> None:
@@ -84,6 +87,7 @@ class Partition:
         state = self._states.get(message.campaign)
         if state is None:
             state = self._states[message.campaign] = CampaignState(now)
+            state.claims = self._lapsed.pop(message.campaign, {})
             self.to_read.append((message.campaign, True))
         elif not state.stale and not state.is_running:
             self._doubt(message.campaign)  # It may have been extended since.
@@ -119,6 +123,10 @@ class Partition:
         for campaign, state in list(self._states.items()):
             if now > state.used_at + IDLE_S and not (state.stale or state.has_news()):
                 del self._states[campaign]
+                if state.claims:
+                    self._lapsed[campaign] = state.claims
+                if len(self._lapsed) > _MOST_IDLE:
+                    del self._lapsed[next(iter(self._lapsed))]
 
     def begin_commit(self) -> Transaction | None:
         """The next commit, which must end in `committed` or `refused` before another begins.
