@@ -4,6 +4,7 @@ import asyncio
 import json
 import math
 
+import pytest
 from msgspec.structs import replace
 
 from fabricsearch.store.base import prefix
@@ -196,3 +197,15 @@ async def test_saving_resumes_in_every_partition_within_five_seconds_of_a_death(
     await asyncio.sleep(5)  # What was in flight is not enough: all must go on saving.
     assert all(head.revision > resumed_at for head in world.store.select(prefix(b"h/")))
     assert all(world.store.results[c][-1]["position"] > resumed_at for c in campaigns)
+
+
+@pytest.mark.xfail(strict=True, reason="a paused worker is taken for dead, and its work done again")
+@simulated(screen_s=0.3)
+async def test_no_wiring_is_computed_twice_after_a_fault(world):
+    campaign = await world.submit(campaign_named("paused", 100))
+    await asyncio.sleep(3)
+    world.workers[0].awake.clear()
+    await asyncio.sleep(15)
+    world.workers[0].awake.set()
+    await world.finished(campaign)
+    assert set(world.physics.computations.values()) == {1}

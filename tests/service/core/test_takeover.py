@@ -96,3 +96,16 @@ async def test_a_bookmark_that_an_older_release_left_behind_serves_an_extension(
     assert now() - began < 5
     await world.finished(campaign)
     await checks.check_done(world, campaign, exactly=True)
+
+
+@pytest.mark.xfail(strict=True, reason="each breeder reads the log from its start, and none ends")
+@simulated()
+async def test_a_campaign_ends_though_each_breeder_dies_before_it_has_read_the_log(world):
+    campaign = await world.submit(campaign_named("long", RESULTS + 40))
+    await world.until(lambda: len(world.store.results[campaign]) >= RESULTS)
+    world.replay_s = REPLAY_S / RESULTS
+    for _ in range(12):
+        for alive in (alive for server in world.servers.values() for alive in server.breeders):
+            alive.clear()
+        await asyncio.sleep(REPLAY_S / 3)
+    assert world.store.states[campaign] == "done"

@@ -1,0 +1,16 @@
+# After a fault a wiring may be computed twice
+
+Kind: broken promise. Status: open.
+
+Found by the project's own journal. The brief asks that a wiring be scored at most once. With killed workers, 3 to 6 of about 7,000 were computed
+twice. Each is saved once, and `repeated` counts the others.
+
+Why it cannot be fixed: A worker that holds a claim falls silent. It may be dead with nothing computed, or paused with its score ready, and
+no server can tell which. If the claim is never given to another, a dead worker loses that wiring for good, and the campaign cannot
+end. If it is, a paused worker has computed it too. So one of two promises must yield, and a repeat harms no result: both give the same
+bits, or `disagreements` rises.
+
+A new breeder also used to repeat, with no fault, a design that had just been saved as `failed` without a key. Agents
+[save no such result](../handing-tasks-back.md) any more.
+
+Test: `tests/service/core/test_peer_failures.py`, expected to fail.
