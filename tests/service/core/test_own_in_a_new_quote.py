@@ -3,6 +3,9 @@
 import json
 from unittest.mock import patch
 
+import msgspec
+from msgspec.structs import replace
+
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Inheritance
@@ -69,3 +72,38 @@ async def test_a_result_that_a_user_saved_first_in_the_new_quote_counts_as_reuse
     backlog = Backlog(Inheritance(earlier="old", saved=1), {"screen": {result.key}, "fine": ()})
     backlog.add([result], True)
     assert backlog.take() is None and backlog.outcome().startswith("All 1 ")
+
+
+@simulated()
+async def test_a_quote_of_a_quote_names_a_wiring_that_the_first_one_left_out(world):
+    old = await put_away(world, 10)
+    _, dear = await score_named(world, old, 2)
+    world.physics.still_fits = lambda key: key != dear["key"]
+    await world.finished(second := await quote(world, old))
+    world.physics.still_fits = lambda key: True
+    third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+    assert f"{dear['key'][:8]} (vendor 1) is left out" in (await world.finished(third)).reuse
+
+
+@simulated(workers=0)
+async def test_a_quote_of_one_that_has_saved_nothing_says_that_it_lacks_users_wirings(world):
+    old = await world.submit(campaign_named("unbegun", 10))
+    result = world.physics.result("ab" * 16, "screen", CableList("mine"), b"")
+    await users.propose(world, old, msgspec.to_builtins(replace(result, source="user")), "vendor")
+    assert "own wirings are left out" in (await world.status(await quote(world, old))).reuse
+
+
+@simulated()
+async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_longer_fit(world):
+    old = await put_away(world, 10)
+    sound, dear = await score_named(world, old, 2)
+    world.physics.kind_of = lambda key: "unbuildable" if key == dear["key"] else "usual"
+    with patch("fabricsearch.service.api.origins.SIMULATOR", {}):
+        new = await quote(world, old)
+    for budget in 100, 101:
+        await users.extend(world, new, budget, cancel_first=False)
+        reuse = (await world.finished(new)).reuse
+        assert reuse.startswith("No score") and reuse.count("left out") == 1
+        assert f"{dear['key'][:8]} (vendor 1) is left out: it costs too much." in reuse
+    own = [r for r in world.store.results[new] if r["source"] == "user"]
+    assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 2

@@ -4,9 +4,7 @@ import contextlib
 
 import msgspec
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Front
 from fabricsearch.search.task import Task
@@ -17,8 +15,9 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.backlog import is_textbook
-from fabricsearch.service.reuse.own import NAMES, names_by_key, own_left_out, read_proposals
+from fabricsearch.service.reuse.own import NAMES, names_by_key, read_proposals
 from fabricsearch.service.reuse.requote import changes_to_scores
+from fabricsearch.service.reuse.seeds import MOST_SEEDS, own_seed
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result
 from fabricsearch.store.base import Span, prefix
 
@@ -32,16 +31,16 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
     names = prefix(layout.proposals(earlier, NAMES))
     [named] = (await call.backend.store.read(Span(names.start, names.end, 1))).spans
     only_names = Inheritance(earlier=earlier) if named else None
+    without_own = " Your own wirings are left out: score them again." * bool(named)
     if (await campaigns.header(call.team, earlier)).simulators != SIMULATOR:
         origin = await _from_the_front(call, earlier, new, with_textbook)
         return origin._replace(inheritance=origin.inheritance or only_names)
     if changed := changes_to_scores(old, new):
         note = f"No score can be reused, because {', '.join(changed[:5])} changed."
-        note += " Your own wirings are left out: score them again." * bool(named)
-        return Origin(note, inheritance=only_names)
+        return Origin(note + without_own, inheritance=only_names)
     upto, saved = await campaigns.extent(call.team, earlier)
     if not saved:
-        return Origin("The earlier campaign has no results to reuse.")
+        return Origin("The earlier campaign has no results to reuse." + without_own)
     inheritance = Inheritance(earlier=earlier, upto=upto, saved=saved, with_textbook=with_textbook)
     return Origin(inheritance=inheritance)
 
@@ -56,16 +55,10 @@ async def _from_the_front(call: Call, earlier: str, new: Campaign, with_textbook
         " scored afresh where it still fits."
     )
     own = {result.key: result.design for result in await _own_results(call, earlier)}
-    seeds, problems = [], {}
-    for key, design in own.items():
-        try:
-            await call.backend.offload.run_for(
-                call.grant.team, _check, await _in_full(call, earlier, design), new
-            )
-            seeds.append(Task("screen", design, "user"))
-        except InputError as refusal:
-            problems[key] = str(refusal)
-    note += own_left_out(problems, names_by_key(await read_proposals(call.backend.store, earlier)))
+    names = names_by_key(await read_proposals(call.backend.store, earlier))
+    seeds = [own_seed(design, key, names.get(key)) for key, design in own.items()]
+    if len(own) > MOST_SEEDS:
+        note += f" Only {MOST_SEEDS:,} of your {len(own):,} own wirings are taken over."
     results = [member for front in reversed(fronts) for member in front.members]
     if any(front.failed for front in fronts):
         results += await _failed(call, earlier)
@@ -87,16 +80,6 @@ async def _failed(call: Call, earlier: str) -> list[Result]:
             lines = (line for line in page.splitlines() if b'"outcome":"failed"' in line)
             failed += [msgspec.json.decode(line, type=Result) for line in lines]
     return failed
-
-
-def _check(design: Design, campaign: Campaign) -> None:
-    assemble(design, campaign)
-
-
-async def _in_full(call: Call, earlier: str, design: Design) -> Design:
-    if isinstance(design, CableList) and not design.csv:
-        return CableList(await call.campaigns.cable_list(call.team, earlier, design.sha256))
-    return design
 
 
 def _named_lists(designs: list[Design]) -> list[str]:

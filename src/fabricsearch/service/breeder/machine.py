@@ -21,6 +21,7 @@ from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.reuse.backlog import Backlog
+from fabricsearch.service.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import Ask, Children, Renew, Report, Tasks
 from fabricsearch.simulate.result import STAGES, Result, Rivals, Stage
 
@@ -46,7 +47,8 @@ class Breeder:
     def __init__(self, start: Start, explorer: Explorer) -> None:
         self._start = start
         self._explorer = explorer
-        explorer.start_from(start.seeds)
+        self._seeds = Seeds(start.seeds, start.reuse)
+        explorer.start_from(self._seeds.tasks)
         self._setbacks = Setbacks(start.left_out)
         handover = start.bookmark and unpacked(start.bookmark.handover)
         if start.bookmark and handover:
@@ -157,6 +159,8 @@ class Breeder:
             return
         self._setbacks.settle(task)
         if not report.key:
+            if isinstance(task, Task):
+                self._seeds.refused(task, report.problem)
             self._refused(task, report.limit, report.problem, report.excess)
         elif isinstance(task, Result):
             pass
@@ -272,7 +276,7 @@ class Breeder:
             rechecks_pending=explorer.rechecks_pending,
             screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
             rechecks_per_s=(rechecks - rechecks_then) / (now - then) if now > then else None,
-            reuse=self._reuse,
+            reuse=self._reuse or self._seeds.note(),
             inheritance=self._start.inheritance if self._backlog else None,
             core_seconds=dict(self._core_seconds),
             message="; ".join(filter(None, problems)) or None,

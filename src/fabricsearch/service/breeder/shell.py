@@ -127,6 +127,7 @@ class BreederShell:
             sha256 = self._progress.seeds
             seeds = await read_seeds(self._store, campaign, sha256) if sha256 else []
             start = Start(campaign, view.header.team, run, text, bookmark, seeds)
+            start = replace(start, reuse=self._progress.reuse or "")
             if trust := self._progress.trust:
                 start = replace(start, left_out=trust.left_out)
             if inheritance := self._progress.inheritance:

@@ -31,6 +31,8 @@ class Start(Struct, frozen=True):
     """The input of the campaign that it comes from."""
     left_out: list[LeftOut] = []
     """By its predecessors. They are tried again."""
+    reuse: str = ""
+    """What the status says of the earlier campaign."""
 
 
 class EarlierPart(Struct, frozen=True):

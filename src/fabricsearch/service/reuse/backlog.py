@@ -28,6 +28,8 @@ class Backlog:
         self._inheritance = inheritance
         self._own: set[tuple[Stage, str]] = set()
         self._names: dict[str, str] = {}
+        self._met: set[str] = set()
+        """Those of the named wirings that the earlier log has shown so far."""
         self._left_out: dict[str, str] = {}
         """Why each of users' own is, by its key."""
         self._saved = saved
@@ -54,6 +56,8 @@ class Backlog:
         """Take in the next part of the earlier log."""
         for result in results:
             is_own = result.source == "user" or (result.stage, result.key) in self._own
+            if result.key in self._names:
+                self._met.add(result.key)
             carried = replace(result, source="user" if is_own else "reused", position=0)
             if result.outcome != "scored":
                 self.refused(carried, "it had no score")
@@ -96,12 +100,14 @@ class Backlog:
         saved, reused = self._inheritance.saved, self._reused
         if not saved:
             return None
+        why_unmet = "the earlier campaign had no result for it"
+        unmet = {key: why_unmet for key in self._names if key not in self._met and self._is_whole}
+        own = own_left_out(self._left_out | unmet, self._names)
         if reused >= saved:
-            return f"All {reused:,} results of the earlier campaign are reused."
+            return f"All {reused:,} results of the earlier campaign are reused." + own
         why = "The others had failed, no longer fit, or could now score differently."
         if not self._is_whole:
             why = "It was archived, deleted or damaged before the others were."
-        own = own_left_out(self._left_out, self._names)
         return f"{reused:,} of the earlier campaign's {saved:,} results are reused. {why}" + own
 
     def _has_screens_out(self) -> bool:

@@ -13,6 +13,7 @@ from fabricsearch.simulate.result import Stage
 from fabricsearch.store.base import MAX_OPERATIONS, Entry, Guard, Store, Transaction, prefix
 
 NAMES = "names"
+ABOUT_OWN = " Your wiring "
 _LONG_NOTE = 1000
 
 
@@ -59,7 +60,7 @@ def own_left_out(problems: dict[str, str], names: dict[str, str]) -> str:
     for key, problem in problems.items():
         if len(note) < _LONG_NOTE:
             name = f" ({names[key]})" if key in names else ""
-            note += f" Your wiring {key[:KEY_DIGITS]}{name} is left out: {problem.rstrip('.')}."
+            note += f"{ABOUT_OWN}{key[:KEY_DIGITS]}{name} is left out: {problem.rstrip('.')}."
     if len(problems) > 1:
         note += f" In all, {len(problems):,} of your wirings are left out."
     return note
