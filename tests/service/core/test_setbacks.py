@@ -178,7 +178,7 @@ async def test_a_task_that_takes_its_workers_down_is_told_of_and_left_out(world)
     assert "lost its worker" in (await world.status(campaign)).message
     status = await world.finished(campaign, within_s=600)
     assert [each.stage for each in status.search.left_out] == ["fine"]
-    with pytest.raises(Unbuildable, match="nothing is saved.*lost its worker"):
+    with pytest.raises(Unbuildable, match=r"nothing is saved.*lost its worker"):
         await api_of(world).evaluate(None, campaign, DESIGN, "fine")
     replacing.cancel()
 
