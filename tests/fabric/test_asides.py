@@ -174,6 +174,45 @@ def test_two_lanes_in_a_cell_are_two_cables(lanes):
     assert built(design_of(sheet(DOWN + rows)))[1].links == 48 + 2 * len(MORE)
 
 
+ONE_SPINE = [row for row in ROWS if row[2] != "sp1"]
+LOST = {
+    "lists 'sp1'": as_workbook(
+        {"A": [HEADER, *ONE_SPINE], "B": [["Device", "Rack"], ["sp0", "A1"], ["sp1", "A1"]]}
+    ),
+    "lists 'sp2'": with_edges("sp2", ROWS),
+    "not written out": sheet([*ONE_SPINE, ["..."] * 4]),
+    "counts 96 cables": sheet([*ONE_SPINE, ["Total: 96 cables"]]),
+    "but there are 72": sheet([*ONE_SPINE, ["Total cables", 96]]),
+}
+
+
+@pytest.mark.parametrize("cause", LOST)
+def test_rows_that_the_file_speaks_of_are_missed(cause):
+    message = refusal_of(LOST[cause])
+    assert cause in message
+    assert built(design_of(LOST[cause], message.splitlines()[1].strip()))[1].links in (72, 96)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        DOWN + [[a, p, f"mdf{b[2]}", q[3:]] for a, p, b, q in UP],
+        [[a, p, f"zd{at // 12}", f"A{at}"] for at, (a, p, *_) in enumerate(DOWN)]
+        + [[f"zd{at // 12}", f"B{at}", b, q] for at, (*_, b, q) in enumerate(DOWN)]
+        + UP,
+    ],
+)
+def test_panels_above_or_below_the_leaves_are_no_tier(rows):
+    assert re.search("'(mdf|zd)0'", refusal_of(sheet(rows).replace(b"lf", b"leaf")))
+
+
+@pytest.mark.xfail(strict=True, reason="a name that each plane has is one switch")
+def test_spines_that_only_a_column_tells_apart_are_asked_about():
+    rows = [[*row, plane] for plane in "AB" for row in BARE]
+    with pytest.raises(InputError):
+        design_of(sheet(DOWN + rows, [*HEADER, "Plane"]))
+
+
 def filtered(page):
     page.autofilter(0, 0, len(ROWS), 3)
     page.filter_column(2, "x == lf0")
@@ -208,6 +247,7 @@ SOUND = {
     "numbered rows": "\n".join(
         f"{at or ''},{row}" for at, row in enumerate(plain().split("\n"))
     ).encode(),
+    "a total": sheet([*ROWS, ["Total cables", 96]]),
     "comments": with_edges("// Hall 2, rev 3: 400G, 3 links to each spine", ROWS),
     **{
         title: f'"{title}"\n{plain()}'.encode()

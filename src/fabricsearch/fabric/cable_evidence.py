@@ -19,7 +19,7 @@ _OTHER_THING = re.compile(
     r"(?<![a-z])(stor|storage|nas|nfs|san|pdu|ups|pp|patch|panel|odf|cassette|shuffle|ufm|fw|"
     r"firewall|router|border|gateway|gw|spare|old|unused|future|tbd|frontend|inband)(?![a-z])"
 )
-_UPPER_WORD = re.compile(rf"{SWITCH_WORD.pattern}|sp|sw|agg|root|fab|dist|director|super|up")
+UPPER_WORD = re.compile(rf"{SWITCH_WORD.pattern}|sp|sw|agg|root|fab|dist|director|super|up")
 _MANY = re.compile(
     r"(?<![a-z])(all|each|every|both|spines|leaves|leafs|cores|switches|layer)(?![a-z])"
     r"|[0-9] ?[x\xd7] |[ (][x\xd7] ?[0-9]|[*…]|[\[{][0-9]+[-\u2013,:.]|[0-9] ?(\.\.|~| to | thru )"
@@ -131,6 +131,8 @@ class _Switches:
         """Those that are neither named like their tier's others, nor cabled like them."""
         numbered = sum(map(_is_numbered, self._names.values()))
         has_leaves = all("leaf" in words for words in self._tiers.get(1, ()))
+        are_leaves_above = any("leaf" in words for words in self._tiers.get(2, ()))
+        are_leaves_above &= not any("leaf" in words for words in self._tiers.get(1, ()))
         gpu_links = sum(self._size(n)[0] for each in self._tiers.get(1, {}).values() for n in each)
         for tier, families in self._tiers.items():
             ranked = sorted(families, key=lambda words: self._weight(words, families[words]))
@@ -148,8 +150,10 @@ class _Switches:
                         yield node, "is not named like a switch"
                     elif tier > 1 and self._is_in_line(node) and not set(words) & _ROLES:
                         yield node, "only carries one switch's cables on, as a patch panel does"
-                    elif tier > 1 and has_leaves and not (is_a_tier or _UPPER_WORD.search(name)):
+                    elif tier > 1 and has_leaves and not (is_a_tier or UPPER_WORD.search(name)):
                         yield node, "is not named like a switch, as the leaves are"
+                    elif tier == 1 and are_leaves_above and not UPPER_WORD.search(name):
+                        yield node, "is between the GPUs and the leaves, as a patch panel is"
                     elif words == main or (tier == 1 and len(nodes) > 1):
                         continue
                     elif len(usual) > 1 and not (is_akin and self._size(node) in sizes):

@@ -54,6 +54,11 @@ from fabricsearch.fabric.sheets.leaving_out import LeftOut
 from fabricsearch.fabric.sheets.links import NewLinks
 from fabricsearch.fabric.sheets.looks import check_colours, check_struck_or_hidden
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
+from fabricsearch.fabric.sheets.omissions import (
+    check_listed_switches,
+    check_no_ellipsis,
+    check_totals,
+)
 from fabricsearch.fabric.sheets.other_columns import OtherColumns
 from fabricsearch.fabric.sheets.other_rows import OtherRows
 from fabricsearch.fabric.sheets.ports import odd_ports, physical_cables
@@ -136,14 +141,15 @@ def _converted(
     check_rows(len(found))
     speeds = StatedSpeeds(campaign, mapping)
     left_out, notes = LeftOut(mapping, speeds), list[str]()
-    cables = left_out.not_ignored([cable for cable in found if any(cable[:4])])
-    cables = left_out.only_fabric(with_one_spelling(cables, notes))
+    wanted = left_out.not_ignored([cable for cable in found if any(cable[:4])])
+    check_no_ellipsis(wanted, mapping)
+    cables = left_out.only_fabric(with_one_spelling(wanted, notes))
     check_values(cables)
     check_struck_or_hidden(cables, mapping)
     cables = physical_cables(list(single_ports(cables)), left_out)
     if not cables:
         raise refusal("no row joins a GPU or a host to a switch")
-    known = KnownDevices(cables)
+    known = KnownDevices({device for cable in cables for device in (cable.a, cable.b)})
     other_rows = OtherRows(contents, cables, known, mapping)
     other_columns = OtherColumns(cables, known, mapping)
     notes[:0] = other_rows.check()
@@ -167,6 +173,7 @@ def _converted(
     other_rows.check_headings(upper)
     check_colours(cables, upper, mapping)
     other_columns.check_switches(upper)
+    check_listed_switches(contents, found, upper, mapping)
     remarks = Remarks(contents, mapping)
     remarks.check_counts(cables, ends, known)
 
@@ -185,6 +192,7 @@ def _converted(
         if id(row) in kept:
             speeds.check(cable, speed := next(chosen), is_inferred=not gbps and not mapping.gbps)
             final.append(row._replace(gbps=str(speed)))
+    check_totals(wanted, sum(link.quantity for link in kept.values()), mapping)
     if not (all(given) or mapping.gbps):
         remarks.check_speeds({int(row.gbps) for row in final})
     return _text(notes + left_out.notes(), [*final, *stated])

@@ -72,7 +72,7 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
             "a device in the DOT file has an empty name, or one that begins with %"
         ) from None
     contents = _contents([*_dot_edges(graph)], mapping)
-    contents.comments += comments
+    contents.comments, contents.nodes = comments, [*map(str, nodes)]
     _add_labels(graph, nodes, contents)
     contents.switches += [str(node) for node in nodes if node.attr["known_switch"]]
     contents.bare_gpus += [OTHER_GPUS] * bool(dict(graph.graph_attr).get("uncabled_gpus"))
@@ -81,7 +81,7 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
 
 def _comments(text: str) -> list[tuple[str, str]]:
     comments, line, start = [], 1, 0
-    for found in _LEXEME.finditer(text):
+    for found in _LEXEME.finditer(text) if re.search(r"//|/\*|#", text) else ():
         if not found.lastgroup:
             line, start = line + text.count("\n", start, found.start()), found.start()
             comments.append((f"the comment on line {line}", found[0].strip("/*# ")))

@@ -1,12 +1,12 @@
 """Recognise the wiring's devices wherever else a file names them."""
 
 import re
+from collections.abc import Iterable
 from functools import cache, lru_cache
 
 from fabricsearch.fabric.cable_doubts import parts_of
 from fabricsearch.fabric.cable_evidence import without_domain
 from fabricsearch.fabric.cable_list import plain_name
-from fabricsearch.fabric.sheets.tables import Cable
 
 _TOKEN = re.compile(r"[^\s,;:|\"'()<>=]+")
 _FIRST_OF_SEVERAL = re.compile(r"([^\d\[{]+)[\[{]?(\d+)[-/.]")
@@ -15,10 +15,9 @@ _FIRST_OF_SEVERAL = re.compile(r"([^\d\[{]+)[\[{]?(\d+)[-/.]")
 class KnownDevices:
     """The devices of the cables that are kept, in any spelling."""
 
-    def __init__(self, cables: list[Cable]) -> None:
+    def __init__(self, devices: Iterable[str]) -> None:
         self._key = cache(key_of)
-        names = {device for cable in cables for device in (cable.a, cable.b)}
-        self._keys = {key_of(name) for name in names if any(map(str.isalpha, name))}
+        self._keys = {key_of(name) for name in devices if any(map(str.isalpha, name))}
         self._shapes = {_shape(key) for key in self._keys} - self._keys
         self.named_in = cache(self._named_in)
 

@@ -22,7 +22,7 @@ from fabricsearch.fabric.sheets.tables import Cable
 
 _NO_DEVICE = re.compile(
     r"[^\w#?]*(none|null|n/?[ac]|unused|spare|empty|reserved|free|open|not (used|connected|in use)|"
-    r"(un|dis)connected|(sub|grand )?total)?[^\w#?]*"
+    r"(un|dis)connected|(sub|grand )?total( (number of )?(cables|links))?)?[^\w#?]*"
 )
 _OWN_PORTS = re.compile(r"eth0|em[01]|eno1|ma1(/1)?|me0|fxp0|vme")
 """For management, on a device that has no other port of the kind."""
@@ -171,7 +171,8 @@ class LeftOut:
                 return ""
             for (device, at), (other, _) in cable.ends, cable.ends[::-1]:
                 if is_none(device) and name(device) != NOTHING:
-                    problem = f"the port {shown(at)} has no device" * bool(_DIGIT.search(at))
+                    is_port = bool(_DIGIT.search(at)) and "total" not in name(device)
+                    problem = f"the port {shown(at)} has no device" * is_port
                     if is_half(cable, device, other):
                         problem = f"{shown(other)} has no device at its other end"
                     if problem:

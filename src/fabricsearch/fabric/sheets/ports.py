@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from functools import cache
 from itertools import pairwise
 
+from fabricsearch.fabric.cable_evidence import UPPER_WORD
 from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import speeds_in
@@ -175,6 +176,12 @@ def odd_ports(cables: list[Cable], speeds: list[int | None], hosts: set[str]) ->
                 f"is joined to ports of {shown(peer)} that are named {kinds}, so a row may be a "
                 "bond, or a cable that is listed from both ends"
             )
+        elif (
+            peers
+            and not UPPER_WORD.search(device)
+            and all("leaf" in peer and each.keys().isdisjoint(own) for peer, each in peers.items())
+        ):
+            doubts[device] = "is not named like a switch, and its ports are unlike the leaves'"
         elif unnamed == [device] and len(stems) > 2 and not re.search("spine|core", device):
             doubts[device] = "is the only switch with no ports"
         elif len(peers) > 2 and all(_is_lone(each, stems[peer]) for peer, each in peers.items()):

@@ -82,6 +82,8 @@ class Contents:
     """The sheets that are hidden or that the mapping leaves out."""
     comments: list[tuple[str, str]] = field(default_factory=list)
     """Words that are in no row, each after its place."""
+    nodes: list[str] = field(default_factory=list)
+    """A graph's devices, with edges or without."""
     switches: list[str] = field(default_factory=list)
     """Devices that the file declares to be switches."""
     bare_gpus: list[str] = field(default_factory=list)
@@ -166,7 +168,8 @@ def cables_in(table: Table) -> Iterator[Cable]:
     has_colons = not header.has_ports and _ends_have_ports(table)
     for line in table.lines:
         a, a_port, b, b_port = map(line.cell, header.ends)
-        if len(line.cells) <= last and (a_port or b_port) and line is table.lines[-1]:
+        is_short = len(line.cells) <= last and (a_port or b_port) and line is table.lines[-1]
+        if is_short and not a.lower().startswith("total"):
             raise refusal(
                 f"line {line.place} stops short of a cable's two ends; is the file whole?"
             )
