@@ -14,3 +14,23 @@ Test: `tests/search/test_survey.py` and `test_coverage.py`. The genomes that wer
 fail: an irregular wiring that is far from the front is still left to chance.
 
 Cost: A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
+
+## What was measured
+
+**The aims are not met, and the gain is not shown in general.** These are short runs by `benchmarks.search.run --methods outsourced --slow-s 1`, with the model of 0.4.0. No whole budget was
+run, and no re-checked front was measured. A reference pools only the runs in its campaign's rows, and one of 60,000 or 80,000 for `unlike-nics` and `1016-tenants`, so it is lenient.
+Each cell is the worst seed's share matched, share near the fastest and overpay, and the mean processor seconds.
+
+| Campaign | Seeds, evaluations | Before | With the list and the neighbours |
+| --- | --- | --- | --- |
+| `racks-72-experts`, which prompted the folds | 1, 12,000 | 92.9%, 78.1%, 17%, 276 s | 97.5%, 98.8%, 1.1%, 327 s |
+| `racks-72-quad` | 1, 20,000 | 100%, 100%, 0%, 370 s | 100%, 100%, 0%, 387 s |
+| `unlike-nics` | 1, 20,000 | 62.1%, 77.3%, 53%, 249 s | 53.9%, 72.4%, 73%, 282 s |
+| `1016-tenants` | 2, 20,000 | 97.2%, 97.6%, 3.9%, 58 s | 96.5%, 95.8%, 3.2%, 51 s |
+| `256-hashed` | 2, 20,000 | 81.8%, 84.1%, 5.0%, 44 s | 86.1%, 94.7%, 3.1%, 61 s |
+| `256-hashed` | 3, 60,000 | 93.5%, 99.1%, 1.8%, 228 s | 92.0%, 97.3%, 3.1%, 229 s |
+
+Of the new search's 14 runs, which include two of `288-forwarding`, all said `moving`. So none that missed said `settled`, but neither did the five that met the aims
+against these pools. Of the old search's ten, only the one of `racks-72-quad` said it. On `1016-tenants` the list and the neighbours were done by 10,000 evaluations, and stayed so.
+
+Wrong guess: that the neighbours of the front would close the long tail. At 60,000 evaluations on `256-hashed` they made no gain that three seeds can show.
