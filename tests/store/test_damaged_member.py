@@ -5,7 +5,9 @@ import random
 
 import pytest
 
+from fabricsearch.service.log import layout
 from fabricsearch.service.log.integrity import is_whole
+from fabricsearch.service.log.records import encode
 from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.store.base import Entry, Guard, Span, Transaction, Unavailable
@@ -119,3 +121,17 @@ async def test_of_two_copies_a_checksum_decides_and_nothing_else_does(cluster):
         assert (await patiently(lambda: store.read(Span(first.key)))).spans == [[first]]
         with pytest.raises(Unavailable):
             await store.read(Span(second.key))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no checksum covers a position, or a header's key"
+)
+@pytest.mark.parametrize("part", ["key", "revision"])
+async def test_a_lone_member_gives_no_changed_key_or_position(tmp_path, part):
+    with contextlib.closing(Stocked(tmp_path / "cluster", 1, tls=False)) as cluster:
+        await cluster.stock({layout.named(layout.HEADERS, "campaign"): encode("header")})
+        cluster.damage(1, cluster.entries, part)
+        async with cluster.through(1) as store:
+            with contextlib.suppress(Unavailable):
+                [found] = (await store.read(EVERYTHING)).spans
+                assert found == cluster.entries or not is_whole(*found[0][:2])

@@ -6,11 +6,14 @@ import shutil
 
 import pytest
 
+from fabricsearch.service.log import layout
 from fabricsearch.service.log.integrity import is_whole_history
+from fabricsearch.service.log.records import Control, Progress, decode, encode
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.store.base import Span, Transaction, Unavailable
+from fabricsearch.service.node.fetch import Fetcher
+from fabricsearch.service.node.remote import Remote, Withheld
+from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import flush
@@ -125,3 +128,49 @@ async def test_a_node_that_applied_what_the_others_refused_is_mended(cluster, mo
     await nodes.save()
     await nodes.check()
     assert BLAME not in nodes.log("n1") + nodes.log("n2")
+
+
+@pytest.mark.parametrize("count", [1, 3])
+async def test_a_finished_campaign_that_is_damaged_on_every_node_fails_unread(cluster, count):
+    """The bookmark comes in the same page, and the log can stand in for it."""
+    nodes, done = await cluster(count), encode(Control(version=2, state="done", budget=1))
+    damaged = [layout.bookmark("a"), layout.batch("b", 0, 1)]
+    puts = [(key, encode(b"whole")[:-1] + b"d") for key in damaged]
+    puts += [(layout.named(k, c), done) for k in (layout.HEADERS, layout.CONTROLS) for c in "ab"]
+    async with nodes.store() as store:
+        await patiently(lambda: store.commit(Transaction(puts=puts)))
+        nodes.kill("n1")  # A node goes over its store whenever it starts.
+        nodes.start("n1")
+
+        async def all_notes():
+            return (await patiently(lambda: store.read(prefix(layout.PROGRESS)))).spans[0]
+
+        await eventually(all_notes)
+        [notes] = await all_notes()
+    assert layout.name_in(notes.key) == "b"
+    assert repr(damaged[1]) in decode(notes, Progress).damage
+    assert not any(BLAME in nodes.log(name) for name in nodes.processes)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a fetch believes one peer where no checksum can tell",
+)
+async def test_a_changed_key_on_one_of_two_peers_is_not_fetched(cluster, tmp_path):
+    nodes = await cluster()
+    nodes.kill("n3")
+    key, value = layout.named(layout.HEADERS, "campaign"), encode("header")
+    async with nodes.store("n1", "n2") as store:
+        await patiently(lambda: store.commit(Transaction(puts=[(key, value)])))
+    [(_, sound)] = await own_copy(nodes, "n1", key)
+    damage(nodes, "n1", key, value, "key")
+    store_file(tmp_path).parent.mkdir(parents=True)
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        with (
+            contextlib.closing(Fetcher(remote, tmp_path)) as fetcher,
+            contextlib.suppress(Withheld),
+        ):
+            await fetcher.go_round(nodes.plan.nodes["n1"], [nodes.plan.nodes["n2"]])
+    fetched = store_file(tmp_path).read_bytes()
+    assert fetched.count(value) == fetched.count(sound)

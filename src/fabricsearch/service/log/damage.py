@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import re
 import time
 
 from msgspec.structs import replace
@@ -12,7 +13,14 @@ from fabricsearch.service.log.records import Control, Progress, changed, decode,
 from fabricsearch.store.base import Guard, Span, Store, Transaction, Unavailable
 
 _KINDS = layout.HEADERS, layout.CONTROLS, layout.PROGRESS, layout.BREEDERS
+_VITAL = re.compile(rb"d/([\w-]+)/(b/.*|i)", re.DOTALL)
 log = logging.getLogger(__name__)
+
+
+def campaign_needing(key: bytes) -> str | None:
+    """The campaign whose input or results it holds. Nothing can stand in for those."""
+    found = _VITAL.fullmatch(key)
+    return found[1].decode() if found else None
 
 
 async def note_damage(store: Store, campaign: str, error: Exception, *guards: Guard) -> None:

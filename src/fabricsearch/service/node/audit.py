@@ -11,14 +11,16 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.damage import campaign_needing, note_damage
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.node.address import ETCD, Member
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Span, StoreFull, Unavailable, prefix
-from fabricsearch.store.etcd import DOUBTED
-from fabricsearch.store.etcd_copies import Copy, Page, broken, judge
+from fabricsearch.store.etcd import DOUBTED, EtcdStore
+from fabricsearch.store.etcd_copies import Copy, Page, Pages, broken, judge
 from fabricsearch.store.etcd_failover import Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_messages import reading
@@ -118,8 +120,7 @@ class Audit:
         """If its page is wrong, the other members that answered, unless a rival is among them."""
         copies = await self._witnesses.poll([own], [span], own.revision, hears_all=True)
         if not (verdict := judge(copies, is_whole)) and len(copies) == 1:
-            for lost in broken(own.pages, is_whole)[:1]:
-                self._say(f"{lost.key!r} is damaged, and no other node gives a copy")
+            await self._note_lost(own.pages, copies)
         elif not verdict:
             self._say(f"the nodes' stores differ after {span.start!r}, and none has a majority")
         elif own.member in verdict.differing:
@@ -127,9 +128,24 @@ class Audit:
             others = [copy.member for copy in copies if copy.member != own.member]
             return [] if {*others} & {*rivals} else others
         else:
-            for lost in broken(verdict.pages, is_whole)[:1]:
-                self._say(f"{lost.key!r} is damaged on every node that answers")
+            await self._note_lost(verdict.pages, copies)
         return []
+
+    async def _note_lost(self, pages: Pages | None, copies: Sequence[Copy]) -> None:
+        """Fail the campaigns of what no voter has whole, as a reader would who met it."""
+        if not (lost := [pair.key for pair in broken(pages, is_whole)]):
+            return
+        self._say(f"{lost[0]!r} is damaged, and no other node gives a whole copy")
+        if {voter.id for voter in await self._witnesses.others(0)} - {c.member for c in copies}:
+            return
+        config = self._site.plan.etcd_config(self._site.folder, [self._site.nearest])
+        store = EtcdStore(config, is_whole)
+        try:
+            for campaign, key in {campaign_needing(key): key for key in lost}.items():
+                if campaign:
+                    await note_damage(store, campaign, Damaged(f"{key!r} fails its checksum"))
+        finally:
+            await store.close()
 
     async def _mend(self, own: Copy, span: Span) -> None:
         """Only if the others are a majority, and none of them is about to stop too."""
