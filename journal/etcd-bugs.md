@@ -85,5 +85,7 @@ What the newest revision deleted is then not freed, and a full store takes no wr
 | Delete a server's heartbeat | Workers would lose that server's address |
 | **Keep 128 spare keys, and delete one** | A few kilobytes. With none left, each deletion frees the one before. |
 
+The stock has since been made to grow with the campaigns and tokens, so that [users cannot use it up](bugs/deletion-frees-nothing-without-spare-keys.md).
+
 Having the leader remember its last spare would not do: defragmenting moves the leader, and each new one would spend another
 and start a new round. Any node now tells by counting the spares at the two newest revisions.

@@ -6,13 +6,16 @@ import operator
 import os
 import re
 import shutil
+from functools import partial
 
 import aiohttp
 import pytest
 
 from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.log import layout
 from fabricsearch.service.node import etcd_command
 from fabricsearch.service.node.address import ETCD
+from fabricsearch.service.node.compaction import Compactor
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.upkeep import is_wasteful
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, prefix
@@ -106,17 +109,27 @@ async def test_a_full_store_is_freed_without_compacting_at_a_deletion_or_defragm
     assert live == "0"
 
 
-@pytest.mark.xfail(strict=True, reason="with no spare key left, a deletion frees no space")
-async def test_a_deletion_frees_a_full_store_that_has_used_up_its_spare_keys(cluster):
+async def test_spare_keys_outlast_all_that_can_be_deleted_from_a_full_store(cluster):
     nodes, warning = await cluster(1, quota_mib=8), "freed only by a further one"
-    async with nodes.store() as store:
+    campaigns = [layout.named(layout.HEADERS, number) for number in range(100)]
+    tokens = [layout.token(str(number)) for number in range(40)]
+    async with nodes.store() as store, contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as ask:
+        via = nodes.plan.nodes["n1"]
+        for keys in (campaigns, tokens):
+            await patiently(partial(store.commit, Transaction(puts=[(key, b"1") for key in keys])))
+        await patiently(lambda: tended(Compactor(ask, via), ask, via))
         await fill(nodes, store)
-        await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"~spare/")])))
-        await eventually(lambda: tries_at_rest(nodes))
-        before = nodes.log("n1").count(warning)
-        deleted = await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"big/")])))
-        await eventually(lambda: is_compacted(nodes, deleted - 2))
-    assert nodes.log("n1").count(warning) == before
+        compactor = Compactor(ask, via)
+        for span in (*map(Span, campaigns + tokens), prefix(b"big/")):
+            deleted = await patiently(partial(store.commit, Transaction(deletes=[span])))
+            await patiently(lambda: tended(compactor, ask, via))
+        await eventually(lambda: is_compacted(nodes, deleted - 1))
+    assert warning not in nodes.log("n1")
+
+
+async def tended(compactor, remote, via):
+    """As the node itself would within a second."""
+    await compactor.tend(await remote.status(via))
 
 
 def test_a_tool_that_makes_no_progress_is_ended(monkeypatch):

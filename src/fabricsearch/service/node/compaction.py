@@ -10,9 +10,10 @@ import logging
 import time
 from collections import deque
 
+from fabricsearch.service.log import layout
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.remote import CHANGE_S, Remote
-from fabricsearch.store.base import MAX_OPERATIONS, prefix
+from fabricsearch.store.base import MAX_OPERATIONS, Span, prefix
 from fabricsearch.store.etcd_gateway import Reply, Status
 from fabricsearch.store.etcd_member import Outlived
 
@@ -22,10 +23,13 @@ FOLLOWER_HISTORY_S = 3 * HISTORY_S
 """etcd refuses such a compaction at no cost, unless the leader's node has missed its own."""
 SPARES = prefix(b"~spare/")
 """A full store takes only deletions. Deleting one of these makes the last one old enough."""
+SPARES_EACH = 3
+"""For each campaign and token. A campaign can be archived, swept and deleted, and a full store
+takes no new one. So the stock outlasts all that users can delete."""
 log = logging.getLogger(__name__)
 
 
-class _Spares(Reply):
+class _Counted(Reply):
     count: int = 0
 
 
@@ -65,8 +69,8 @@ class Compactor:
     async def _drain(self, newest: int) -> None:
         """Drop all history now. What the newest revision deleted is freed only by a newer one."""
         with contextlib.suppress(Outlived):
-            left = await self._spares_at(newest)
-            if left == await self._spares_at(newest - 1):
+            left = await self._count(SPARES, newest)
+            if left == await self._count(SPARES, newest - 1):
                 if left:  # Nodes that get here together name the same one.
                     await self._call("kv/deleterange", {"key": _spare(left - 1)})
                     return
@@ -80,15 +84,21 @@ class Compactor:
             await self._call("kv/compaction", {"revision": revision - 1, "physical": wait})
 
     async def _stock_spares(self) -> None:
-        keys = list(map(_spare, range(MAX_OPERATIONS)))
-        last_is_gone = {"key": keys[-1], "target": "VERSION"}
-        puts = [{"request_put": {"key": key}} for key in keys]
-        await self._call("kv/txn", {"compare": [last_is_gone], "success": puts})
+        """The last spare is found by counting, so a commit that lands late must leave no gap."""
+        deletable = [await self._count(prefix(kind)) for kind in (layout.HEADERS, layout.TOKENS)]
+        wanted, left = MAX_OPERATIONS + SPARES_EACH * sum(deletable), await self._count(SPARES)
+        for start in range(left - left % MAX_OPERATIONS, wanted, MAX_OPERATIONS):
+            keys = list(map(_spare, range(start, start + MAX_OPERATIONS)))
+            guards = [{"key": keys[-1], "target": "VERSION"}]
+            if start:
+                guards.append({"key": _spare(start - 1), "target": "VERSION", "result": "GREATER"})
+            puts = [{"request_put": {"key": key}} for key in keys]
+            await self._call("kv/txn", {"compare": guards, "success": puts})
 
-    async def _spares_at(self, revision: int) -> int:
-        span = {"key": SPARES.start, "range_end": SPARES.end}
-        request = span | {"revision": revision, "count_only": True}
-        return (await self._remote.etcd(self._via, "kv/range", request, _Spares, CHANGE_S)).count
+    async def _count(self, span: Span, revision: int = 0) -> int:
+        keys = {"key": span.start, "range_end": span.end}
+        request = keys | {"revision": revision, "count_only": True}
+        return (await self._remote.etcd(self._via, "kv/range", request, _Counted, CHANGE_S)).count
 
     async def _call(self, path: str, request: object) -> None:
         await self._remote.etcd(self._via, path, request, Reply, CHANGE_S)
