@@ -26,7 +26,7 @@ lengthens the step, and a resilience of -0.1 stops a job as surely as one of -1.
 `shortlist`, `score`, `report`, a role and an ended campaign's page read its log once, for the fine results. A key of under 32 digits
 reads it too. A result has one more field. None of this was timed.
 
-## Left as it was
+## Where not every result is read
 
-Screen scores of over 10,000 wirings, running campaigns and campaigns that are archived on a service weigh only the front, the textbook designs and users' own.
-With a GPU price the recommendation says so.
+Screen scores of over 10,000 wirings, running campaigns and campaigns that are archived on a service at first weighed only the front, the
+textbook designs and users' own. They now weigh [all that could be the pick](bugs/archiving-drops-a-pick-off-the-front.md).

@@ -1,10 +1,16 @@
 # A summary that 0.3.0 leaked stays until its campaign is deleted
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
-It costs only space.
+Found by the project's own journal. It cost only space, but archiving did not give that back. Summaries share their keys with cable lists
+and seeds, and no record names a leaked one.
 
-Found by the project's own journal. Summaries share their keys with cable lists and seeds, and no record names a leaked one. A
-sweep would have to tell them apart by content and delete on that evidence, so none was tried.
+The fix, in `service/log/leaks.py`: after archiving, and for archived campaigns as a server starts, each blob that passes its hash and its
+checksum, has a summary's fields and is not the control record's is deleted.
 
-Test: `tests/service/core/test_full_store.py`, expected to fail.
+A campaign that is not archived keeps its leaks until it is: a server of 0.3.0 keeps no draft record, and may be about to adopt one. A
+summary that was only partly written stays too, since nothing shows what it is.
+
+Cost: as it starts, a server reads each campaign's control record, and the first part of each archived one's blobs.
+
+Tests: `tests/service/core/test_full_store.py`. The simulation leaks a summary too.

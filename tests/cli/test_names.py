@@ -163,7 +163,10 @@ def test_an_old_simulator_s_scores_are_marked_in_every_form(command, tmp_path, a
 
 
 @pytest.mark.parametrize("archived", [False, True])
-def test_a_pick_says_if_archiving_has_left_wirings_out(command, out, tmp_path, archived):
+def test_a_pick_says_if_archiving_has_left_wirings_out(
+    command, out, tmp_path, monkeypatch, archived
+):
+    monkeypatch.setattr(Saved, "contenders", lambda *_: [])
     folder = shutil.copytree(out, tmp_path / "out")
     status = replace(Saved(folder).status(), archived=archived)
     (folder / "status.json").write_bytes(msgspec.json.encode(status))

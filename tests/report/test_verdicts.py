@@ -124,22 +124,16 @@ def test_an_old_simulator_s_scores_are_marked_in_place_of_its_verdict(said):
     assert "old simulator" not in said("done", [OURS], [])
 
 
-ARCHIVED = pytest.mark.xfail(strict=True, reason="archiving drops a pick that is off the front")
-
-
-@pytest.mark.parametrize(
-    ("stage", "archived"),
-    [("fine", False), ("screen", False), pytest.param("fine", True, marks=ARCHIVED)],
-)
-def test_a_saved_wiring_off_the_front_is_weighed(tmp_path, stage, archived):
+@pytest.mark.parametrize("most_screens", [1, 2])
+@pytest.mark.parametrize("stage", ["fine", "screen"])
+def test_a_saved_wiring_off_the_front_is_weighed(tmp_path, monkeypatch, stage, most_screens):
+    monkeypatch.setattr("fabricsearch.report.overview.MOST_SCREENS_WEIGHED", most_screens)
     scores = [(1, 100, 1.0, 0.5), (2, 110, 1.0, 0.5)]
     results = {
         each: [samples.result(*s, stage=each, position=s[0], watts=200 - s[1]) for s in scores]
         for each in ("fine", "screen")
     }
     folder_of(tmp_path, "done", *results.values(), front_of=front_of)
-    status = samples.status(archived=archived, saved={"screen": 2, "fine": 2})
-    (tmp_path / "status.json").write_bytes(msgspec.json.encode(status))
     rows = pick_rows(Saved(tmp_path).overview(stage), Filters(max_watts=95))
     assert [row.point.result for row in rows] == results[stage][1:]
 

@@ -109,7 +109,8 @@ def open_saved(
         raise InputError(f"{argument} names a saved result. Say whose: FOLDER/{argument}.")
     if names_a_role(argument):
         status = holder.status()
-        for warning in (*unfinished_notes(status, stage), *archived_notes(status)):
+        kept = holder.contenders(stage) if status.archived else []
+        for warning in (*unfinished_notes(status, stage), *archived_notes(status, kept)):
             note(warning)
     return holder, holder.named(key[2], filters, gpu_price, stage)
 

@@ -45,7 +45,10 @@ class Overview:
     proposals: Sequence[Proposal] = ()
     """Newest first."""
     every_result: Sequence[Result] = ()
-    """Of that stage, if `weighs_all`. One that is off the front may still be the best buy."""
+    """Of that stage if `weighs_all`, or else every one that could be the pick, on the front or not.
+
+    It is empty if a release that kept none of those has archived the campaign.
+    """
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""
@@ -118,7 +121,7 @@ class Overview:
 
 
 def weighs_all(status: Status, stage: Stage) -> bool:
-    """Whether an overview has every result of its stage. Screens can be too many to rank."""
+    """Whether an overview has every result of its stage, and not only the contenders."""
     are_few = stage == "fine" or status.saved[stage] <= MOST_SCREENS_WEIGHED
     return are_few and not status.active and not status.archived
 

@@ -44,7 +44,7 @@ def cautions(overview: Overview) -> list[str]:
     """Why not to order any pick yet."""
     status = overview.status
     notes = outdated_notes(overview.front.simulator) or [trust_sentence(status)]
-    notes += archived_notes(status)
+    notes += archived_notes(status, overview.every_result)
     return [*notes, status.message] if status.message and not status.active else notes
 
 

@@ -1,11 +1,12 @@
 """A campaign's progress, and how far its front can be trusted, in words."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.records import Front, Status
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import Result, Stage
 
 FAMILIES_SHOWN = 10
 UNSCORED_SHOWN = 15
@@ -111,13 +112,13 @@ def unfinished_notes(status: Status, stage: Stage) -> list[str]:
     ]
 
 
-def archived_notes(status: Status) -> list[str]:
+def archived_notes(status: Status, contenders: Sequence[Result]) -> list[str]:
     """A warning to go with a pick that is made without the results that archiving has dropped."""
-    if not status.archived:
+    if not status.archived or contenders:
         return []
     return [
-        "The campaign is archived, so only its front, the textbook designs and your own wirings"
-        " are weighed here. Its archive's file has all, and may give another pick."
+        "Only the front, the textbook designs and your own wirings were kept when this campaign"
+        " was archived. Its archive's file has all, and may give another pick."
     ]
 
 

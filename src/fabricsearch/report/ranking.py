@@ -111,12 +111,12 @@ class Ranking:
         """The least first."""
         return sorted(
             wirings,
-            key=lambda p: (self.training_cost(p, gpu_price), self.counts(p), -p.resilience, p.key),
+            key=lambda p: (self.training_cost(p, gpu_price), self.counts(p), _bounded(p), p.key),
         )
 
     def counts(self, point: Point) -> Counts:
         if point.key not in self._counts:
-            useful_s = point.step_time_s * (1 + downtime(point.result, self.campaign).lost)
+            useful_s = _useful_step_s(point, self.campaign)
             fragility = -point.resilience if self.job_survives(point) else 0
             self._counts[point.key] = Counts(point.cost, useful_s, fragility)
         return self._counts[point.key]
@@ -144,8 +144,7 @@ class Ranking:
 
     def contenders(self) -> list[Point]:
         """Those that can be the pick, under some filters and at some price."""
-        bounded = [(p.step_time_s, -p.resilience, p.watts or 0) for p in self.wirings]
-        table = np.hstack([self._table(self.wirings)[:, :2], as_points(bounded)])
+        table = contender_table(self.wirings, self.campaign)
         return list(compress(self.wirings, non_dominated(table)))
 
     def training_cost(self, point: Point, gpu_price: float) -> float:
@@ -185,6 +184,21 @@ class Ranking:
 
     def _table(self, wirings: list[Point]) -> Points:
         return as_points(map(self.counts, wirings))
+
+
+def contender_table(wirings: Iterable[Point], campaign: Campaign) -> Points:
+    """A row each, of all that the order or a filter looks at. A dominated one is never first."""
+    rows = [(p.cost, _useful_step_s(p, campaign), *_bounded(p)) for p in wirings]
+    return np.array(rows, dtype=np.float64).reshape(-1, 5)
+
+
+def _useful_step_s(point: Point, campaign: Campaign) -> float:
+    return point.step_time_s * (1 + downtime(point.result, campaign).lost)
+
+
+def _bounded(point: Point) -> Place:
+    """What filters bound besides cost. It breaks ties, so that a contender comes first."""
+    return -point.resilience, point.step_time_s, point.watts or 0
 
 
 def usable(wirings: list[Point], also: Iterable[Point] = ()) -> list[Point]:

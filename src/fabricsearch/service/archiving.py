@@ -1,4 +1,4 @@
-"""Drop a finished campaign's results, and keep its input and fronts, even in a full store."""
+"""Drop a finished campaign's results, and keep its input and summary, even in a full store."""
 
 import contextlib
 
@@ -6,6 +6,7 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
+from fabricsearch.service.log.leaks import drop_leaked_summaries
 from fabricsearch.service.log.records import Control, decode, stand_in
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.tally import Tally
@@ -47,6 +48,12 @@ async def add_stand_ins(store: Store) -> None:
                 await landed(store, Transaction([Guard(entry.key, entry.value)], [put]))
 
 
+async def clear_old_leaks(store: Store) -> None:
+    """For campaigns that were archived with their leaks, or by a server that died just then."""
+    for entry in (await store.read(prefix(layout.HEADERS))).spans[0]:
+        await drop_leaked_summaries(store, layout.name_in(entry.key))
+
+
 def _check_copied(view: View, upto: int) -> None:
     """Refuse a copy that lacks results, or that was not read from this log."""
     if upto > max(view.tally.position, view.cursor.revision):
@@ -63,7 +70,7 @@ def _check_copied(view: View, upto: int) -> None:
 
 
 async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) -> bool:
-    if not (draft := await view.write_summary(guards)):
+    if not (draft := await view.write_last_summary(guards)):
         return False
     adoption = draft.as_summary(archived=True)
     deletes = [*adoption.deletes, layout.batches(view.campaign), layout.index(view.campaign)]

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 from typing import NamedTuple
 
-from fabricsearch.service.archiving import add_stand_ins
+from fabricsearch.service.archiving import add_stand_ins, clear_old_leaks
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.campaigns import Campaigns
@@ -67,7 +67,7 @@ async def running(
             async with asyncio.TaskGroup() as group:
                 parts = context.clock, context.room, ownership
                 tasks = [group.create_task(part.run()) for part in parts]
-                for upkeep in (add_stand_ins, clear_old_imports, seal_old_tokens):
+                for upkeep in (add_stand_ins, clear_old_leaks, clear_old_imports, seal_old_tokens):
                     tasks.append(group.create_task(until_answered(partial(upkeep, store))))
                 homes = Homes(settings.url, lambda: (ownership.routes, ownership.live_urls))
                 yield Server(

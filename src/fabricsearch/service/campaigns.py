@@ -22,6 +22,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cable_lists import INLINE_BYTES, stored_form
 from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.log.leaks import drop_leaked_summaries
 from fabricsearch.service.log.naming import new_id
 from fabricsearch.service.log.records import (
     Assignment,
@@ -230,6 +231,7 @@ class Campaigns(Readers):
             if self._context.clock.now() > deadline:
                 raise Unavailable(f"campaign {campaign} is still being repacked")
             await asyncio.sleep(4 * PAUSE_S)
+        await drop_leaked_summaries(self._store, campaign)
         return await self.status(team, campaign)
 
     async def delete(self, team: str | None, campaign: str) -> None:

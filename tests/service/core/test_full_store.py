@@ -13,6 +13,7 @@ from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.reader.tally import Tally
+from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, StoreFull, Transaction, Usage, prefix
 from tests.service.core.test_campaigns import (
@@ -154,13 +155,33 @@ async def test_a_campaign_that_an_older_release_put_away_is_prepared_for_a_full_
     await check_archived(world, api, campaign)
 
 
-@pytest.mark.xfail(strict=True, reason="a summary that no record names stays until the deletion")
 @simulated()
 async def test_archiving_frees_a_summary_that_an_older_release_leaked(world):
     campaign, leaked = await put_away(world), await Blob.of(encode(Tally.empty(1)))
     world.store.apply(Transaction(puts=leaked.puts(campaign)))
     await api_of(world).archive(None, campaign, world.store.revision)
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
+
+
+@simulated()
+async def test_a_new_server_frees_an_archived_campaign_s_leaks_and_nothing_else(world):
+    api, archived = api_of(world), await world.submit(campaign_named("archived", 40))
+    await world.finished(archived)
+    ended = await put_away(world)
+    await api.evaluate(None, archived, CableList(csv="long " * 3000), "screen")
+    world.store.is_full = True
+    await api.archive(None, archived, world.store.revision)
+    world.store.is_full = False
+    leaked, seeds = await Blob.of(encode(Tally.empty(1))), await blob_of_seeds([])
+    lookalike = await Blob.of(b"\x01 marks stages")
+    others = [*leaked.puts(ended), *seeds.puts(archived), *lookalike.puts(archived)]
+    world.store.apply(Transaction(puts=others))
+    before = world.store.select(prefix(b"d/"))
+    world.store.apply(Transaction(puts=leaked.puts(archived)))
+    api = await fresh_api(world)
+    await asyncio.sleep(2)
+    assert world.store.select(prefix(b"d/")) == before
+    await check_archived(world, api, archived)
 
 
 @simulated()

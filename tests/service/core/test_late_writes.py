@@ -169,6 +169,7 @@ async def test_no_transaction_does_harm_by_landing_again_much_later(world):
         with patch("fabricsearch.service.log.old_imports._ABANDONED_S", 0):
             await endings.upgrade(world, campaign, reusing)
         await checks.check_results(world, reusing)
+        await endings.leak_a_summary(world, reusing)
         await api_of(world).archive(None, reusing, world.store.revision)
         world.store.is_full = True
         await api_of(world).archive(None, campaign, world.store.revision)

@@ -8,7 +8,10 @@ import msgspec
 
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.blobs import Blob
+from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.token_records import StoredToken, Token
+from fabricsearch.service.reader.tally import Tally
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, Transaction
 from tests.service.simulation import checks, reusing, users
@@ -34,6 +37,12 @@ async def upgrade(world, finished, running):
     require((await world.finished(running)).stopped_because == "upgrade", "resumes")
     await checks.check_results(world, running)
     await checks.check_results(world, finished)
+
+
+async def leak_a_summary(world, campaign):
+    """As 0.3.0 could."""
+    leaked = await Blob.of(encode(Tally.empty(1)))
+    world.store.apply(Transaction(puts=leaked.puts(campaign)))
 
 
 async def damage_an_input(world):
@@ -69,4 +78,6 @@ async def archive_while_evaluating(world, campaign, fills_up):
     await asyncio.gather(evaluate(), archive(), archive(), fill_up())
     if (await world.status(campaign)).archived:
         require(checks.newest_position(world, campaign) == copied_to, "stays_removed")
+        await leak_a_summary(world, campaign)
+        await archive()
     await checks.check_front(world, campaign, "fine")

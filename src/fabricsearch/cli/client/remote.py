@@ -153,6 +153,15 @@ class Remote(Source):
     def marked(self, stage: Stage = "fine") -> list[Result]:
         return _decode(self._get("/marked", stage=stage), type=list[Result])
 
+    def contenders(self, stage: Stage = "fine") -> list[Result]:
+        try:
+            return _decode(self._get("/contenders", stage=stage), type=list[Result])
+        except ServiceError as error:
+            if error.status != HTTPStatus.NOT_FOUND:
+                raise
+        # If the campaign exists, this server has yet to be upgraded from 0.4.0.
+        return [] if self.status().archived else super().contenders(stage)
+
     def proposals(self) -> list[Proposal]:
         try:
             return _decode(self._get("/proposals"), type=list[Proposal])

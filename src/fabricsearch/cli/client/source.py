@@ -57,6 +57,14 @@ class Source(ABC):
     def cable_list(self, sha256: str) -> str:
         """The text of a user's cable list."""
 
+    def contenders(self, stage: Stage = "fine") -> list[Result]:
+        """The results that some filters or some GPU price could make the recommended one."""
+        from fabricsearch.report.point import points
+        from fabricsearch.report.ranking import Ranking
+
+        ranking = Ranking(self.input(), points(self.results(stage)))
+        return [point.result for point in ranking.contenders()]
+
     def frame(self, stage: Stage | None = None) -> "DataFrame":
         """The results as a pandas data frame."""
         return to_frame(self.results(stage))
@@ -67,6 +75,7 @@ class Source(ABC):
 
         status = self.status()  # First, so that `done` vouches for the front.
         proposals = self.proposals()
+        weighed = self.results if weighs_all(status, stage) else self.contenders
         needs_screen = needs_screen_front(status, stage, proposals)
         return Overview(
             self.input(),
@@ -76,7 +85,7 @@ class Source(ABC):
             other_marked=self.marked("screen" if stage == "fine" else "fine"),
             screen_front=self.front("screen").members if needs_screen else [],
             proposals=proposals,
-            every_result=list(self.results(stage)) if weighs_all(status, stage) else [],
+            every_result=list(weighed(stage)),
         )
 
     def whole_overview(self, stage: Stage = "fine") -> "Overview":
@@ -133,7 +142,9 @@ class Source(ABC):
     def _likeliest_first(self) -> Iterator[Iterable[Result]]:
         yield chain.from_iterable(self.front(stage).members for stage in STAGES)
         yield chain.from_iterable(map(self.marked, STAGES))
-        if not self.status().archived:
+        if self.status().archived:
+            yield chain.from_iterable(map(self.contenders, STAGES))
+        else:
             yield self.results()
 
 

@@ -105,7 +105,8 @@ def shortlist(
     if json:
         _note_if_outdated(overview.front.simulator)
         status = overview.status
-        for warning in (*unfinished_notes(status, stage), *archived_notes(status)):
+        kept = overview.every_result
+        for warning in (*unfinished_notes(status, stage), *archived_notes(status, kept)):
             note(warning)
         print_json(finalists(overview.ranking, filters))
         return

@@ -107,6 +107,12 @@ async def marked(call: Call) -> web.Response:
     return reply(await marked_results(call.backend, call.team, call.id, stage))
 
 
+async def contenders(call: Call) -> web.Response:
+    """The results that some filters or some GPU price could make the recommended one."""
+    lines = await call.campaigns.contenders(call.team, call.id, call.query(StageQuery).stage)
+    return reply(b"[%b]" % b",".join(lines))
+
+
 async def proposals(call: Call) -> web.Response:
     """The names under which users have had wirings scored, newest first."""
     return reply(await proposals_of(call.backend, call.team, call.id))
@@ -282,6 +288,7 @@ OPERATIONS = [
     Operation("GET", f"{_ONE}/campaign", campaign_input, Campaign),
     Operation("GET", f"{_ONE}/front", front, Front, FrontQuery, headers=_UNLESS_HELD),
     Operation("GET", f"{_ONE}/marked", marked, list[Result], StageQuery),
+    Operation("GET", f"{_ONE}/contenders", contenders, list[Result], StageQuery),
     Operation("GET", f"{_ONE}/proposals", proposals, list[Proposal]),
     Operation("GET", f"{_ONE}/results", results, Result, ResultsQuery, media_type=_JSON_LINES),
     Operation("GET", f"{_ONE}/results/{{key}}", result, Result, StageQuery),

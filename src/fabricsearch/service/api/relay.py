@@ -47,6 +47,7 @@ _MIRRORED = {_FRONT, ("GET", "/ui/campaigns/{id}")}
 _ROUTES = _MIRRORED | {
     ("GET", "/v1/campaigns/{id}"),
     ("GET", "/v1/campaigns/{id}/marked"),
+    ("GET", "/v1/campaigns/{id}/contenders"),
     ("GET", "/v1/campaigns/{id}/results/{key}"),
     ("POST", "/v1/campaigns/{id}/evaluations"),
 }

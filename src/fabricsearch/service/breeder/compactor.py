@@ -52,7 +52,7 @@ class LogCompactor:
             if not await repack(self._store, Lane(self._campaign, partition), guards):
                 return False
         assert view.index
-        draft = await view.write_summary(guards)
+        draft = await view.write_last_summary(guards)
         if not (draft and await view.index.write(draft.guards)):
             return False
         counts, searched_to = view.tally.counts(), view.tally.searched_to

@@ -100,8 +100,16 @@ def proposals(campaign: str, stage: str) -> bytes:
     return data(campaign) + f"u/{stage}/".encode()
 
 
+def blobs(campaign: str) -> bytes:
+    return data(campaign) + b"o/"
+
+
 def blob(campaign: str, sha256: str) -> bytes:
-    return data(campaign) + named(b"o/", sha256) + b"/"
+    return named(blobs(campaign), sha256) + b"/"
+
+
+def blob_in(part_key: bytes) -> str:
+    return part_key.split(b"/")[3].decode(errors="replace")
 
 
 def index_shard(campaign: str, number: int) -> bytes:

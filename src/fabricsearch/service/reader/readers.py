@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from functools import lru_cache
+from itertools import chain
 
 import msgspec
 
@@ -154,6 +155,12 @@ class Readers:
         view = await self._fresh_view(team, campaign)
         return b"[%b]" % b",".join(view.tally.stages[stage].marked)
 
+    async def contenders(self, team: str | None, campaign: str, stage: Stage) -> list[bytes]:
+        """The results that some filters or some GPU price could make the pick, each as JSON."""
+        view = await self._fresh_view(team, campaign)
+        async with self._noting_damage(campaign):
+            return await view.contenders(stage)
+
     async def results(
         self, team: str | None, campaign: str, stage: Stage | None, after: int = 0
     ) -> AsyncGenerator[bytes, None]:
@@ -245,7 +252,7 @@ class Readers:
         view = await self._fresh_view(None, campaign)
         part = view.tally.stages[wanted.stage]
         part.settle()
-        if found := wanted.among(part.front_lines) or wanted.among(part.marked):
+        if found := wanted.among(chain(part.front_lines, part.marked, part.contenders)):
             return found
         if view.control.repacked:
             if found := await find_in_store(self._store, view.campaign, wanted):

@@ -6,7 +6,7 @@ from itertools import pairwise
 import numpy as np
 from msgspec import Struct
 
-from fabricsearch.search.front import non_dominated
+from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
@@ -26,8 +26,12 @@ class StageTally(Struct, dict=True):
     front_lines: list[bytes] = []
     marked: list[bytes] = []
     """Textbook designs and users' own."""
+    contenders: list[bytes] = []
+    """Those that could be the pick, of the results up to position `weighed_to`."""
+    weighed_to: int = 0
 
     def __post_init__(self) -> None:
+        self.contender_table: Points | None = None
         self._waiting: list[Page] = []
         self._waiting_rows = 0
         self._runs: dict[tuple[bytes, ...], bytes] = {}

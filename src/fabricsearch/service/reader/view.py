@@ -15,8 +15,10 @@ from fabricsearch.service.log.cursor import Archived, Cursor, Page
 from fabricsearch.service.log.records import Control, Header, decode, encode
 from fabricsearch.service.log.summaries import Draft, write_draft
 from fabricsearch.service.reader.coalesced import Coalesced
+from fabricsearch.service.reader.contenders import Weigher
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.tally import Tally
+from fabricsearch.simulate.result import STAGES, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store
 
 _PLAIN_VIEWS = 64
@@ -55,6 +57,7 @@ class View:
         self.wanted_at_s = -math.inf
         self._store = store
         self._summary: str | None = None
+        self._weighers = {stage: Weigher(store, campaign, stage) for stage in STAGES}
 
     async def follow(self, at_a_glance: bool = False) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
@@ -73,6 +76,25 @@ class View:
         while (guards := self.cursor.nothing_newer()) is None:
             await self.refresh()
         return guards
+
+    async def contenders(self, stage: Stage) -> list[bytes]:
+        """Those that could be the pick. Empty if a release that kept none has archived them."""
+        if not self.control.archived:
+            try:
+                await self._weighers[stage].catch_up(tally := self.tally)
+                return tally.stages[stage].contenders
+            except Archived:
+                await self.refresh()
+        part = self.tally.stages[stage]
+        return part.contenders if part.weighed_to >= self.tally.searched_to else []
+
+    async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
+        """One that can outlive the log. The campaign has ended."""
+        await self.nothing_newer()
+        for stage in STAGES:
+            with contextlib.suppress(Damaged, NotFound):  # Its fronts are worth keeping alone.
+                await self.contenders(stage)
+        return await self.write_summary(guards)
 
     async def write_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """Store the tally, unless a guard fails."""

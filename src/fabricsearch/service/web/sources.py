@@ -72,10 +72,12 @@ async def read_sources(
     marked = await marked_results(backend, None, campaign, stage)
     other: Stage = "screen" if stage == "fine" else "fine"
     other_marked = await marked_results(backend, None, campaign, other)
-    proposals, screen, every_result = await proposals_of(backend, None, campaign), b"", b""
+    proposals, screen = await proposals_of(backend, None, campaign), b""
     if needs_screen_front(status, stage, proposals):
         screen = await campaigns.front(None, campaign, "screen")
     if weighs_all(status, stage):
         every_result = await logs.of(status, stage)
+    else:
+        every_result = b"\n".join(await campaigns.contenders(None, campaign, stage))
     question = await campaigns.campaign(None, campaign)
     return Sources(question, status, proposals, front, marked, other_marked, screen, every_result)

@@ -1,0 +1,105 @@
+"""A campaign gives the same pick while it runs, once it has ended, and after it is archived."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.report.filters import Filters
+from fabricsearch.report.point import points
+from fabricsearch.report.ranking import Ranking, unbeaten
+from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.reader.view import View
+from fabricsearch.simulate.result import STAGES, Result
+from tests.report import samples
+from tests.service.core.test_campaigns import api_of, fresh_api, put_away
+from tests.service.core.worlds import simulated
+from tests.service.simulation.pool import Physics
+from tests.service.simulation.world import campaign_named
+
+
+@pytest.fixture(autouse=True)
+def results_differ_in_power_and_downtime(monkeypatch):
+    plain = Physics.result
+
+    def result(self, key, *arguments):
+        draw = random.Random(key)
+        more = {"watts": draw.randrange(1, 9), "switches": draw.randrange(1, 4) * 1000}
+        return msgspec.structs.replace(plain(self, key, *arguments), gpus_cut_off=0, **more)
+
+    monkeypatch.setattr(Physics, "result", result)
+
+
+def picks(results):
+    draw = random.Random(1)
+    bounds = [(1000, 8000), (1, 8), (0, 0.75), (1, 8)]
+    filters = [
+        Filters(*(draw.choice([None, draw.uniform(*each)]) for each in bounds)) for _ in range(200)
+    ]
+    rankings = [samples.ranking(results), samples.ranking(results, gpu_price=30)]
+    return [[p.key for p in ranking.passing(each)[:1]] for ranking in rankings for each in filters]
+
+
+async def check_picks(world, api, campaign):
+    """Results may be saved meanwhile, so the contenders are those of some recent prefix."""
+    question = await api.campaign(None, campaign)
+    for stage in STAGES:
+        before = len(world.store.results[campaign])
+        lines = await api.contenders(None, campaign, stage)
+        listed = [msgspec.json.decode(line, type=Result) for line in lines]
+        listed += msgspec.json.decode(await api.marked(None, campaign, stage), type=list[Result])
+        log = msgspec.convert(world.store.results[campaign], list[Result])
+        upto = max(result.position for result in (*log[:before], *listed))
+        saved = [r for r in log if r.stage == stage and r.position <= upto]
+        wanted = Ranking(question, points(saved)).contenders()
+        assert {point.key for point in wanted} <= {result.key for result in listed}
+        assert picks(listed) == picks(saved)
+        if stage == "screen":
+            assert len(listed) < len(saved)
+            assert picks([point.result for point in unbeaten(points(saved))]) != picks(saved)
+
+
+@simulated(screen_s=0.2)
+async def test_the_contenders_follow_a_campaign_through_its_life(world):
+    api, campaign = api_of(world), await world.submit(campaign_named("long", 300))
+    for count in (80, 160):
+        await world.until(lambda count=count: len(world.store.results[campaign]) > count)
+        assert (await api.status(None, campaign)).active
+        await check_picks(world, api, campaign)
+    await world.finished(campaign)
+    await asyncio.sleep(10)
+    await api.extend(None, campaign, 450)
+    await world.finished(campaign)
+    await api.archive(None, campaign, world.store.revision)
+    for reader in (api, api_of(world, "server-1"), await fresh_api(world)):
+        await check_picks(world, reader, campaign)
+        for line in await reader.contenders(None, campaign, "screen"):
+            key = msgspec.json.decode(line, type=Result).key
+            assert await reader.lookup(None, campaign, "screen", key) == line
+
+
+@simulated()
+async def test_the_contenders_outlive_archiving_in_a_full_store(world):
+    api, campaign = api_of(world), await put_away(world)
+    await api.evaluate(None, campaign, CableList(csv="later"), "screen")
+    world.store.is_full = True
+    await api.archive(None, campaign, world.store.revision)
+    with pytest.raises(Archived):
+        await anext(api.results(None, campaign, None))
+    await check_picks(world, await fresh_api(world), campaign)
+
+
+@simulated()
+async def test_only_archiving_by_an_older_release_leaves_no_contenders(world):
+    api = api_of(world)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(View, "write_last_summary", View.write_summary)
+        archived = await world.submit(campaign_named("archived", 40))
+        await world.finished(archived)
+        ended = await put_away(world)
+        await api.archive(None, archived, world.store.revision)
+    await api.archive(None, ended, world.store.revision)
+    await check_picks(world, api, ended)
+    assert await api.contenders(None, archived, "screen") == []
