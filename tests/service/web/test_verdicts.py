@@ -1,5 +1,6 @@
 """What the pages say and keep, in a real browser, on a real server with a real worker."""
 
+import json
 import os
 
 import pytest
@@ -35,8 +36,10 @@ def page(browser, service):
         yield page
 
 
-def finished(page, service, evaluations):
-    submit(page, samples.campaign_text(evaluations=evaluations))
+def finished(page, service, evaluations, **search):
+    campaign = json.loads(samples.campaign_text(evaluations=evaluations))
+    campaign["search"] |= search
+    submit(page, json.dumps(campaign))
     expect(page.locator("#progress-line")).to_contain_text("done")
     return service.client.campaign(page.url.rsplit("/")[-1].split("?")[0])
 
@@ -94,7 +97,7 @@ def knee(page):
 
 
 def test_order_it_follows_the_knee_through_an_extension(page, service):
-    finished(page, service, 1)
+    finished(page, service, 1, start_from_known=False)  # A textbook design would stay the knee.
     before = knee(page)
     expect(page.locator(".design")).to_have_attribute("data-key", before)
     page.get_by_label("New total").fill("60")
