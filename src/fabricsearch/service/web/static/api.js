@@ -15,6 +15,8 @@ const session = {
   },
 };
 
+const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /** Call the service. `json` is a body to encode. A refusal throws, with the service's message. */
 async function call(path, { json, headers, token = session.token, ...options } = {}) {
   const request = new Request(path, {
@@ -22,6 +24,10 @@ async function call(path, { json, headers, token = session.token, ...options } =
     ...options,
     headers: { Authorization: `Bearer ${token}`, ...headers },
   });
+  // A browser may send a request again by itself, if a connection closes without an answer.
+  if (request.method === "POST" && !request.headers.has("Idempotency-Key")) {
+    request.headers.set("Idempotency-Key", newKey());
+  }
   const response = await fetch(request).catch(unanswered);
   if (response.ok) return response;
   if (response.status === 401 && token === session.token) dispatchEvent(new Event("signout"));

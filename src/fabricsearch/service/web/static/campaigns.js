@@ -12,10 +12,7 @@ function campaignsView(root, signal) {
 
   // Pressing Submit again after a lost answer must not start a second campaign.
   let idempotencyKey;
-  form.addEventListener(
-    "input",
-    () => (idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-")),
-  );
+  form.addEventListener("input", () => (idempotencyKey = newKey()));
   onSubmit(form, async ({ file, text, from }) => {
     const [chosen] = file.files;
     if (chosen && text.value.trim()) throw new Error("Choose a file or paste its text, not both.");
