@@ -79,8 +79,9 @@ async def test_a_body_that_comes_after_the_revocation_is_refused(store):
         assert (await session.post(path, data=body(), headers=headers)).status == 401
 
 
+@pytest.mark.parametrize("is_a_repeat", [False, True])
 async def test_a_worker_is_not_trusted_once_revoking_returns_though_its_server_is_cut_off(
-    store, monkeypatch
+    store, monkeypatch, is_a_repeat
 ):
     trust, is_cut_off = asyncio.Queue(), False
 
@@ -106,7 +107,10 @@ async def test_a_worker_is_not_trusted_once_revoking_returns_though_its_server_i
         while not is_trusted():
             await asyncio.sleep(0.01)
         is_cut_off = True
-        assert (await session.delete(f"{near}/v1/tokens/{token['id']}")).status == 204
+        if is_a_repeat:
+            assert await Tokens(store, {}).revoke(token["id"])
+        response = await session.delete(f"{near}/v1/tokens/{token['id']}")
+        assert response.status == (404 if is_a_repeat else 204)
         assert not is_trusted()
 
 

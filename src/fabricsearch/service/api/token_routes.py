@@ -33,10 +33,11 @@ async def create_token(call: Call) -> web.Response:
 
 async def revoke_token(call: Call) -> web.Response:
     """Revoke a token, on every server at once."""
-    if not (token := await call.backend.tokens.revoke(call.id)):
-        raise web.HTTPNotFound(text=f"There is no token {call.id}.")
-    if token.role == "worker":
+    token = await call.backend.tokens.revoke(call.id)
+    if not token or token.role == "worker":  # A repeat finds none, and its caller trusts that too.
         await asyncio.sleep(TRUSTED_S)
+    if not token:
+        raise web.HTTPNotFound(text=f"There is no token {call.id}.")
     return web.Response(status=204)
 
 
