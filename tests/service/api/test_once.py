@@ -4,6 +4,7 @@ import gzip
 import json
 import random
 import zlib
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -127,6 +128,23 @@ def test_score_has_the_clients_patience(serve):
 
     with Client(serve(respond), "token", patience_s=0.01) as client, pytest.raises(Unreachable):
         client.campaign("c1").score("hpn")
+
+
+def test_the_time_that_a_server_worked_before_it_failed_uses_no_patience(serve, monkeypatch):
+    clock, tries = SimpleNamespace(now_s=0, sleep=lambda _: None), []
+    clock.monotonic = lambda: clock.now_s
+    monkeypatch.setattr("fabricsearch.cli.client.transport.time", clock)
+
+    def respond(handler):
+        if handler.command == "GET":
+            return answer(200, STATUS)(handler)
+        clock.now_s += 1 if tries else 30
+        tries.append(handler.path)
+        return error(503, "no majority")(handler)
+
+    with Client(serve(respond), "token") as client, pytest.raises(Unreachable):
+        client.campaign("c1").score("hpn")
+    assert clock.now_s == 30 + 21
 
 
 def test_the_client_refuses_what_it_cannot_send(dead_url, tmp_path):

@@ -142,6 +142,8 @@ class Transport:
 
         Twice, because this process may itself have been paused during the first attempt.
         """
+        if not retries.count:  # Until now the server may have been at work, however long.
+            retries.give_up_at_s = time.monotonic() + retries.patience_s
         retries.reasons[self._servers[self._current]] = str(error)
         retries.count += 1
         self._current = (self._current + 1) % len(self._servers)
