@@ -7,6 +7,7 @@ import logging
 import re
 import socket
 import time
+from collections import Counter
 from types import SimpleNamespace
 
 import aiohttp
@@ -16,6 +17,7 @@ from yarl import URL
 from fabricsearch.client import InputError
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.api import allowance, campaign_routes, patience
+from fabricsearch.service.api.middleware import Connection
 from fabricsearch.service.api.offload import Offload, Within
 from fabricsearch.service.api.tokens import Grant, Tokens, new_secret
 from fabricsearch.service.system import callers
@@ -152,6 +154,29 @@ async def test_a_teams_pages_hold_two_stored_lists_at_a_time():
 
     await asyncio.gather(*(export() for _ in range(9)))
     designs._offload.close()
+
+
+@pytest.mark.parametrize("more", [(), ("Expect: nothing",)])
+async def test_few_requests_of_strangers_begin_in_one_turn(store, monkeypatch, more):
+    finish, turn, turns = Connection.finish_response, 0, []
+
+    async def counted(*arguments):
+        turns.append(turn)
+        return await finish(*arguments)
+
+    monkeypatch.setattr(Connection, "finish_response", counted)
+    request, crowd = head("GET /nowhere", "none", *more), 8 * callers.STRANGERS_A_TURN
+    async with serving(store, None) as url:
+        with contextlib.ExitStack() as stack:
+            links = [sent(stack, url, request) for _ in range(crowd)]
+            await eventually(lambda: len(turns) == crowd)
+            turns.clear()
+            for link in links:
+                link.sendall(3 * request.encode())
+            while len(turns) < 3 * crowd:
+                turn += 1
+                await asyncio.sleep(0)
+    assert max(Counter(turns).values()) <= callers.STRANGERS_A_TURN
 
 
 async def test_a_long_evaluation_is_relayed_once_and_its_caller_hears_of_it(store, monkeypatch):

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import cache, partial
 
 import msgspec
@@ -81,6 +81,9 @@ async def serve_api(
     try:
         context = tls.server_context() if tls else None
         assert runner.server
+        runner.server.request_handler = partial(
+            _in_turn, app[CALLERS], runner.server.request_handler
+        )
         loop = asyncio.get_running_loop()
         connect = partial(Connection, runner.server, loop=loop, auto_decompress=False)
         async with doorway(listener, connect, context, app[CALLERS]):
@@ -90,6 +93,16 @@ async def serve_api(
         await runner.cleanup()
         await relay.aclose()
         offload.close()
+
+
+async def _in_turn(
+    callers: Callers,
+    handler: Callable[[web.Request], Awaitable[web.StreamResponse]],
+    request: web.Request,
+) -> web.StreamResponse:
+    """Not a middleware, since aiohttp answers some requests before those."""
+    await callers.wait_for_a_turn(request.transport)
+    return await handler(request)
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -12,6 +12,8 @@ MOST_STRANGERS = 4096
 """Connections that have shown no valid token."""
 GRACE_S = 1.0
 """What a stranger is given before it may have to give way."""
+STRANGERS_A_TURN = 16
+"""Of the event loop: how many of their requests may begin in one."""
 _SHARE_OF_FILES = 0.75
 _COUNT_S = 0.25
 
@@ -43,6 +45,7 @@ class Callers:
         self._known: dict[int, Caller] = {}
         self._spare: list[Caller] = []
         self._counted_at_s = 0.0
+        self._turns = asyncio.Semaphore(STRANGERS_A_TURN)
 
     def add(self, caller: Caller) -> None:
         descriptor = caller.socket.fileno()
@@ -52,10 +55,16 @@ class Callers:
 
     def vouch_for(self, transport: asyncio.BaseTransport, owner: str | None) -> None:
         """Count it as this owner's. If it has none, it never gives way."""
-        connection = None if transport.is_closing() else transport.get_extra_info("socket")
-        if connection and (caller := self._strangers.pop(connection.fileno(), None)):
+        descriptor = _descriptor_of(transport)
+        if caller := self._strangers.pop(descriptor, None):
             caller.owner = owner
-            self._known[connection.fileno()] = caller
+            self._known[descriptor] = caller
+
+    async def wait_for_a_turn(self, transport: asyncio.BaseTransport | None) -> None:
+        """Before each request. A connection that has shown a valid token need not wait."""
+        if _descriptor_of(transport) not in self._known:
+            async with self._turns:
+                await asyncio.sleep(0)
 
     def make_room(self) -> bool:
         """For one more. The oldest stranger goes, or else one of an owner that has over half."""
@@ -90,3 +99,9 @@ class Callers:
         for owner, count in owners.most_common(1):
             theirs = [caller for caller in self._known.values() if caller.owner == owner]
             self._spare = theirs[: max(0, count - most_callers() // 2)][::-1]
+
+
+def _descriptor_of(transport: asyncio.BaseTransport | None) -> int:
+    """-1 once it is closed."""
+    connection = transport and not transport.is_closing() and transport.get_extra_info("socket")
+    return connection.fileno() if connection else -1
