@@ -161,6 +161,8 @@ def test_a_few_seeds_that_agree_do_not_claim_a_small_error():
     assert run.estimate().variances[PACED] >= (0.01 * 2.0) ** 2 / 6
     assert run.estimate().variances[SKETCHED] > 0
     assert run.estimate().error > HEALTHY.error
+    run._collision_s, run._paced_unseen = 0.0, run._unseen
+    assert run.estimate().error ** 2 == pytest.approx(0.01**2 / 6)
 
 
 def test_sketches_save_most_seeds_and_leave_the_mean_as_it_is():
