@@ -113,6 +113,29 @@ class Distant(Machines):
         return await super().exchange(member, method, message)
 
 
+class SlowDisks(Machines):
+    """Syncs of 0.2 s on loaded machines. A call waits for a few of them, or for one batch."""
+
+    async def exchange(self, member, method, message):
+        request = CLASSES["TxnRequest"].FromString(message)
+        is_local = any(each.request_range.serializable for each in request.success)
+        await asyncio.sleep(0.15 if method == "MemberList" else 0.8 if is_local else 2)
+        return await super().exchange(member, method, message)
+
+
+def test_slow_disks_on_loaded_machines_refuse_no_read(run):
+    """A partition saves nothing of a campaign until several reads in a row have been answered."""
+
+    async def work(store):
+        await store.read(Span(b"k"))
+        async with asyncio.TaskGroup() as tasks:
+            while now() < 60:
+                tasks.create_task(store.read(*[Span(b"k")] * 3))
+                await asyncio.sleep(0.1)
+
+    run(SlowDisks(slowness=1), work)
+
+
 GIVEN_UP = pytest.mark.xfail(strict=True, reason="every call is given up after 6 s, so none lands")
 
 

@@ -34,6 +34,8 @@ READS_AT_ONCE = 5
 """Further reads wait, and then go in one call. So each costs less as the machines get busier."""
 BUSY_S = 0.1
 """While a call that needs no disk takes longer, reads go one at a time, and leave commits room."""
+BUSY_SHARE = 0.125
+"""Of other calls' time. If that call takes less, they wait for disks, which they can do at once."""
 FIRST_PAGE_ENTRIES = 256
 PAGE_BYTES = 2 * 1024 * 1024
 THROUGH_THE_LOG = {"failure": [{"request_delete_range": {"key": b"~"}}]}
@@ -44,6 +46,8 @@ values before 3.4.42, 3.5.28 and 3.6.9. See journal/etcd-bugs.md.
 """
 DOUBTED = b"~doubted/"
 """With a member's id, the key of a note to its node: a key at which its store seems to differ."""
+_CALLS_A_READ = 3
+"""At most, one after another. On slow disks no read is refused for waiting out the one before."""
 _DOUBT_AGAIN_S = 2.0
 _NO_KEY = Span(b"~")
 log = logging.getLogger(__name__)
@@ -148,7 +152,10 @@ class EtcdStore:
 
     def _spare_readers(self) -> int:
         self._readers = {reader for reader in self._readers if not reader.done()}
-        return (1 if self._witnesses.listing_s > BUSY_S else READS_AT_ONCE) - len(self._readers)
+        return (1 if self._is_busy() else READS_AT_ONCE) - len(self._readers)
+
+    def _is_busy(self) -> bool:
+        return self._witnesses.listing_s > max(BUSY_S, BUSY_SHARE * self._failover.slowest_s)
 
     async def _read_waiting(self) -> None:
         """Each call is sent after all of its reads were asked for, so none of them is stale."""
@@ -167,7 +174,8 @@ class EtcdStore:
 
     def _next_reads(self) -> list[_Read]:
         """As many as fit in a call. Small ones go first: heartbeats and commits depend on them."""
-        asked_by = self._loop.time() - PATIENCE_S
+        turn_s = 0 if self._is_busy() else _CALLS_A_READ * self._failover.slowest_s
+        asked_by = self._loop.time() - max(PATIENCE_S, turn_s)
         overdue = [read for read in self._waiting if read.asked_at < asked_by]
         _fail(overdue, Unavailable("no majority of the nodes answered in time"))
         reads = [read for read in self._waiting if not read.answer.done()]
