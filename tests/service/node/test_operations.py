@@ -101,3 +101,9 @@ async def test_a_full_store_takes_writes_again_once_something_is_deleted(cluster
     await nodes.check()
     status = await nodes.admin(Admin.status)
     assert all((node.file_bytes or 0) < 0.9 * limit_bytes(nodes.plan) for node in status.nodes)
+
+    async def have_shrunk():
+        sizes = [node.file_bytes for node in (await nodes.admin(Admin.status)).nodes]
+        return all(size and size < 0.9 * status.quota_bytes for size in sizes)
+
+    await eventually(have_shrunk)
