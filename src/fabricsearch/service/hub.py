@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import takewhile
 
 import msgspec
 from aiohttp import web
@@ -49,8 +51,10 @@ from fabricsearch.store.base import Span, Unavailable
 
 log = logging.getLogger(__name__)
 
-IS_TRUSTED = web.RequestKey[Callable[[], bool]]("is trusted")
-"""Whether the worker's token is known to be valid. If not, it can neither save nor read."""
+IS_TRUSTED = web.RequestKey[Callable[[float], bool]]("is trusted")
+"""Whether the worker's token is known to have been valid then. If not, it cannot save or read."""
+MOST_HELD = 256
+_HELD_S = 0.05
 
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
 _ABOUT_LEASES = (Report, Ask, Renew, Children)
@@ -76,7 +80,7 @@ class Hub:
         socket = web.WebSocketResponse(compress=False)
         await socket.prepare(request)
         if request.transport:
-            is_trusted = request.get(IS_TRUSTED, lambda: True)
+            is_trusted = request.get(IS_TRUSTED, lambda _: True)
             await _Conversation(self, self._context, request.transport, is_trusted).run()
         return socket
 
@@ -190,7 +194,7 @@ class _Conversation:
         hub: Hub,
         context: Context,
         transport: asyncio.Transport,
-        is_trusted: Callable[[], bool],
+        is_trusted: Callable[[float], bool],
     ) -> None:
         self._hub = hub
         self._is_trusted = is_trusted
@@ -198,6 +202,9 @@ class _Conversation:
         self._channel = Channel(transport, self._take, is_client=False)
         self._leaving = contextlib.ExitStack()
         self._connection: Connection | None = None
+        self._held: dict[object, tuple[float, Submit | Need | Ask]] = {}
+        """Messages that wait for a look at the token, with the times at which they came."""
+        self._releasing: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
         with self._leaving:
@@ -232,15 +239,33 @@ class _Conversation:
             self._pass_on(connection, frame)
 
     def _pass_on(self, connection: Connection, frame: ServerFrame) -> None:
-        """A worker repeats what is dropped here, so an outage of the store wastes no work."""
-        if not self._is_trusted():
-            kept = [
-                message
-                for message in frame.messages
-                if not isinstance(message, Submit | Need | Ask)
-            ]
+        """On a slow store no look at the token is ever recent, so messages wait for the next."""
+        if not self._is_trusted(now := time.monotonic()):
+            kept = frame.messages[:0]
+            for message in frame.messages:
+                if not isinstance(message, Submit | Need | Ask):
+                    kept.append(message)
+                elif frame.cluster == self._cluster and len(self._held) < MOST_HELD:
+                    self._held.setdefault(_subject_of(message), (now, message))
             frame = msgspec.structs.replace(frame, messages=kept)
+            if self._held and not self._releasing:
+                self._releasing = asyncio.create_task(self._release(connection))
         self._hub.receive(connection, frame)
+
+    async def _release(self, connection: Connection) -> None:
+        while self._held and self._channel.is_open:
+            if due := [*takewhile(lambda each: self._is_trusted(self._held[each][0]), self._held)]:
+                messages = [self._held.pop(subject)[1] for subject in due]
+                self._hub.receive(connection, ServerFrame(self._cluster, [*messages]))
+            await asyncio.sleep(_HELD_S)
+        self._releasing = None
 
     def _send(self, messages: list[ToWorker]) -> None:
         self._channel.send(packed(WorkerFrame(self._cluster, messages)))
+
+
+def _subject_of(message: Submit | Need | Ask) -> object:
+    """A worker repeats what has no answer. So only the first is held, and the rest may drop."""
+    if isinstance(message, Submit):
+        return message.campaign, message.attempt
+    return message.campaign if isinstance(message, Ask) else message

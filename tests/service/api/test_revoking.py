@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import time
 from types import SimpleNamespace
 
 import aiohttp
@@ -17,6 +18,7 @@ from tests.service.api import test_failures
 from tests.service.api.test_failures import as_admin, serving
 from tests.service.api.test_failures import session as session
 from tests.service.api.test_failures import store as store
+from tests.waiting import eventually
 
 
 def bearer(secret):
@@ -104,23 +106,50 @@ async def test_a_worker_is_not_trusted_once_revoking_returns_though_its_server_i
         link = session.ws_connect(f"{far}/internal/worker", headers=bearer(token["secret"]))
         await stack.enter_async_context(link)
         is_trusted = await trust.get()
-        while not is_trusted():
+        while not is_trusted(time.monotonic()):
             await asyncio.sleep(0.01)
         is_cut_off = True
         if is_a_repeat:
             assert await Tokens(store, {}).revoke(token["id"])
         response = await session.delete(f"{near}/v1/tokens/{token['id']}")
         assert response.status == (404 if is_a_repeat else 204)
-        assert not is_trusted()
+        assert not is_trusted(time.monotonic())
+
+
+@pytest.fixture
+def converse(monkeypatch):
+    """Gives a way to send messages, and the list of those that the server has taken."""
+    channel, taken = SimpleNamespace(is_open=True), []
+    monkeypatch.setattr(hub, "Channel", lambda *_, **__: channel)
+    server = SimpleNamespace(receive=lambda _, frame: taken.extend(frame.messages))
+    context = SimpleNamespace(settings=SimpleNamespace(cluster=""))
+
+    def begin(is_trusted):
+        conversation = hub._Conversation(server, context, None, is_trusted)
+        return lambda messages: conversation._pass_on(None, ServerFrame("", messages)), taken
+
+    return begin
+
+
+CLAIM = "c", "screen", "key"
+MESSAGES = [Hold(*CLAIM, 1), Submit(*CLAIM, 1, b"{}"), Need("c")]
 
 
 @pytest.mark.parametrize("is_trusted", [True, False])
-def test_a_worker_that_is_not_trusted_can_neither_save_nor_read(is_trusted, monkeypatch):
-    monkeypatch.setattr(hub, "Channel", lambda *_, **__: None)
-    frames, claim = [], ("c", "screen", "key", "attempt")
-    messages = [Hold(*claim), Submit(*claim, b"{}"), Need("c")]
-    server = SimpleNamespace(receive=lambda _, frame: frames.append(frame))
-    context = SimpleNamespace(settings=SimpleNamespace(cluster=""))
-    conversation = hub._Conversation(server, context, None, lambda: is_trusted)
-    conversation._pass_on(None, ServerFrame("", messages))
-    assert frames[0].messages == (messages if is_trusted else messages[:1])
+async def test_a_worker_that_is_not_trusted_can_neither_save_nor_read(is_trusted, converse):
+    send, taken = converse(lambda _: is_trusted)
+    send(MESSAGES)
+    await asyncio.sleep(0)
+    assert taken == (MESSAGES if is_trusted else MESSAGES[:1])
+
+
+async def test_results_are_taken_though_every_look_at_the_token_ends_too_late(converse):
+    """Only those that came in the time which the look covers."""
+    covered_until = 0
+    send, taken = converse(lambda at_s: at_s < covered_until)
+    send(MESSAGES)
+    await asyncio.sleep(0.01)
+    covered_until = time.monotonic()
+    send([*MESSAGES[1:], Submit(*CLAIM, 2, b"{}")])
+    await eventually(lambda: taken[1:])
+    assert taken == MESSAGES

@@ -126,7 +126,7 @@ async def _work(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.transport:
             request.transport.abort()
 
-    request[IS_TRUSTED] = lambda: bool((valid := last_seen()) and valid.is_recent)
+    request[IS_TRUSTED] = lambda at_s: bool((valid := last_seen()) and valid.covers(at_s))
     watching = asyncio.create_task(hang_up_once_revoked())
     try:
         return await handler(request)

@@ -67,8 +67,11 @@ class Valid(NamedTuple):
 
     @property
     def is_recent(self) -> bool:
-        """Whether a revocation that has been confirmed would have shown."""
-        return time.monotonic() < self.asked_at_s + TRUSTED_S
+        return self.covers(time.monotonic())
+
+    def covers(self, at_s: float) -> bool:
+        """Whether a revocation that had been confirmed by then would have shown."""
+        return at_s < self.asked_at_s + TRUSTED_S
 
 
 class Tokens:
