@@ -43,7 +43,7 @@ class Witnesses:
         self._failover = failover
         self._loop = asyncio.get_running_loop()
         self._voters: list[Voter] = []
-        """The last to answer first comes first."""
+        """The last to answer first comes first, unless it was slow."""
         self._listed_at = -math.inf
         self._slowest_s = 0.0
 
@@ -154,8 +154,11 @@ class Witnesses:
         return max(LATE_S, 4 * self._slowest_s, 4 * self._failover.slowest_s)
 
     def _note(self, copy: Copy, sent_at: float) -> Copy:
-        self._slowest_s = max(self._loop.time() - sent_at, 0.9 * self._slowest_s)
-        self._voters.sort(key=lambda voter: voter.id != copy.member)
+        """The member in use waits for a majority. So if it is far quicker, another voter is too."""
+        took_s = self._loop.time() - sent_at
+        is_quick = took_s <= max(LATE_S, 2 * self._failover.slowest_s)
+        self._slowest_s = max(took_s, 0.9 * self._slowest_s)
+        self._voters.sort(key=lambda voter: (voter.id == copy.member) != is_quick)
         return copy
 
 
