@@ -9,6 +9,8 @@ on, and so it does if only a minority takes 7 s. That fits the first stall, in w
 
 A wrong guess was that slow servers keep taking each other's partitions. In the simulation, with one or all servers' calls taking up to 6 s, a campaign never went over 5 s without a result.
 
+Looking for it turned up [another stall](slow-reads-stop-all-saving.md), whose cause is newer than these two.
+
 It is not fixed. A limit that grows with the failures would also lengthen the wait for a member that hangs, and nothing shows that it would have helped in those two runs.
 
 Test: `tests/store/test_overload.py`, expected to fail.

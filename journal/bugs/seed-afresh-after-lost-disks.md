@@ -11,4 +11,7 @@ again, and each founding of a restored cluster jumps to fresh positions. It rema
 from before any such command. A founding command that the operator must run would close it, but every script that follows 0.4.0's
 manual would then hang, so it was not done.
 
+The tester of the new recovery looked again, and found no other way: the two starts have the very same files. Seeds that expire would rest on clocks, and
+would not help within their time.
+
 Test: `tests/service/node/test_members.py`, expected to fail.
