@@ -1,15 +1,18 @@
 """A service gives an archived campaign the picks that its archive's file gives."""
 
+import json
+
 from fabricsearch.client import Saved
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.pick import cautions
 from fabricsearch.simulate.result import STAGES
-from tests.cli.support import service_in, small
+from tests.cli.support import service_in
+from tests.report import samples
 
 
 def test_every_budget_and_power_limit_gives_the_same_pick(tmp_path):
     with service_in(tmp_path, workers=1) as service:
-        campaign = service.client.submit(small())
+        campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=500)))
         campaign.wait()
         campaign.archive(tmp_path / "a.zip")
         off_the_front = set()
