@@ -37,6 +37,23 @@ ODD = [
 ]
 
 
+SHEET = b"Host,Port,Switch,Port,Speed,Quantity,Status\n" + b"".join(
+    b"node-%02d,mlx5_%d,leaf-1,Eth1/%d,400G,1,\n" % (gpu // 8, gpu % 8, gpu + 1)
+    for gpu in range(CAMPAIGN.cluster.gpus)
+)
+MAPPING = b"""hosts: [node-*]
+nics: [mlx5_0, mlx5_1, mlx5_2, mlx5_3, mlx5_4, mlx5_5, mlx5_6, [mlx5_7]]
+gbps: [400]
+switches: [leaf-1]
+uncabled_gpus: true
+"""
+TYPED = {
+    "campaign": (Path(__file__).parents[3] / "examples/256.yaml").read_bytes(),
+    "sheet": SHEET,
+    "mapping": MAPPING,
+}
+
+
 def damaged(data, dice):
     for _ in range(dice.randint(1, 4)):
         start = dice.randrange(len(data) + 1)
@@ -69,18 +86,20 @@ def read(kind, data):
     with contextlib.suppress(InputError):
         if kind == "campaign":
             parse_campaign(data, "fuzzed")
+        elif kind == "mapping":
+            mapping = data.decode(errors="replace")
+            design_from_json(
+                {"kind": "cables", "csv": SHEET.decode(), "mapping": mapping}, CAMPAIGN
+            )
         else:
             design_from_json({"kind": "cables", "file": base64.b64encode(data).decode()}, CAMPAIGN)
         return True
     return False
 
 
-@pytest.mark.parametrize("kind", ["campaign", "cables", "dot", "graphml", "workbook"])
+@pytest.mark.parametrize("kind", [*TYPED, "cables", "dot", "graphml", "workbook"])
 async def test_no_damage_crashes_a_parser_or_makes_it_pass_a_limit(kind):
-    if kind == "campaign":
-        whole = (Path(__file__).parents[3] / "examples/256.yaml").read_bytes()
-    else:
-        whole = workbook() if kind == "workbook" else exported(kind)
+    whole = TYPED.get(kind) or (workbook() if kind == "workbook" else exported(kind))
     dice, damage = random.Random(kind), damaged_inside if kind == "workbook" else damaged
     with contextlib.closing(Offload(1, limits=Limits(2**29, 120))) as offload:
         assert await offload.run(read, kind, whole)

@@ -13,7 +13,8 @@ from msgspec import DecodeError
 
 from fabricsearch.service.wire.channel import Channel
 from fabricsearch.service.wire.packing import packed, unpacked
-from fabricsearch.service.wire.protocol import MAX_FRAME_BYTES
+from fabricsearch.service.wire.protocol import MAX_FRAME_BYTES, Need, ServerFrame
+from tests.service.api.test_fuzzed_uploads import damaged
 
 SIZES = [0, 1, 125, 126, 127, 2**16 - 1, 2**16, 200_001]
 
@@ -95,3 +96,18 @@ def test_a_compressed_frame_that_is_cut_short_or_too_large_is_malformed(size):
     data = zstandard.compress(bytes(size), 1)
     with pytest.raises(msgspec.DecodeError):
         unpacked(data if size > MAX_FRAME_BYTES else data[:-3])
+
+
+async def test_a_damaged_stream_is_read_or_refused_as_malformed():
+    frames = [ServerFrame("c", [Need("campaign")] * count) for count in (1, 9, 999)]
+    whole = b"".join([await framed_by_aiohttp(packed(frame), masked=False) for frame in frames])
+    dice, refusals = Random(0), 0
+    for _ in range(300):
+        channel, _ = opened(lambda data: msgspec.json.decode(unpacked(data), type=ServerFrame))
+        channel.data_received(damaged(whole, dice))
+        channel.connection_lost(None)
+        try:
+            await channel.run()
+        except (DecodeError, UnicodeDecodeError):
+            refusals += 1
+    assert 0 < refusals < 300
