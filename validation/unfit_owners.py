@@ -1,6 +1,6 @@
 """Whether campaigns finish on three real nodes while a server is alive but unfit to own one.
 
-    python -m validation.unfit_owners descriptors|kills|links|none [PORT]
+    python -m validation.unfit_owners descriptors|kills|links|split|none [PORT]
 
 It exits with 1 if a campaign is still unfinished after a minute.
 """
@@ -35,6 +35,13 @@ def cut_two_links(cluster):
         cluster.network.cut([worker.host], [node.host])
 
 
+def split_the_workers(cluster):
+    """One worker reaches only the first node, and the other only the rest."""
+    first, *others = [node.host for node in cluster.nodes]
+    for worker, hosts in zip(cluster.workers, [[first], others], strict=True):
+        cluster.network.cut([worker.host], hosts)
+
+
 def kill_breeders(cluster):
     """For a second, as the kernel does on a node that is out of memory."""
     for _ in range(50):
@@ -50,6 +57,8 @@ def all_finish(cluster, fault):
         use_up_descriptors(cluster)
     elif fault == "links":
         cut_two_links(cluster)
+    elif fault == "split":
+        split_the_workers(cluster)
     for seed in range(3):
         cluster.call("/v1/campaigns", make_spec(f"team {seed}", 1500, seed=seed), server=2)
     give_up_at = time.monotonic() + PATIENCE_S

@@ -2,6 +2,8 @@
 
 import errno
 
+import pytest
+
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -34,5 +36,15 @@ async def test_a_campaign_leaves_a_server_that_cannot_start_a_breeder(world):
 async def test_campaigns_finish_while_each_worker_lacks_one_server(world):
     for worker, server in zip(world.workers, world.servers, strict=False):
         worker.cannot_reach.add(server)
+        worker.hang_up()
+    await _all_finish(world)
+
+
+@pytest.mark.xfail(strict=True, reason="servers with equally many workers may have none in common")
+@simulated(servers=3, partitions=3)
+async def test_campaigns_finish_while_the_workers_share_no_server(world):
+    first, *others = world.servers
+    for worker, servers in zip(world.workers, [[first], others], strict=True):
+        worker.cannot_reach.update(servers)
         worker.hang_up()
     await _all_finish(world)

@@ -74,7 +74,7 @@ class Liveness:
 class Reach:
     """Leaves out a server that has at most half as many workers as the one with the most.
 
-    So any two that own things have a worker in common.
+    So any two that own things have a worker in common, if one server has every worker.
     """
 
     def __init__(self) -> None:
