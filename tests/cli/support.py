@@ -3,10 +3,12 @@
 import contextlib
 import copy
 import json
+import logging
 import os
 import subprocess
 import sys
 from typing import NamedTuple
+from unittest import mock
 
 import pytest
 
@@ -89,7 +91,9 @@ def command(monkeypatch, capfd):
 
     def run(*arguments):
         monkeypatch.setattr(sys, "argv", ["fabricsearch", *map(str, arguments)])
-        with pytest.raises(SystemExit) as stop:
+        # A node's or a worker's handler would outlast the test, and write to its closed stream.
+        own_handlers = mock.patch.object(logging.root, "handlers", logging.root.handlers[:])
+        with own_handlers, pytest.raises(SystemExit) as stop:
             main()
         return Outcome(stop.value.code or 0, *capfd.readouterr())
 

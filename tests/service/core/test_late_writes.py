@@ -8,7 +8,6 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.api.tokens import Grant, Tokens
-from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
@@ -118,14 +117,6 @@ async def test_archivings_that_race_in_a_full_store_both_succeed(world):
         await asyncio.sleep(1.5)
 
 
-async def revoke_a_first_token(store):
-    tokens = Tokens(store, {"f" * 64: Grant("worker", "workers")})
-    admin = await tokens.create(Grant("admin", "team"))
-    before = CALLER.set((await tokens.look_up(admin.secret)).guard)
-    assert await tokens.revoke("f" * 16)
-    CALLER.reset(before)
-
-
 async def make_every_kind_of_write(world):
     world.start_server("short-lived")
     api, campaign = api_of(world), await world.submit(campaign_named("long-lived", 120))
@@ -136,7 +127,7 @@ async def make_every_kind_of_write(world):
     await world.finished(campaign)
     world.servers.pop("short-lived").kill()
     await users.administrator(world)
-    await revoke_a_first_token(api._store)
+    await users.revoke_a_first_token(api._store)
     await api.cancel(None, campaign, "too late")
     await users.propose_a_saved_wiring(world, campaign)
     await api.evaluate(None, campaign, CableList(csv=users.CABLE_LISTS[1]), "screen")

@@ -83,6 +83,9 @@ async def _live_through(world, faulty):
             kept = [designer.result() for designer in designers if designer.result()]
             await _check_the_calm(world, kept, faulty)
             require(not await users.grant_of(world, revoked.result()), "private")
+            await world.call(lambda api: users.revoke_a_first_token(api._store))
+            for campaign in kept:
+                await users.cancel_too_late(world, campaign)
             world.set_trouble(0.1 * faulty)
             if upgrades := len(kept) == 2 and random.random() < 0.15:
                 await endings.upgrade(world, *kept)

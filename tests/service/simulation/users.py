@@ -9,6 +9,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.api.proposals import note_proposal
 from fabricsearch.service.api.tokens import Grant, Tokens
+from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.simulate.result import STAGES
 from tests.service.simulation import checks
@@ -70,6 +71,17 @@ async def administrator(world):
     return token.secret
 
 
+async def revoke_a_first_token(store):
+    tokens = Tokens(store, {"f" * 64: Grant("worker", "workers")})
+    admin = await tokens.create(Grant("admin", "team"))
+    before = CALLER.set((await tokens.look_up(admin.secret)).guard)
+    try:
+        await tokens.revoke("f" * 16)
+    finally:
+        CALLER.reset(before)
+    require(all(token.id != "f" * 16 for token in await tokens.all()), "private")
+
+
 async def grant_of(world, secret):
     return await _with_tokens(world, lambda tokens: tokens.grant(secret))
 
@@ -91,6 +103,11 @@ async def extend(world, campaign, budget, cancel_first):
         await world.call(lambda api: api.cancel(None, campaign))
         await asyncio.sleep(world.random.uniform(0, 1))
     await world.call(lambda api: api.extend(None, campaign, budget))
+
+
+async def cancel_too_late(world, campaign):
+    status = await world.call(lambda api: api.cancel(None, campaign, "too late"))
+    require(status.state == "done", "complete")
 
 
 async def evaluate(world, campaign, stage):

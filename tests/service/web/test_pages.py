@@ -1,11 +1,13 @@
 """The service's pages, in a real browser, on a real server with a real worker."""
 
+import contextlib
 import csv
 import re
 from decimal import Decimal
 
 import httpx
 import pytest
+from playwright.sync_api import Error as PlaywrightError
 from playwright.sync_api import expect
 
 from tests.cli.support import service_in
@@ -107,11 +109,16 @@ def extend_and_take_a_new_quote(page):
 
 def assert_only_changes_are_fetched(page):
     """What the page has put together from them is what a fresh one shows."""
-    with page.expect_response(
-        lambda answer: "have=" in answer.url and not answer.json()["parts"]
-    ) as unchanged:
+    bodies = []
+
+    def is_unchanged(answer):
+        with contextlib.suppress(PlaywrightError):  # The browser keeps no body of an aborted poll.
+            bodies.append(answer.json())
+            return not bodies[-1]["parts"]
+
+    with page.expect_response(lambda answer: "have=" in answer.url and is_unchanged(answer)):
         pass
-    assert len(unchanged.value.json()["marks"]) == 1
+    assert len(next(body for body in bodies if not body["parts"])["marks"]) == 1
     shown = [page.locator(place).inner_text() for place in ("#table", "#shortlist", "#evidence")]
     page.reload()
     for place, text in zip(("#table", "#shortlist", "#evidence"), shown, strict=True):
@@ -159,5 +166,5 @@ def test_a_team_from_its_token_to_its_order(tmp_path):
         assert_hidden_from(theirs, page, service.url)
         extend_and_take_a_new_quote(page)
 
-        admin.get_by_role("button", name="Revoke").first.click()
+        admin.get_by_role("row", name="<b>ours").get_by_role("button", name="Revoke").click()
         expect(page.get_by_role("button", name="Sign in")).to_be_visible()
