@@ -7,7 +7,8 @@ the limit, said only that all 60 results were reused. One of a quote that had sa
 
 Cause: Only results in the earlier log were named, and these had just their names there.
 
-Fix: `reuse` names each named wiring for which the earlier campaign had no result.
+Fix: `reuse` names each named wiring for which the earlier campaign had no result. If that has yet to reuse
+anything, `reuse` says so.
 
 Test: `tests/service/core/test_own_in_a_new_quote.py`.
 

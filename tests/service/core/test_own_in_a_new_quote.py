@@ -107,3 +107,12 @@ async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_long
         assert f"{dear['key'][:8]} (vendor 1) is left out: it costs too much." in reuse
     own = [r for r in world.store.results[new] if r["source"] == "user"]
     assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 2
+
+
+@simulated()
+async def test_a_quote_of_one_that_has_not_begun_its_own_reuse_says_what_it_lacks(world):
+    old = await put_away(world, 10)
+    await score_named(world, old, 1)
+    second = await quote(world, old)
+    third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+    assert "nor your own wirings" in (await world.status(third)).reuse

@@ -39,6 +39,11 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
         note = f"No score can be reused, because {', '.join(changed[:5])} changed."
         return Origin(note + without_own, inheritance=only_names)
     upto, saved = await campaigns.extent(call.team, earlier)
+    if not saved and (await campaigns.status(call.team, earlier)).reusing:
+        return Origin(
+            "The earlier campaign is a new quote that has reused nothing yet, so this one has"
+            " neither the results nor your own wirings of the campaign before it."
+        )
     if not saved:
         return Origin("The earlier campaign has no results to reuse." + without_own)
     inheritance = Inheritance(earlier=earlier, upto=upto, saved=saved, with_textbook=with_textbook)
