@@ -25,7 +25,7 @@ def until_one_is_held(page, held):
 
 
 def test_a_poll_that_gets_no_answer_is_noticed_and_asked_again(page, service):
-    campaign, held = finished(page, service, 5), []
+    campaign, held = finished(page, service, 5, start_from_known=False), []
     page.route("**/ui/campaigns/*", lambda route: held.append(route))
     expect(page.locator("#problem")).to_contain_text("Not up to date")
     campaign.extend(6)
@@ -102,7 +102,9 @@ def test_only_what_works_is_offered(page, service, tmp_path):
 
 
 def test_a_cancelled_campaign_can_be_finished_on_what_it_has_screened(page, service):
-    campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=10**6)))
+    file = json.loads(samples.campaign_text(evaluations=10**6))
+    file["search"]["start_from_known"] = False  # Textbook builds are screened even past a budget.
+    campaign = service.client.submit(file)
     until(lambda: campaign.status().spent > 1)
     spent = campaign.cancel().spent
     page.evaluate("hash => { location.hash = hash }", f"#/campaigns/{campaign.id}")
