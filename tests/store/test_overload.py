@@ -181,3 +181,15 @@ def test_a_commit_that_is_only_slow_is_waited_for(run):
         assert await slow == 1 and now() > 3
 
     run(machines, work)
+
+
+@pytest.mark.xfail(strict=True, reason="its confirmation waits behind the probes, and is given up")
+def test_a_slow_commit_is_acknowledged_while_the_machines_stay_slow(run):
+    machines = Machines(slowness=1)
+
+    async def work(store):
+        await store.read()
+        machines.slowness = 3 / CALL_S
+        assert await store.commit(Transaction(puts=[(b"k", b"1")])) == 1
+
+    run(machines, work)
