@@ -87,15 +87,18 @@ def test_seeds_come_first_and_once_unless_they_are_outside_the_space():
     assert seeds[0] not in asked
 
 
-def test_seeds_keep_to_a_small_budget_and_the_textbook_still_follows():
+@pytest.mark.parametrize("workers", [1, 200])
+@pytest.mark.parametrize("budget", [10, 50, 100])
+def test_seeds_leave_the_textbook_its_places_in_the_budget(budget, workers):
     earlier, world = World(small_campaign(search=UNSEEDED)), World(small_campaign())
     earlier.run(Explorer(earlier.campaign, 100))
     seeds = [Task("screen", result.design) for result in earlier.results("screen")]
-    explorer = Explorer(world.campaign, 10)
+    explorer = Explorer(world.campaign, budget)
     explorer.start_from(seeds)
-    world.run(explorer)
+    world.run(explorer, workers)
     builds = {build.candidate.wiring.key for build in baselines(world.campaign)}
-    assert keys(world.results("screen")) == builds | keys(earlier.results("screen")[:10])
+    assert builds <= keys(world.results("screen")) <= builds | keys(earlier.results("screen"))
+    assert (explorer.stopped_because, explorer.spent) == ("budget", max(budget, len(builds)))
     explorer.extend(200)
     world.run(explorer)
     assert keys(world.results("screen")) >= keys(earlier.results("screen"))

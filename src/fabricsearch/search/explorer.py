@@ -134,8 +134,12 @@ class Explorer:
                 self._beaten[task.design] = Beaten(task.known_as, task.design)
 
     def start_from(self, seeds: Iterable[Task]) -> None:
-        """Screen these first, except where they are outside this search's space."""
+        """Screen these first, except where they are outside this search's space.
+
+        Those that the budget cannot hold beside the textbook builds wait behind them.
+        """
         textbook = {task.design: task for task in self._waiting}
+        places = max(0, self.budget - len(textbook))
         first: dict[Design, Task] = {}
         for seed in seeds:
             build = textbook.pop(seed.design, None)
@@ -143,10 +147,12 @@ class Explorer:
                 first[seed.design] = replace(seed, known_as=build.known_as if build else None)
             elif build or self.proposer.can_breed_from(seed.design):
                 first.setdefault(seed.design, build or seed)
-        self._waiting = deque([*first.values(), *textbook.values()])
-        self._first_tasks = len(self._waiting)
         for design in first:
             self.proposer.claim(design)
+        optional = [design for design, task in first.items() if _is_optional(task)]
+        behind = [first.pop(design) for design in optional[places:]]
+        self._waiting = deque([*first.values(), *textbook.values(), *behind])
+        self._first_tasks = len(self._waiting)
 
     def hand_over(self) -> Handover:
         """What a successor needs for `start_early`."""
@@ -245,7 +251,7 @@ class Explorer:
         """The first tasks go on past the budget, but for the search's own if it was too small."""
         while self._waiting and self.spent >= self.budget:
             task = self._waiting.popleft()
-            if task.source == "search" and not task.known_as and self.budget < self._first_tasks:
+            if _is_optional(task) and self.budget < self._first_tasks:
                 self._wanted.append(task)
             elif self._start_screen(task):
                 return task
@@ -303,6 +309,11 @@ def most_in_flight(spent: int, budget: int) -> int:
     That matters most at the start, when each result changes the front.
     """
     return max(LEAST_IN_FLIGHT, min(spent // 3, max(budget // 100, spent // 12)))
+
+
+def _is_optional(task: Task) -> bool:
+    """Whether it is neither a user's wiring nor a textbook build."""
+    return task.source == "search" and not task.known_as
 
 
 def _textbook_tasks(campaign: Campaign) -> list[Task]:
