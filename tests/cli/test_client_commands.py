@@ -80,6 +80,14 @@ def test_a_campaign_from_submission_to_deletion(service, command, tmp_path):
     assert Saved(archive).status().id == name
 
 
+def test_an_extension_adds_to_textbook_builds_that_passed_the_budget(service, command, tmp_path):
+    file = write_campaign(tmp_path / "c.yaml", small(search={"evaluations": 2}))
+    done = command("submit", file, "--wait", "--json").json
+    assert done["spent"] > 5
+    extended = command("extend", done["id"], "--by", 3, "--wait", "--json").json
+    assert extended["budget"] == extended["spent"] == done["spent"] + 3
+
+
 def test_a_cancelled_campaign_keeps_its_results_and_cannot_be_archived_before(
     service, command, tmp_path
 ):

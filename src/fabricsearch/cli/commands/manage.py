@@ -123,7 +123,8 @@ def extend(
     if by and to:
         raise InputError("Give --by or --to, not both.")
     campaign = remote(campaign_id)
-    budget = campaign.status().budget
+    status = campaign.status()
+    budget = max(status.budget, status.spent)  # Textbook builds may have passed a small one.
     status = campaign.extend(to or budget + (by or budget))
     if wait:
         _follow(campaign, json)
