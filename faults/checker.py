@@ -304,7 +304,8 @@ def complete(history: History) -> Iterator[str]:
     """`done` means that the budget is saved and the screen's front covered. An end is final.
 
     A member is covered if it was re-checked, or its screen scores are matched by one that was.
-    All campaigns search one space, so it is not `exhausted` if another found twice as much there.
+    All campaigns search one space. So it is not `exhausted` if another found more there, and has
+    not `stalled` if another found twice as much.
     """
     most_spent = max((log.spent(2**63) for log in history.logs.values()), default=0)
     last = {status.campaign: status for status in _last_statuses(history)}
@@ -325,7 +326,9 @@ def complete(history: History) -> Iterator[str]:
             continue
         spent = log.spent(status.final_position or 0)
         screens = log.count("screen", status.final_position or 0)
-        is_dry = status.stopped_because in ("exhausted", "stalled") and 2 * screens > most_spent
+        is_dry = {"exhausted": screens >= most_spent, "stalled": 2 * screens > most_spent}.get(
+            status.stopped_because or ""
+        )
         if spent < status.budget and not is_dry:
             yield f"{status}, with only {spent} saved"
         for member in uncovered(rows):
@@ -417,12 +420,20 @@ def resumes(history: History) -> Iterator[str]:
 
 
 def no_waste(history: History) -> Iterator[str]:
-    """With no faults, each key is computed once and a campaign saves exactly its budget."""
+    """With no faults, each key is computed once and a campaign saves exactly its budget.
+
+    If its textbook builds are more than that, it saves exactly those.
+    """
     grants = Counter(_subject(grant) for grant in history.all(Granted))
     yield from (f"{subject} was granted {n} times" for subject, n in grants.items() if n > 1)
     for status in _last_statuses(history):
-        spent = history.logs[status.campaign].spent(2**63)
-        if status.repeated or (status.stopped_because == "budget" and spent != status.budget):
+        log = history.logs[status.campaign]
+        spent, builds = (
+            log.spent(2**63),
+            sum(r.source == "textbook" for r in log.by_stage["screen"]),
+        )
+        due = max(status.budget, builds)
+        if status.repeated or (status.stopped_because == "budget" and spent != due):
             yield f"{status}, with {spent} saved"
 
 

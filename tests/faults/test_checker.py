@@ -208,10 +208,26 @@ def test_only_its_own_family_spares_a_build_its_recheck(family, broken):
     assert list(violations(History(record.values()), [baselines])) == broken
 
 
-@pytest.mark.parametrize(("found_by_another", "broken"), [(5, []), (12, ["complete"])])
-def test_a_search_must_not_give_up_where_another_goes_on(found_by_another, broken):
+@pytest.mark.parametrize(("source", "broken"), [("textbook", []), ("search", ["no_waste"])])
+def test_only_textbook_builds_may_pass_the_budget(source, broken):
     record = good_record()
-    record["status"] = replace(record["status"], stopped_because="exhausted", budget=100)
+    record["status"] = replace(record["status"], budget=1)
+    record["log"].rows = [replace(CHEAP, source=source), replace(TIED, source="textbook"), WORSE]
+    assert list(violations(History(record.values()), [no_waste])) == broken
+
+
+@pytest.mark.parametrize(
+    ("ending", "found_by_another", "broken"),
+    [
+        ("stalled", 5, []),
+        ("stalled", 12, ["complete"]),
+        ("exhausted", 3, []),
+        ("exhausted", 4, ["complete"]),
+    ],
+)
+def test_a_search_must_not_give_up_where_another_goes_on(ending, found_by_another, broken):
+    record = good_record()
+    record["status"] = replace(record["status"], stopped_because=ending, budget=100)
     rows = [replace(CHEAP, key=str(number)) for number in range(found_by_another)]
     events = [*record.values(), r.FinalLog(*at(31)[:3], "other", rows)]
     assert list(violations(History(events), [complete])) == broken

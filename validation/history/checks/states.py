@@ -144,7 +144,13 @@ def explain(history, c, op, since, line, what):
 
 
 def endings(history, c):
-    seen = set()
+    seen, scores = set(), c.submit["scores"]
+    alike = [other for other in history.campaigns.values() if other.submit["scores"] == scores]
+    builds = max(
+        sum((r["stage"], r["source"]) == ("screen", "textbook") for r in other.log)
+        for other in alike
+    )
+    most_spent = max((s["spent"] for other in alike for _, s in other.statuses), default=0)
     for line, status in c.statuses:
         end = status["final_position"]
         if (
@@ -163,7 +169,7 @@ def endings(history, c):
         if not resumed and faults <= set(WORKER_FAULTS):
             history.expect(
                 "no_waste",
-                status["spent"] <= status["budget"],
+                status["spent"] <= max(status["budget"], builds),
                 "more than the budget is saved, and no breeder was lost",
                 line,
                 id=c.id,
@@ -177,10 +183,11 @@ def endings(history, c):
             )
         if status["state"] != "done":
             continue
+        found = status["saved"]["screen"]
+        is_dry = {"exhausted": found >= most_spent, "stalled": 2 * found > most_spent}
         history.expect(
             "complete",
-            status["spent"] >= status["budget"]
-            or status["stopped_because"] in ("exhausted", "stalled"),
+            status["spent"] >= status["budget"] or is_dry.get(status["stopped_because"], False),
             "done short of the budget",
             line,
             id=c.id,
