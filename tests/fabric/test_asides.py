@@ -253,12 +253,97 @@ SOUND = {
         title: f'"{title}"\n{plain()}'.encode()
         for title in ("Page 2 of 4", "6 uplinks per leaf", "2 units, 4 rails", "3 m cables")
     },
+    **{
+        title: f'"{title}"\n{plain()}'.encode()
+        for title in ("Rev: 2", "Links - rev. 2", "2. Uplinks", "Cable schedule, 3 March 2026")
+    },
+    "a kind of port": sheet(DOWN + [[a, f"{p} OSFP", b, q] for a, p, b, q in UP]),
+    **{
+        f"{lower} below leaves": sheet(ROWS)
+        .replace(b"lf", lower.encode())
+        .replace(b",sp", b",leaf")
+        for lower in ("rail", "t0-")
+    },
 }
 
 
 @pytest.mark.parametrize("name", SOUND)
 def test_asides_that_leave_one_reading_are_passed_over(name):
     assert built(design_of(SOUND[name])) == built(CableList(plain()))
+
+
+FOUR_EACH = sorted(UP + MORE, key=lambda row: (row[0], row[2]))
+GREY = {"bg_color": "#eeeeee"}
+
+
+def styled(rows, style_of, shows=None):
+    """`style_of` takes a row's number. With `shows`, a filter hides all but that switch's rows."""
+
+    def touch(page):
+        for at, row in enumerate(rows, 1):
+            page.write_row(at, 0, row[:4], page.book.add_format(style_of(at)))
+            page.set_row(at, options={"hidden": shows and shows not in row})
+        if shows:
+            page.autofilter(0, 0, len(rows), 3)
+            page.filter_column(2, f"x == {shows}")
+
+    return as_workbook({"A": [[*HEADER, "Cable"], *rows]}, touch)
+
+
+@pytest.mark.parametrize("other", [["Rack 2"], ["n1", "bmc", "oob1", "swp1"]])
+def test_bands_are_known_though_a_row_that_is_no_cable_breaks_them(other):
+    data = styled([*DOWN[:4], other, *DOWN[4:], *FOUR_EACH], lambda at: GREY if at % 2 else {})
+    assert built(design_of(data)) == built(design_of(sheet(DOWN + FOUR_EACH)))
+
+
+def test_rows_that_a_filter_hides_keep_their_colour():
+    data = styled(ROWS + THIRD, lambda _: GREY, shows="sp2")
+    assert built(design_of(data)) == built(design_of(sheet(ROWS + THIRD)))
+
+
+def test_rows_that_a_filter_hides_are_still_struck_out():
+    rows = [[*row, "AOC"] for row in ROWS + THIRD]
+    data = styled(rows, lambda at: {"font_strikeout": at > len(ROWS)}, shows="sp0")
+    assert "struck out" in refusal_of(data)
+
+
+@pytest.mark.xfail(strict=True, reason="no colour is asked about in a sheet that has bands")
+def test_a_coloured_spine_among_bands_is_asked_about():
+    red, bands = {"bg_color": "red"}, [{}, GREY]
+    with pytest.raises(InputError):
+        design_of(styled(ROWS + THIRD, lambda at: red if at > len(ROWS) else bands[at % 2]))
+
+
+@pytest.mark.xfail(strict=True, reason="only a whole cell's style is read")
+def test_text_that_is_struck_out_within_its_cell_is_asked_about():
+    def touch(page):
+        struck = page.book.add_format({"font_strikeout": True})
+        for at, row in enumerate(THIRD, len(ROWS) + 1):
+            for column, cell in enumerate(row):
+                page.write_rich_string(at, column, struck, cell[:1], struck, cell[1:])
+
+    with pytest.raises(InputError):
+        design_of(as_workbook({"A": [HEADER, *ROWS, *THIRD]}, touch))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a sound file is asked about")
+@pytest.mark.parametrize(
+    "data",
+    [
+        sheet([*ROWS, ["400G links (100G per lane)"]]),
+        sheet(
+            [[*row, ""] for row in DOWN]
+            + [[*row, f"Tray {at % 2 + 1}"] for at, row in enumerate(FOUR_EACH)],
+            [*HEADER, "Route"],
+        ),
+        sheet(DOWN + [[a, p, f"backbone{b[2]}", f"Ethernet{q[3:]}"] for a, p, b, q in UP]).replace(
+            b"lf", b"leaf"
+        ),
+    ],
+    ids=["a lane's speed", "two trays", "spines of another make"],
+)
+def test_a_sound_file_needs_no_mapping(data):
+    assert built(design_of(data))[1].links >= len(ROWS)
 
 
 def test_nics_that_are_named_by_bus_address_are_offered_in_its_order():

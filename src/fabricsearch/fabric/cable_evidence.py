@@ -20,6 +20,7 @@ _OTHER_THING = re.compile(
     r"firewall|router|border|gateway|gw|spare|old|unused|future|tbd|frontend|inband)(?![a-z])"
 )
 UPPER_WORD = re.compile(rf"{SWITCH_WORD.pattern}|sp|sw|agg|root|fab|dist|director|super|up")
+_LOWER_WORD = re.compile(rf"{UPPER_WORD.pattern}|rail|access|edge|(?<![a-z])t[01](?![0-9])")
 _MANY = re.compile(
     r"(?<![a-z])(all|each|every|both|spines|leaves|leafs|cores|switches|layer)(?![a-z])"
     r"|[0-9] ?[x\xd7] |[ (][x\xd7] ?[0-9]|[*…]|[\[{][0-9]+[-\u2013,:.]|[0-9] ?(\.\.|~| to | thru )"
@@ -152,7 +153,7 @@ class _Switches:
                         yield node, "only carries one switch's cables on, as a patch panel does"
                     elif tier > 1 and has_leaves and not (is_a_tier or UPPER_WORD.search(name)):
                         yield node, "is not named like a switch, as the leaves are"
-                    elif tier == 1 and are_leaves_above and not UPPER_WORD.search(name):
+                    elif tier == 1 and are_leaves_above and not _LOWER_WORD.search(name):
                         yield node, "is between the GPUs and the leaves, as a patch panel is"
                     elif words == main or (tier == 1 and len(nodes) > 1):
                         continue

@@ -1,6 +1,7 @@
 """A row that is struck out, hidden or coloured may be saying that it is no cable."""
 
-from itertools import pairwise
+from itertools import groupby, pairwise, starmap
+from operator import ne
 
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
@@ -39,10 +40,14 @@ def check_struck_or_hidden(cables: list[Cable], mapping: Mapping) -> None:
 def check_colours(cables: list[Cable], upper: set[str], mapping: Mapping) -> None:
     """`upper` switches have no GPU."""
     looks = [] if mapping.skips(FORMAT) else [*map(look_of, cables)]
-    first = next((at for at, look in enumerate(looks) if look), 0)
-    is_banded = all(one != other for one, other in pairwise(looks[first : first + _BANDS]))
-    if not is_banded and (cable := set_apart(cables, looks, upper)) and look_of(cable):
+    if not _is_banded(looks) and (cable := set_apart(cables, looks, upper)) and look_of(cable):
         raise _ask(cable, mapping)
+
+
+def _is_banded(looks: list[str]) -> bool:
+    """Anywhere, since each heading and each row that is left out breaks the pattern."""
+    runs = groupby(starmap(ne, pairwise(looks)))
+    return any(differ and len([*run]) + 1 >= _BANDS for differ, run in runs)
 
 
 def _ask(cable: Cable, mapping: Mapping) -> Unbuildable:

@@ -36,7 +36,7 @@ _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
     r"dac|aoc|acc|aec|copper|optics?|optical|fib(re|er)|mmf|smf|mpo|passive|cable|link|"
-    r"host|server|leaf|spine|core|switch|to|isl|uplink|downlink|"
+    r"osfp|qsfp(-?dd)?|host|server|leaf|spine|core|switch|to|isl|uplink|downlink|"
     r"plane|rail|pod|fabric|network|compute|gpu|back-? ?end|[a-z]"
 )
 

@@ -26,6 +26,13 @@ _NUMBER = re.compile(
 )
 """But not a length, a part of a date or a name, or a number of other things."""
 _LEADS = re.compile(r"(^|[^\w\s]|\b(of|by|x|is|are|has|have|with|for|as|times|qty|uses?))\s*$")
+_MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec january february march april june july"
+_MONTHS += " august september october november december"
+_NAMING = re.compile(
+    r"\b(rev|revision|ver|version|issue|page)[.:]? *[0-9]+\b(?! ?[x\xd7*]| (?:up)?link| cable)|"
+    rf"^[0-9]+\. |\b[0-9]+ ({_MONTHS.replace(' ', '|')})\b(?= [0-9]|\W*$)"
+)
+"""A revision, a numbered heading or a date."""
 _OF_A_LEAF = re.compile(r"(?!.*(spine|pair|row)).*(per|each|every) (leaf|host|server).*", re.I)
 _ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
 _MOST_OVERSUPPLY = 4
@@ -120,7 +127,8 @@ class Remarks:
 
 
 def _counts_in(text: str, most: float) -> list[int]:
-    return [count for count in _numbers_in(text[:_LONGEST].lower()) if 1 < count <= most]
+    words = _NAMING.sub(" ", text[:_LONGEST].lower())
+    return [count for count in _numbers_in(words) if 1 < count <= most]
 
 
 def _numbers_in(text: str) -> Iterator[int]:

@@ -75,6 +75,7 @@ class _Scan:
     def __init__(self, styles: Styles) -> None:
         self._styles, self._look, self._is_hidden, self._is_filtered = styles, "", False, False
         self._looks: _Looks = {}
+        self._hidden: list[tuple[int, int]] = []
         self._is_stale, self._earlier_cells = False, 0
         self._row = self._column = self._rows = self._columns = 0
         self._place, self._is_text, self._is_formula = "", False, False
@@ -82,11 +83,11 @@ class _Scan:
 
     def check(self, archive: zipfile.ZipFile) -> dict[str, _Looks]:
         """Returns each part's looks. What a filter or a folded group hides is as any other row."""
-        looks = {}
+        looks: dict[str, _Looks] = {}
         for part in sorted(archive.infolist(), key=lambda part: part.filename != "xl/workbook.xml"):
             self._earlier_cells += self._rows * self._columns
             self._row = self._column = self._rows = self._columns = 0
-            self._looks, self._is_filtered = defaultdict(dict), False
+            self._looks, self._hidden, self._is_filtered = defaultdict(dict), [], False
             self._parser = expat.ParserCreate()
             self._parser.StartElementHandler = self._start
             try:
@@ -98,11 +99,9 @@ class _Scan:
                         f"the workbook is damaged ({error}); save it again as .xlsx"
                     ) from None
             is_filtered = self._is_filtered or self._styles.has_filtered_table(part.filename)
-            looks[part.filename] = {
-                row: own
-                for row, own in self._looks.items()
-                if not (is_filtered and HIDDEN in own.values())
-            }
+            for row, column in () if is_filtered else self._hidden:
+                self._looks[row][column] = HIDDEN
+            looks[part.filename] = self._looks
         return looks
 
     def _start(self, tag: str, attributes: dict[str, str]) -> None:
@@ -115,9 +114,10 @@ class _Scan:
                     self._row, self._column = int(place[2]), _column_number(place[1])
             case "v" | "is":
                 self._grow()
-                if self._look or self._is_hidden:
-                    is_hidden = self._is_hidden and self._look != STRUCK
-                    self._looks[self._row][self._column - 1] = HIDDEN if is_hidden else self._look
+                if self._look:
+                    self._looks[self._row][self._column - 1] = self._look
+                if self._is_hidden and self._look != STRUCK:
+                    self._hidden.append((self._row, self._column - 1))
                 if self._is_formula:
                     self._value = ""
                     self._parser.CharacterDataHandler = self._add_text
