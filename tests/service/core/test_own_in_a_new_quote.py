@@ -4,6 +4,7 @@ import json
 from unittest.mock import patch
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
@@ -116,3 +117,19 @@ async def test_a_quote_of_one_that_has_not_begun_its_own_reuse_says_what_it_lack
     second = await quote(world, old)
     third = await submit_reusing(world, "team", campaign_named("third", 1), second)
     assert "nor your own wirings" in (await world.status(third)).reuse
+
+
+@pytest.mark.xfail(strict=True, reason="only wirings that have a name are missed")
+@simulated()
+async def test_a_quote_of_a_quote_names_a_wiring_without_a_name_that_was_left_out(world):
+    old = await put_away(world, 10)
+    dear = json.loads(
+        await world.call(lambda api: api.evaluate(None, old, CableList("dear"), "screen"))
+    )
+    await users.propose(world, old, dear, "")
+    world.physics.still_fits = lambda key: key != dear["key"]
+    second = await quote(world, old)
+    assert f"{dear['key'][:8]} is left out" in (await world.finished(second)).reuse
+    world.physics.still_fits = lambda key: True
+    third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+    assert f"{dear['key'][:8]} is left out" in (await world.finished(third)).reuse
