@@ -246,6 +246,11 @@ LIES = [
     ("compression", "no compression", lambda r: front(r, lambda x: x["coded"]).update(coded=None)),
     ("same_bits", "one wiring, two scores", lambda r: other_score(r, "reused", links=-1)),
     ("complete", "done short of the budget", lambda r: status(r)["got"].update(budget=10**6)),
+    (
+        "nothing_left_out",
+        "a sound wiring is given up",
+        lambda r: status(r)["got"].update(left_out=[{}]),
+    ),
     ("rechecked", "the front is not re-checked", no_rechecks),
     ("baselines", "textbook builds are not re-checked", no_rechecks),
 ]

@@ -250,3 +250,12 @@ def marked(history, c):
                 "a new quote lacks the names of the earlier campaign's proposals",
                 line,
             )
+
+
+def all_scored(history, c):
+    """Every wiring of this load can be scored, so a fault must never make a search give one up."""
+    for line, status in c.statuses:
+        left_out = status.get("left_out")
+        history.expect(
+            "nothing_left_out", not left_out, "a sound wiring is left out", line, id=c.id
+        )

@@ -146,7 +146,7 @@ def explain(history, c, op, since, line, what):
 def endings(history, c):
     seen, scores = set(), c.submit["scores"]
     alike = [other for other in history.campaigns.values() if other.submit["scores"] == scores]
-    builds = max(
+    most_builds = max(
         sum((r["stage"], r["source"]) == ("screen", "textbook") for r in other.log)
         for other in alike
     )
@@ -169,7 +169,7 @@ def endings(history, c):
         if not resumed and faults <= set(WORKER_FAULTS):
             history.expect(
                 "no_waste",
-                status["spent"] <= max(status["budget"], builds),
+                status["spent"] <= max(status["budget"], most_builds),
                 "more than the budget is saved, and no breeder was lost",
                 line,
                 id=c.id,

@@ -11,6 +11,7 @@ OF_A_CAMPAIGN = (
     results.pages,
     results.lookups,
     results.marked,
+    results.all_scored,
     states.counts,
     states.states,
     states.endings,

@@ -179,7 +179,7 @@ class Clients:
             return {"secret": got.pop("secret")}
         elif op in ("list", "status", "submit", "cancel", "extend", "archive"):
             for status in got if op == "list" else [got]:
-                status.pop("search", None)
+                status["left_out"] = (status.pop("search", None) or {}).get("left_out")
         return {}
 
     async def insist(self, op, *arguments, **options):
