@@ -229,3 +229,15 @@ async def test_evaluations_on_an_idle_machine_leave_their_team_no_debt(world):
     await api.extend(None, swept, 10**5)
     await asyncio.sleep(10)
     assert len(saved) - before > 30
+
+
+@pytest.mark.xfail(strict=True, reason="what was left out for lost workers is not tried again")
+@simulated(workers=0)
+async def test_a_sound_wiring_is_scored_once_workers_stop_being_killed(world):
+    campaign = await world.submit(campaign_named("unlucky", 300))
+    while not ((search := (await world.status(campaign)).search) and search.left_out):
+        worker = world.start_worker()
+        worker.pool.on_step = lambda job, worker=worker: job.step == "screen" and worker.kill()
+        await asyncio.wait([worker.task])
+    world.start_worker()
+    assert not (await world.finished(campaign, within_s=600)).search.left_out
