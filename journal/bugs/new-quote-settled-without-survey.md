@@ -6,7 +6,7 @@ Found by the tester of workers. The quote added a NIC, and 22 of 33 families wer
 
 Cause: Reused results counted toward the 10,000 evaluations, and the survey took their number for turns that it had taken.
 
-Fix: They are part of each earlier front, and are not evaluations. The survey goes through [its list](plain-wirings-left-to-chance.md) by genome, and infers nothing from a count.
+Fix: They are not evaluations, though [their late finds still count](new-quote-hides-late-finds.md). The survey goes through [its list](plain-wirings-left-to-chance.md) by genome, and infers nothing from a count.
 
 Test: `tests/search/test_coverage.py`.
 

@@ -12,7 +12,7 @@ from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.mating import FREE_BULK
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.trust import SETTLED_EVALUATIONS
-from tests.search.world import scored, small_campaign
+from tests.search.world import scored, small_campaign, trust_of
 
 CAMPAIGN = small_campaign(gpus=96, search={"start_from_known": False})
 BEST = Genome((Attached(400, 11, stride=2), Upper(0, 400, 5, 4)))
@@ -68,6 +68,14 @@ def test_a_find_soon_after_many_reused_results_is_early():
     log = [*still_log("reused"), scored("find", 0.5, 1, 1)]
     log += [replace(log[1], key=f"own-{n}", source="search") for n in range(10)]
     assert told(log, 100).trust().matched_share == 1
+
+
+@pytest.mark.parametrize(("own", "verdict"), [(10_000, "moving"), (31_000, "settled")])
+def test_a_late_find_of_an_earlier_quote_stays_as_late_as_in_an_extension(own, verdict):
+    log = [*still_log("reused"), scored("find", 0.5, 1, 1, source="reused")]
+    log += [replace(log[1], key=f"own-{n}", source="search") for n in range(own)]
+    assert trust_of(log).verdict == verdict
+    assert trust_of(replace(result, source="search") for result in log).verdict == verdict
 
 
 @pytest.mark.parametrize("gene", ["group", "copies", "stride", "fold"])

@@ -24,26 +24,40 @@ _CATCH_UP_EVERY = 8192
 
 
 class _EarlierFront:
-    """The front of what was reused, and of the first so many quarters of the rest of a log."""
+    """The front of the first so many quarters of a log, and of as many of its own screens.
+
+    Reused results come first in a log, in their order. So the late finds of an earlier campaign
+    stay late until as much has followed them as in an extension.
+    """
 
     def __init__(self, log: "array[float]", quarters: int) -> None:
         self._log = log
         self._quarters = quarters
         self._points = as_points([])
-        self.evaluations = 0
+        self._reused_end = self._own_start = self._own_end = 0
 
     def catch_up(self, reused: int) -> None:
-        """Take in what now falls within its quarters. Reused results come first in a log."""
-        end = reused + (len(self._log) // 3 - reused) * self._quarters // 4
-        more = np.array(self._log[3 * self.evaluations : 3 * end]).reshape(-1, 3)
+        """Take in what now falls within its quarters."""
+        log, size = self._log, len(self._log) // 3
+        reused_end = min(reused, size * self._quarters // 4)
+        own_end = reused + (size - reused) * self._quarters // 4
+        more = np.array(
+            log[3 * self._reused_end : 3 * reused_end]
+            + log[3 * max(reused, self._own_end) : 3 * own_end]
+        ).reshape(-1, 3)
         points = np.concatenate([self._points, more[~np.isnan(more[:, 0])]])
-        self._points, self.evaluations = points[non_dominated(points)], end
+        self._points = points[non_dominated(points)]
+        self._reused_end, self._own_start, self._own_end = reused_end, reused, own_end
+
+    def is_later(self, places: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Which of these places in the log it has not taken in."""
+        return places >= np.where(places < self._own_start, self._reused_end, self._own_end)
 
     def misses(
         self, points: Points, places: NDArray[np.int64], tolerance: Tolerance = MATCH
     ) -> NDArray[np.bool_]:
         """Which of these points, from those places in the log, it does not match."""
-        missed = places >= self.evaluations
+        missed = self.is_later(places)
         missed[missed] = ~matched(self._points, points[missed], tolerance)
         return missed
 
@@ -101,7 +115,7 @@ class TrustTracker:
         return Trust(
             evaluations=evaluations,
             front_size=len(now),
-            new_members=int((places >= three_quarters.evaluations).sum()),
+            new_members=int(three_quarters.is_later(places).sum()),
             matched_share=share,
             closely_matched_share=close_share,
             verdict="moving" if late else "settled" if enough else "too_short",
