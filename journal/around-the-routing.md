@@ -5,7 +5,7 @@ Routing and failures had been rebuilt. This entry is about the rest: the expecte
 
 The proposals of eight searches of 3,000 results were recorded with their rivals, and their second halves replayed. The machine's 32
 virtual cores carried a load of 15 to 35, and repeats differed by a fifth, even with both versions on one core. So most gains below are shares of a
-profile (`perf` for kernels, `py-spy` for Python). [performance.md](../docs/performance.md#the-evaluator) has the totals.
+profile (`perf` for kernels, `py-spy` for Python). [performance.md](figures-of-0.4.0.md#the-evaluator) has the totals.
 
 | Where 27.7 ms went | Share |
 | --- | --- |

@@ -266,12 +266,12 @@ Every promise was kept in each, on five nodes. Commit 1bd9be9 has the service of
 
 | Commit | Where | Faults | Results |
 | --- | --- | --- | --- |
-| 1bd9be9 | One machine | [Nine, at full size](../docs/guarantees.md#at-full-size) | 1,475,294 |
+| 1bd9be9 | One machine | [Nine, at full size](figures-of-0.4.0.md#at-full-size) | 1,475,294 |
 | The same source | One machine | Every group once, in four runs | 38,528 |
 | The same source | One machine | `hound_breeders --budget 5000 --workers 4` | 52,122 |
 | The same source | One machine, 8 real agents on `examples/256.yaml` | `power_minority split power_and_disk power_all kill_breeders storm` | 9,211 |
 | 87b1391, the source of 0.3.0 | One machine | The last three rows again, with the same seeds | 102,853 |
-| Just before 897c586 | Five machines, and 125 agents on two more | [Seven, at peak load](../docs/guarantees.md#at-peak-load-on-separate-machines) | 473,989 |
+| Just before 897c586 | Five machines, and 125 agents on two more | [Seven, at peak load](figures-of-0.4.0.md#at-peak-load-on-separate-machines) | 473,989 |
 
 ## The check of 0.4.0
 
@@ -290,7 +290,7 @@ Lost pieces stay outside the record: the runs' wirings are too small to be divid
 
 ### Every run
 
-None found a fault in the service. The five main runs are those of seeds 1 to 5 in [guarantees.md](../docs/guarantees.md#what-has-been-run).
+None found a fault in the service. The five main runs are those of seeds 1 to 5 in [guarantees.md](figures-of-0.4.0.md#what-has-been-run).
 
 | Source | Load average, of 32 cores | Runs | Verdict |
 | --- | --- | --- | --- |
@@ -342,7 +342,7 @@ polls from the last page. Joining nodes had begun to fetch. A model that wrote n
 
 ### Its runs
 
-The ten runs are those of [guarantees.md](../docs/guarantees.md#what-has-been-run), with the same seeds each time. Every run that came to its end kept every promise.
+The ten runs are those of [guarantees.md](figures-of-0.4.0.md#what-has-been-run), with the same seeds each time. Every run that came to its end kept every promise.
 
 | Source | Load average, of 32 cores | Runs | Results |
 | --- | --- | --- | --- |

@@ -77,7 +77,7 @@ then one voter fewer, as after a reboot. With five voters that leaves a spare. W
 
 ## What it gained
 
-On separate machines at peak load, [one fault each](../docs/guarantees.md#at-peak-load-on-separate-machines):
+On separate machines at peak load, [one fault each](figures-of-0.4.0.md#at-peak-load-on-separate-machines):
 
 | Seconds until it votes | etcd's copy | Fetching | Of which |
 | --- | --- | --- | --- |

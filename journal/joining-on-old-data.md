@@ -48,7 +48,7 @@ groups `disks` and `power` kept every promise on three nodes and on five.
 
 ## What it gained
 
-On separate machines at peak load, with [the same sequence of faults](../docs/guarantees.md#at-peak-load-on-separate-machines). The earlier runs had the first version of the
+On separate machines at peak load, with [the same sequence of faults](figures-of-0.4.0.md#at-peak-load-on-separate-machines). The earlier runs had the first version of the
 workers' protocol and uncompressed fronts. The emptied node shows what those two changes gave by themselves, since it still copies.
 
 | Seconds until it votes | Before | Now |

@@ -5,7 +5,7 @@ Failures were 70-80% of both. In team 10's, spreading was 40% and counting the c
 patching plans were two thirds. A wiring whose GPUs forward had a table of distances of 240 MB.
 
 **Outcome.** On a shared core, team 10 is 1.8 times as fast, team 04 1.4 and team 09 1.25, with the same scores. Both still miss their targets.
-[performance.md](../docs/performance.md#the-evaluator) has the times. No function has over a sixth of an ordinary team's time.
+[performance.md](figures-of-0.4.0.md#the-evaluator) has the times. No function has over a sixth of an ordinary team's time.
 
 Times here are processor times on 32 virtual cores under a load of 20 to 50, where repeats differed by up to a third. A pair
 marked * shared one core at the same moment, which repeats within 3%. Other work on the screen landed meanwhile.

@@ -180,7 +180,7 @@ We ran `2b2725a` and `ffa2a88` alternately, three times each, on 32 idle cores: 
 only 1,200 to 1,400 core-seconds, so few cores were at work, but we do not know on what. No ratio follows from that.
 
 A second comparison, with `708e9d6`, had only the frozen proposals, and stopped each run at 32 s. Four of the old commit's five processes for team 09 were then unfinished
-every time, so that team probably held up the first. On the other nine the screen was [2.3 to 4.2 times as fast](../docs/performance.md#the-evaluator), and a team's runs differed by up to a quarter.
+every time, so that team probably held up the first. On the other nine the screen was [2.3 to 4.2 times as fast](figures-of-0.4.0.md#the-evaluator), and a team's runs differed by up to a quarter.
 That is the same model on the same wirings, with no re-checks. It mixes faster work with dropping more as `beaten` (195 of 3,200, against 48), except on team 10, whose counts are equal.
 On a busy machine, one run of teams 01 to 06 with `ffa2a88` gained only 2.9, 2.1, 3.5, 1.8, 2.3 and 2.0 times. The old commit's campaign was never timed.
 
