@@ -3,8 +3,10 @@
 import contextlib
 import dataclasses
 import errno
+import os
 import re
 import shutil
+from functools import partial
 from itertools import product
 
 import google_crc32c
@@ -12,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import proof
+from fabricsearch.service.node import bolt, proof
 from fabricsearch.service.node.disk import MARKS_VARIABLE, Disk
 from fabricsearch.service.node.etcd_log import ENTRY, LogEnd, frame, numbers, segments, store_file
 from fabricsearch.service.node.raft_log import read_log
@@ -21,12 +23,22 @@ from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Transaction
 from tests.store.etcd_cluster import EtcdCluster, patiently
+from tests.waiting import eventually
+
+
+def holds_its_version(etcd):
+    """etcd agrees on that some time after it starts, and writes it with its next batch."""
+    with store_file(etcd).open("rb") as file, contextlib.suppress(LookupError, ValueError):
+        read = partial(os.pread, file.fileno())
+        return bolt.Tree(read, bolt.newest_meta(read)).cluster_version()
 
 
 async def written(folder, values):
     """A killed member's folder, and the last position that it reported."""
     with contextlib.closing(EtcdCluster(folder, tls=False)) as cluster:
         async with cluster.store() as store:
+            await patiently(lambda: store.commit(Transaction(puts=[(b"key", b"")])))
+            await eventually(lambda: holds_its_version(folder / "n1/etcd"))
             for value in values:
                 write = Transaction(puts=[(b"key", value)])
                 await patiently(lambda write=write: store.commit(write))
