@@ -13,6 +13,7 @@ The reader took four columns, dropped what its lists of words objected to, and m
 | The rest is accounted for | `sheets/other_rows.py`, `other_columns.py` | Does it name known devices, count, or set some rows apart? |
 | What is stated comes first | `sheets/stated_speeds.py`, `stated_ranks.py` | Does an inference contradict any cell? |
 | So are words and styles beside the rows | `sheets/remarks.py`, `looks.py` | Do they count, give a speed, or strike a row out? |
+| A name is one device | `sheets/places.py` | Is a switch with no ports in two planes, pods or racks? |
 | The result is a wiring | `cable_evidence.py`, `sheets/links.py` | Is each switch named and cabled like its peers? |
 
 **Stored lists.** The new checks run where a file comes in, and `cable_list.py`, which reads stored text, keeps 0.4.0's
@@ -37,5 +38,5 @@ Putting the checks in `cable_list.py` would have made results that 0.4.0 saved i
 
 ## What it cannot see
 
-Number formats, conditional formats, a quantity under a title such as `Length` or spelt out in a footnote in another
+Pictures, what the formula of a conditional format comes to, a quantity under a title such as `Length` or spelt out in a footnote in another
 language than English, and any loss that leaves a regular wiring. No real vendor's workbook has been tried.

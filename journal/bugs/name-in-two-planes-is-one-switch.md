@@ -1,11 +1,17 @@
-# Spines that have one name in two planes are read as one
+# Spines that had one name in two planes were read as one
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. Rows with no ports named `sp0`, and a column `Plane` said A or
-B.
+Found by the tester of the new reader of vendors' files. Rows with no ports named `sp0`, and a column `Plane` said A or B.
 
-The cause: a name is a device, and places are not read. With ports, a port that is used twice usually shows it.
+Cause: a name was a device, and places were not read. With ports, a port that is used twice shows it.
 
-The test is `test_spines_that_only_a_column_tells_apart_are_asked_about` in `tests/fabric/test_asides.py`. It is
-expected to fail. No fix was tried, since such a column does not say which end it describes.
+Fix: such a column need not say which end it describes, for it describes one at least. A switch is asked about if its rows to one peer are in several
+places, if it is the end that the title names and is in several, or if a switch with no GPU is in two planes (`sheets/places.py`). Places come from columns,
+notes, headings and sheets' names.
+
+Left: spines with one name in two pods, whose leaves have names of their own, are the same file as spines that the pods share.
+
+Test: `tests/fabric/test_places.py`.
+
+Cost: a list with no ports whose top tier joins its planes needs `switches` in a mapping.

@@ -6,7 +6,8 @@ Found by the project's own journal. A host whose NICs are in another order was s
 
 The cause: a file without a column of GPUs does not say.
 
-What was tried: a column of GPUs is read, and a host that has its neighbour's leaves in another order is asked about. If
+What was tried: a column of GPUs is read. Notes or labels that give the ports other GPUs are asked about, and
+the campaign says nothing of ports. Also, a host that has its neighbour's leaves in another order is asked about. If
 all hosts have one other order, and the leaves are not one to a rail, the file is the same as a sound one. Asking always
 would refuse those, so the order is only printed.
 

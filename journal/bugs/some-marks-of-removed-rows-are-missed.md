@@ -1,9 +1,16 @@
-# Rows are bought though they are red among bands, or their text is struck out within the cell
+# Rows were bought though they were red among bands, or their text was struck out within the cell
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the second tester of vendors' files. In a workbook with every other row shaded, a ninth spine whose rows were red was scored and priced with no question.
-So was one whose names were struck out as runs of text, and not by the cell's style. Without bands, or with the style, both are asked about.
+So was one whose names were struck out as runs of text, and not by the cell's style.
 
-Cause: `check_colours` does nothing in a banded sheet, and `Styles` reads no runs of text. No fix was tried.
-Tests: `test_a_coloured_spine_among_bands_is_asked_about` and `test_text_that_is_struck_out_within_its_cell_is_asked_about`.
+Cause: `check_colours` did nothing in a banded sheet, and `Styles` read no runs of text.
+
+Fix: ink, ground and slant are judged one by one, and only the two grounds that alternate are passed over. Runs of text are read, in shared
+and inline strings. So are italics, diagonal lines, hatching, rows too low to be seen, and conditional formats. The formula of one is not worked
+out: it may mark the rows that have its words, and one that strikes out and has no words may mark any.
+
+Test: `tests/fabric/test_cell_formats.py`.
+
+Cost: a sheet with conditional formats is parsed once more.

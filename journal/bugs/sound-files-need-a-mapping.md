@@ -1,12 +1,22 @@
-# Some sound files that 0.4.0 read are refused until a mapping answers a question
+# Some sound files that 0.4.0 read were refused until a mapping answered a question
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
-Found by the second tester of vendors' files. Each refusal names the line of a mapping, and none gives a wrong wiring.
+Found by the second tester of vendors' files, and the last by the case of [lost servers](lost-servers-overcounted.md).
 
-- A file with no speeds has a remark that names another beside the right one: `400G links (100G per lane)`.
-- A column tells two parallel cables apart, as `Tray 1` and `Tray 2` do, or `link 1 of 2`.
-- Spines with a name such as `backbone1` call their ports `Ethernet1`, and the leaves call theirs `swp1`.
+Cause: each has the shape of a file that would be misread: slower uplinks, a second phase, a tier of patch panels, a lost row.
 
-Cause: each has the shape of a file that would be misread: slower uplinks, a second phase, a tier of patch panels. No fix was tried.
-Test: `test_a_sound_file_needs_no_mapping`.
+| File | Fix |
+| --- | --- |
+| No speeds, and a remark such as `400G links (100G per lane)` | The speed of a lane beside its link's, of a cage, or in a clause on another network is no link's. |
+| A column tells parallel cables apart, as `Tray 1` or `link 1 of 2` does | Words for a cable's way are no mark. |
+| Spines named `backbone1` have ports `Ethernet1`, and the leaves `swp1` | Ports that are named as a switch's show that it is no panel. |
+| A plain list in which one GPU lacks its second cable | It is scored as it is, and the GPU is named in the lines on how it was read. |
+
+The last was a choice. A plain list names each GPU's every cable, and 0.4.0's manual says that it is read so. A designer writes one to learn what
+a dead cable does. If the row was lost instead, the price is low by a cable, and the resilience is worse. A list that was cut short or has a moved
+row is still refused: over one GPU in 16 lacks a cable, or one has too many. A vendor's file is asked about as before.
+
+Tests: in `tests/fabric/test_asides.py`, from `test_a_speed_of_something_else_beside_the_links_own_is_passed_over` on.
+
+Cost: such a plain list is stored rewritten, to carry that line.

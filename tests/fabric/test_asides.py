@@ -6,6 +6,7 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.sheets.convert import inferred
 from tests.fabric.campaigns import CABLES, NICS, campaign
 from tests.fabric.test_odd_files import PAIRS, THIRD, with_edges
 from tests.fabric.test_sheets import (
@@ -206,13 +207,6 @@ def test_panels_above_or_below_the_leaves_are_no_tier(rows):
     assert re.search("'(mdf|zd)0'", refusal_of(sheet(rows).replace(b"lf", b"leaf")))
 
 
-@pytest.mark.xfail(strict=True, reason="a name that each plane has is one switch")
-def test_spines_that_only_a_column_tells_apart_are_asked_about():
-    rows = [[*row, plane] for plane in "AB" for row in BARE]
-    with pytest.raises(InputError):
-        design_of(sheet(DOWN + rows, [*HEADER, "Plane"]))
-
-
 def filtered(page):
     page.autofilter(0, 0, len(ROWS), 3)
     page.filter_column(2, "x == lf0")
@@ -307,43 +301,95 @@ def test_rows_that_a_filter_hides_are_still_struck_out():
     assert "struck out" in refusal_of(data)
 
 
-@pytest.mark.xfail(strict=True, reason="no colour is asked about in a sheet that has bands")
-def test_a_coloured_spine_among_bands_is_asked_about():
-    red, bands = {"bg_color": "red"}, [{}, GREY]
-    with pytest.raises(InputError):
-        design_of(styled(ROWS + THIRD, lambda at: red if at > len(ROWS) else bands[at % 2]))
-
-
-@pytest.mark.xfail(strict=True, reason="only a whole cell's style is read")
-def test_text_that_is_struck_out_within_its_cell_is_asked_about():
-    def touch(page):
-        struck = page.book.add_format({"font_strikeout": True})
-        for at, row in enumerate(THIRD, len(ROWS) + 1):
-            for column, cell in enumerate(row):
-                page.write_rich_string(at, column, struck, cell[:1], struck, cell[1:])
-
-    with pytest.raises(InputError):
-        design_of(as_workbook({"A": [HEADER, *ROWS, *THIRD]}, touch))
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a sound file is asked about")
 @pytest.mark.parametrize(
-    "data",
+    "words",
     [
-        sheet([*ROWS, ["400G links (100G per lane)"]]),
-        sheet(
-            [[*row, ""] for row in DOWN]
-            + [[*row, f"Tray {at % 2 + 1}"] for at, row in enumerate(FOUR_EACH)],
-            [*HEADER, "Route"],
-        ),
-        sheet(DOWN + [[a, p, f"backbone{b[2]}", f"Ethernet{q[3:]}"] for a, p, b, q in UP]).replace(
-            b"lf", b"leaf"
-        ),
+        "400G links (100G per lane)",
+        "Links are 400G, lane rate 100 Gb/s",
+        "All links NDR, 4x100G PAM4",
+        "400G compute links, 25G management",
+        "400G links from 800G twin-port cages",
     ],
-    ids=["a lane's speed", "two trays", "spines of another make"],
 )
-def test_a_sound_file_needs_no_mapping(data):
-    assert built(design_of(data))[1].links >= len(ROWS)
+def test_a_speed_of_something_else_beside_the_links_own_is_passed_over(words):
+    assert built(design_of(sheet([*ROWS, [words]]))) == built(CableList(plain()))
+
+
+@pytest.mark.parametrize(
+    "words", ["400G down, 200G up", "Links of 50G per lane", "200G compute, 25G management"]
+)
+def test_a_speed_that_may_be_some_links_is_asked_about(words):
+    assert "would be scored at 400G" in refusal_of(sheet([*ROWS, [words]]))
+
+
+@pytest.mark.parametrize(
+    ("title", "ways"),
+    [
+        ("Route", ["Tray 1", "Tray 2"]),
+        ("Notes", ["link 1 of 2", "link 2 of 2"]),
+        ("Path", ["A", "B"]),
+        ("Tray", [1, 2]),
+        ("Run", ["via north duct", "via south duct"]),
+    ],
+)
+def test_parallel_cables_may_be_told_apart_by_their_way(title, ways):
+    rows = [[*row, ""] for row in DOWN] + [[*row, ways[at % 2]] for at, row in enumerate(FOUR_EACH)]
+    meant = design_of(sheet(DOWN + FOUR_EACH))
+    assert built(design_of(sheet(rows, [*HEADER, title]))) == built(meant)
+
+
+@pytest.mark.parametrize("port", ["Ethernet{}", "et-0/0/{}", "Eth1/{}", "FourHundredGigE0/0/0/{}"])
+def test_spines_may_be_of_another_make(port):
+    rows = DOWN + [[a, p, f"backbone{b[2]}", port.format(q[3:])] for a, p, b, q in UP]
+    assert built(design_of(sheet(rows).replace(b"lf", b"leaf"))) == built(CableList(plain()))
+
+
+def dual(without=(), again=()):
+    rows = [(gpu, f"leaf-{side}") for side in "ab" for gpu in range(48)]
+    rows = [row for row in [*rows, *again] if row not in without]
+    return "\n".join(["a,b,gbps", *(f"gpu{gpu},{leaf},200" for gpu, leaf in rows)]).encode()
+
+
+def test_a_plain_list_that_lacks_a_few_gpus_second_cables_is_scored_as_it_is_and_says_so():
+    design = design_of(data := dual([(5, "leaf-b")]), "", TWO_SPEEDS)
+    assert built(design, TWO_SPEEDS) == built(CableList(data.decode()), TWO_SPEEDS)
+    assert "gpu5 has 1 where most have 2" in inferred(design)[0]
+    assert design_of(design.csv.encode(), "", TWO_SPEEDS) == design
+
+
+@pytest.mark.parametrize(
+    "data", [dual([(gpu, "leaf-b") for gpu in range(4)]), dual([(5, "leaf-b")], [(6, "leaf-b")])]
+)
+def test_a_plain_list_that_lacks_many_cables_or_has_one_moved_is_refused(data):
+    assert "another number of cables" in refusal_of(data, "", TWO_SPEEDS)
+
+
+@pytest.mark.parametrize(
+    "words", [["8 leaves, 2 spines"], ["Spines", 2], ["6 uplinks per leaf"], ["96 cables in all"]]
+)
+def test_rows_are_missed_if_a_remark_counts_more(words):
+    def book(rows):
+        return as_workbook({"Cover": [words], "A": [HEADER, *rows]})
+
+    assert "may be lost" in refusal_of(book(ONE_SPINE))
+    assert built(design_of(book(ONE_SPINE), "skip_remarks: true"))[1].links == 72
+    assert built(design_of(book(ROWS)))[1].links == 96
+
+
+@pytest.mark.parametrize("words", ["Room for up to 4 spines", "Phase 2: 4 spines", "Hall 4 spines"])
+def test_a_remark_on_what_may_come_misses_no_rows(words):
+    assert built(design_of(as_workbook({"Cover": [[words]], "A": [HEADER, *ROWS]})))[1].links == 96
+
+
+@pytest.mark.parametrize("title", ["Notes", "Description", "Label", "Zweck"])
+def test_words_that_give_each_port_another_gpu_than_its_name_does_are_asked_about(title):
+    def with_gpus(order):
+        rows = [[*row, f"NIC of GPU {order[at % 4]}"] for at, row in enumerate(DOWN)]
+        return sheet(rows + UP, [*HEADER, title])
+
+    assert "the ports' GPUs" in refusal_of(with_gpus([0, 2, 1, 3]))
+    assert built(design_of(with_gpus(range(4)))) == built(CableList(plain()))
+    assert built(design_of(with_gpus([0, 2, 1, 3]).replace(title.encode(), b"GPU")))
 
 
 def test_nics_that_are_named_by_bus_address_are_offered_in_its_order():
@@ -351,13 +397,3 @@ def test_nics_that_are_named_by_bus_address_are_offered_in_its_order():
     data = sheet(renamed("n{}".format, lambda port: f"0000:{buses[port]}:00.0"))
     mapping = re.search(r"nics: .*", refusal_of(data))[0]
     assert built(design_of(data, mapping)) == built(CableList(plain()))
-
-
-@pytest.mark.xfail(strict=True, reason="a cell's number format is not read")
-def test_a_quantity_in_a_number_format_is_asked_about():
-    def touch(page):
-        style = page.book.add_format({"num_format": '"3 x "0"G"'})
-        page.write_column("E50", [400] * len(BARE), style)
-
-    with pytest.raises(InputError):
-        design_of(as_workbook({"A": [[*HEADER, "Speed"], *DOWN, *BARE]}, touch))

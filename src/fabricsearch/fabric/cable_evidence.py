@@ -58,8 +58,8 @@ def unproven_switches(
     return dict(by_names), dict(chain(switches.after_gaps(mentioned), switches.irregular()))
 
 
-def uneven_gpus(graph: Graph) -> dict[int, str]:
-    """How each GPU that has cables differs in them from nearly all the others."""
+def uneven_gpus(graph: Graph) -> dict[int, tuple[int, int]]:
+    """For each GPU that has cables, but not as many as nearly all others: its number and theirs."""
     links: dict[int, Counter[int]] = defaultdict(Counter)
     rows = slice(gpu_rows(graph))
     for gpu, _, gbps, count in zip(*(column[rows].tolist() for column in graph[2:]), strict=True):
@@ -68,7 +68,7 @@ def uneven_gpus(graph: Graph) -> dict[int, str]:
     [(usual, times)] = Counter(counts.values()).most_common(1)
     if times < _USUAL_SHARE * len(counts):
         return {}
-    return {gpu: f"{n} where most have {usual}" for gpu, n in counts.items() if n != usual}
+    return {gpu: (count, usual) for gpu, count in counts.items() if count != usual}
 
 
 class _Switches:

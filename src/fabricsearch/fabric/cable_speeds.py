@@ -27,6 +27,12 @@ _NUMBER = r"(?P<number>[0-9]{1,12}(?:\.[0-9]{1,6})?)"
 _AMOUNT = re.compile(
     rf"(?<![\w.,])(?:(?P<times>[0-9]{{1,2}}) ?[x\xd7] ?)?{_NUMBER}[\s_-]?{_UNIT}(?![0-9])", re.I
 )
+_LANES_SPEED = r"(?<![\w.])(?:[0-9] ?[x\xd7] ?)?[0-9]{2,3} ?g(?:b(?:ps|it/s|/s)?)?"
+_OF_A_LANE = re.compile(
+    rf"{_LANES_SPEED}[ /-]*(?:(?:per|a|each|electrical|optical)[ -])?(?:lanes?|pam-?4|nrz|serdes)\b"
+    rf"|\b(?:lanes?|serdes)(?: (?:speed|rate))?(?::| of| at)? {_LANES_SPEED}\b",
+    re.I,
+)
 _HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
 _BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
 _BESIDE = re.compile(
@@ -83,9 +89,18 @@ def amount_of(cell: str, unit: Fraction | None = None) -> Fraction | None:
 
 
 def speeds_in(text: str) -> frozenset[Fraction]:
-    """Each speed that some words may mean, such as 400 and 800 for `2x400G OSFP`."""
+    """Each speed that some words may mean, such as 400 and 800 for `2x400G OSFP`.
+
+    That of a lane does not count beside that of its link, as in `400G, 100G per lane`.
+    """
+    every, links = _speeds_in(text := text[:200]), _speeds_in(_OF_A_LANE.sub(" ", text))
+    are_lanes = all(any(link / lane in (2, 4, 8) for link in links) for lane in every - links)
+    return links if are_lanes else every
+
+
+def _speeds_in(text: str) -> frozenset[Fraction]:
     speeds = set()
-    for each in _AMOUNT.finditer(text := text[:200]):
+    for each in _AMOUNT.finditer(text):
         is_length = each["prefix"] in "mMkK" and not each["rest"]
         if not is_length and (speed := _amount(each)):
             speeds |= {speed, speed * int(each["times"] or 1)}

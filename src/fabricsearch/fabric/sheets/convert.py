@@ -51,7 +51,7 @@ from fabricsearch.fabric.sheets.files import (
 from fabricsearch.fabric.sheets.hosts import Hosts, find_hosts
 from fabricsearch.fabric.sheets.known import KnownDevices
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
-from fabricsearch.fabric.sheets.links import NewLinks
+from fabricsearch.fabric.sheets.links import LACKING, NewLinks
 from fabricsearch.fabric.sheets.looks import check_colours, check_struck_or_hidden
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
 from fabricsearch.fabric.sheets.omissions import (
@@ -61,6 +61,7 @@ from fabricsearch.fabric.sheets.omissions import (
 )
 from fabricsearch.fabric.sheets.other_columns import OtherColumns
 from fabricsearch.fabric.sheets.other_rows import OtherRows
+from fabricsearch.fabric.sheets.places import check_places
 from fabricsearch.fabric.sheets.ports import odd_ports, physical_cables
 from fabricsearch.fabric.sheets.remarks import Remarks
 from fabricsearch.fabric.sheets.speeds import UNSTATED, speeds_of
@@ -114,7 +115,7 @@ def _is_plain(text: str, campaign: Campaign) -> bool:
 
 
 def _plain(given: CableList, campaign: Campaign) -> CableList:
-    """It is rewritten only if, once stored, it would be read as another wiring than it means."""
+    """It is rewritten only to name missing cables, or if it would be misread once it is stored."""
 
     def graph_of(text: str) -> Graph:
         return read_cable_list(text, campaign.cluster.gpus, spare_gpus=spare_gpus(campaign))
@@ -129,7 +130,8 @@ def _plain(given: CableList, campaign: Campaign) -> CableList:
             raise
         return given  # It is refused when it is built, as a genome that cannot be built is.
     is_same = as_stored and all(map(np.array_equal, as_stored[2:], graph_of(meant)[2:]))
-    return given if is_same else CableList(meant)
+    is_named = any(note.startswith(LACKING) for note in inferred(CableList(meant)))
+    return given if is_same and not is_named else CableList(meant)
 
 
 def _converted(
@@ -171,11 +173,13 @@ def _converted(
     )
     upper = {device for pair in pairs for device in pair} - lower
     other_rows.check_headings(upper)
+    check_places(cables, ends, upper, mapping)
     check_colours(cables, upper, mapping)
     other_columns.check_switches(upper)
     check_listed_switches(contents, found, upper, mapping)
     remarks = Remarks(contents, mapping)
     remarks.check_counts(cables, ends, known)
+    remarks.check_sizes(cables, ends, upper)
 
     stated = _stated_rows(contents, found, cables, hosts, mapping)
     dropped = {name(end) for cable in found for end in (cable.a, cable.b)} - devices
@@ -195,7 +199,7 @@ def _converted(
     check_totals(wanted, sum(link.quantity for link in kept.values()), mapping)
     if not (all(given) or mapping.gbps):
         remarks.check_speeds({int(row.gbps) for row in final})
-    return _text(notes + left_out.notes(), [*final, *stated])
+    return _text(notes + links.notes + left_out.notes(), [*final, *stated])
 
 
 def _only_to_gpus(cables: list[Cable], hosts: Hosts | None, left_out: LeftOut) -> list[Cable]:

@@ -6,6 +6,7 @@ import re
 import zipfile
 import zlib
 from itertools import islice
+from typing import cast
 
 from msgspec import Struct
 
@@ -13,15 +14,19 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
 from fabricsearch.fabric.cable_rows import DELIMITERS, refusal, shown
+from fabricsearch.fabric.cable_speeds import speeds_in
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.columns import EXPORTED_RANK, headers_in
 from fabricsearch.fabric.sheets.exported import facts_in
 from fabricsearch.fabric.sheets.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
 from fabricsearch.fabric.sheets.mapping import Mapping, question
+from fabricsearch.fabric.sheets.marks import is_gone
+from fabricsearch.fabric.sheets.number_formats import Formatted
 from fabricsearch.fabric.sheets.tables import (
     ROWS_BEFORE_HEADER,
     Contents,
     Line,
+    Table,
     cables_in,
     likely_columns,
     tables_in,
@@ -33,6 +38,7 @@ MAX_UNPACKED_BYTES = 512 * 2**20
 _OLD_OFFICE_MARK = b"\xd0\xcf\x11\xe0"
 _START = 2**16
 _MOST_CELLS = 2**25
+_COUNTS = re.compile(r"[0-9]|pair|twin|dual|double|quad|dozen|bundle|lane", re.I)
 _NUMBERED = re.compile(r"[^\W\d_][-_]?[0-9]")
 
 
@@ -154,6 +160,8 @@ def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) 
             continue
         check_rows(total := total + sum(map(any, sheet.rows)))
         tables, loose = tables_in(sheet.rows, sheet.name, mapping)
+        for table in tables:
+            _keep_numbers(table)
         if sheet.hidden and not wanted:
             contents.unread.append(sheet.name)
             contents.hidden += tables
@@ -174,6 +182,18 @@ def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) 
     if not wanted:
         _drop_covers(contents)
     return contents
+
+
+def _keep_numbers(table: Table) -> None:
+    """A column of numbers keeps them bare, unless a format's words change their meaning."""
+    header = table.header
+    for column in header.having("quantity", "gpu", "rank", "lanes", "speed"):
+        for line in table.lines:
+            if isinstance(cell := (line.cells[column:] or [""])[0], Formatted):
+                is_unit = header.roles[column] == "speed" and speeds_in(cell)
+                is_count = _COUNTS.search(cell.words) or cell.value not in cell
+                if not (is_unit or is_count or is_gone(cell.words)):
+                    cast(list[str], line.cells)[column] = cell.value
 
 
 def _drop_covers(contents: Contents) -> None:

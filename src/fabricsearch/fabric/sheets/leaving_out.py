@@ -76,7 +76,8 @@ class LeftOut:
             if rows and not is_ignored:
                 row, header = cable.row, cable.table.header
                 cells = [(header.name(at), row.cell(at)) for at in header.roles]
-                cells += [("line", row.place), ("heading", row.heading), (FORMAT, look_of(cable))]
+                cells += [("line", row.place), ("heading", row.heading)]
+                cells += [(FORMAT, trait) for trait in look_of(cable) if trait]
                 is_ignored = any((name(title), name(cell)) in rows for title, cell in cells)
             return "the mapping ignores them" * is_ignored
 

@@ -8,7 +8,11 @@ from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.sheets.hosts import Hosts
 from fabricsearch.fabric.sheets.speeds import UNSTATED
 
+LACKING = "GPUs that lack a cable are scored without it"
+
 _MAPPING = "in a mapping, the file NAME.mapping.yaml"
+_ONE_IN = 16
+"""So many GPUs of a plain list may each lack a cable, as in a fabric that has been in use."""
 
 
 class NewLinks(CheckedLinks):
@@ -18,7 +22,9 @@ class NewLinks(CheckedLinks):
         self, campaign: Campaign, hosts: Hosts | None, odd_ports: dict[str, str], is_plain: bool
     ) -> None:
         super().__init__(campaign.cluster.gpus, spare_gpus(campaign))
-        self._hosts, self._odd_ports = hosts, odd_ports
+        self._hosts, self._odd_ports, self._is_plain = hosts, odd_ports, is_plain
+        self.notes: list[str] = []
+        """What `graph` found odd, and let pass."""
         self._mentioned: set[str] = set()
         """The devices that are said to have no cable."""
         if not is_plain:
@@ -44,7 +50,11 @@ class NewLinks(CheckedLinks):
             return problems
         if self._is_as_exported() and not self._hosts:
             return []
-        each = [f"{self._shown(gpu)} has {count}" for gpu, count in uneven.items()]
+        each = [f"{self._shown(g)} has {n} where most have {m}" for g, (n, m) in uneven.items()]
+        are_few = len(uneven) <= max(self._gpus // _ONE_IN, 1)
+        if self._is_plain and are_few and all(own < usual for own, usual in uneven.values()):
+            self.notes = [f"{LACKING}: {some(each, '; ')}."]
+            return []
         return [
             f"some GPUs have another number of cables than the rest: {some(each, '; ')}. Mend the "
             f"rows. If that is meant, {self._if_uncabled.format(gpu='gpu*')}"

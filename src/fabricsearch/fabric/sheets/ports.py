@@ -22,6 +22,12 @@ _PART = re.compile(r"(.*[0-9])(s|[./:])([0-9]{1,9})")
 _LANE = re.compile(r"(.*[0-9])(?:s|[./:-]|\W*(?:lane|ch|ln?)\W*)[0-9]")
 _AFTER = re.compile(r"(?<=[0-9])[^0-9]+$")
 _STRAND = re.compile(r"(?<![a-z])[tr]x(?![a-z])", re.I)
+_SWITCH_PORT = re.compile(
+    r"(swp|sw[0-9]+p|etp|ethernet ?|(et|xe)-|[a-z]*hundredgig\w*? ?|[1248]00ge ?)[0-9]|"
+    r"(eth?|e|hu|fh|ib) ?[0-9]+/[0-9]",
+    re.I,
+)
+"""As the makers of switches name them, and those of panels and hosts do not."""
 _FEW_WAYS = 6
 _MOST_LANES = 16
 _PANEL = ("front", "rear", "back", "in", "out")
@@ -147,11 +153,14 @@ def odd_ports(cables: list[Cable], speeds: list[int | None], hosts: set[str]) ->
     """Why, going by ports, each doubtful device that is no host may be no switch either."""
     name = cache(plain_name)
     stems: dict[str, Counter[str | None]] = defaultdict(Counter)
+    is_a_switchs, with_switch_ports = cache(_SWITCH_PORT.match), set()
     toward: dict[str, dict[str, Counter[str | None]]] = defaultdict(lambda: defaultdict(Counter))
     for cable in cables:
         for (device, at), (peer, _) in cable.ends, cable.ends[::-1]:
             if name(device) not in hosts and not GPU.fullmatch(name(device)):
                 stem = stem_of(at) if at else None
+                if is_a_switchs(at):
+                    with_switch_ports.add(name(device))
                 stems[name(device)][stem] += 1
                 toward[name(peer)][name(device)][stem] += 1
     unnamed = [device for device, own in stems.items() if set(own) == {None}]
@@ -178,7 +187,7 @@ def odd_ports(cables: list[Cable], speeds: list[int | None], hosts: set[str]) ->
             )
         elif (
             peers
-            and not UPPER_WORD.search(device)
+            and not (UPPER_WORD.search(device) or device in with_switch_ports)
             and all("leaf" in peer and each.keys().isdisjoint(own) for peer, each in peers.items())
         ):
             doubts[device] = "is not named like a switch, and its ports are unlike the leaves'"

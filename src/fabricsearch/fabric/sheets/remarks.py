@@ -8,9 +8,10 @@ from functools import cache
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, speeds_in
+from fabricsearch.fabric.sheets.cells import links_of
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, question
-from fabricsearch.fabric.sheets.marks import is_other_network, unknown_words
+from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, unknown_words
 from fabricsearch.fabric.sheets.other_columns import ask_count
 from fabricsearch.fabric.sheets.tables import Cable, Contents, by_table
 
@@ -34,6 +35,20 @@ _NAMING = re.compile(
 )
 """A revision, a numbered heading or a date."""
 _OF_A_LEAF = re.compile(r"(?!.*(spine|pair|row)).*(per|each|every) (leaf|host|server).*", re.I)
+_CLAUSE = re.compile(r"[,;.] |[()]")
+_OF_A_PART = re.compile(r"[0-9.]+ ?[gt]\w*[ -](twin|cage|switch|osfp|capable|ready)", re.I)
+_SPINES = re.compile(
+    r"(?<![\w.:/#-])([0-9]{1,4}) ?x? spine(?:s| switches)\b|^\W*(?:number of )?spine(?:s| switches)"
+    r"[:= ]+([0-9]{1,4})\W*$"
+)
+_UPLINKS = re.compile(
+    r"(?<![\w.:/#-])([0-9]{1,4}) ?(?:x ?(?:[0-9]+g )?)?uplinks (?:per|from each|on each) leaf|"
+    r"uplinks per leaf[:= ]+([0-9]{1,4})\W*$"
+)
+_CABLES = re.compile(r"(?<![\w.:/#-])([0-9]{1,3}(?:,?[0-9]{3})*) (?:cables|links) in (?:all|total)")
+_NOT_NOW = re.compile(
+    r"up to|max|room|grow|expan|scal|spare|later|was|were|instead|reduc|hall|site"
+)
 _ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
 _MOST_OVERSUPPLY = 4
 """No leaf has more uplinks than this for each of its GPUs' links."""
@@ -109,13 +124,38 @@ class Remarks:
                     True,
                 )
 
+    def check_sizes(self, cables: list[Cable], ends: set[str], upper: set[str]) -> None:
+        """The rows have no less than is said of them. `upper` switches have no GPU."""
+        if self._mapping.ignore or self._mapping.skip_rows:
+            return
+        name, uplinks, total = cache(plain_name), Counter[str](), 0
+        for cable in cables:
+            total += (links := links_of(cable) if cable.quantity else 1)
+            if ends.isdisjoint(pair := {name(cable.a), name(cable.b)}):
+                uplinks.update(dict.fromkeys(pair - upper, links))
+        sizes = {_SPINES: len(upper), _UPLINKS: max(uplinks.values(), default=0), _CABLES: total}
+        for text, place in reversed(self._places.items()):
+            if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
+                continue
+            for pattern, size in sizes.items():
+                said = (each[each.lastindex or 0] for each in pattern.finditer(text.lower()))
+                if min((int(each.replace(",", "")[:9]) for each in said), default=0) > size:
+                    raise question(
+                        f"{place} says {shown(text)}, but the rows have {size:,}, so some may be "
+                        "lost. Add them. If those words are about something else, pass over them",
+                        "skip_remarks",
+                        True,
+                    )
+
     def check_speeds(self, scored: set[int]) -> None:
         """For a file that lacks speeds."""
         for text, place in reversed(self._places.items()):
-            others = speeds_in(text) & (USUAL_GBPS - scored)
+            clauses = [] if is_other_network(text) else _CLAUSE.split(text)
+            own = ", ".join(clause for clause in clauses if not is_other_network(clause))
+            others = speeds_in(own) & (USUAL_GBPS - scored)
             # A part may be faster than its link.
-            is_said = others and (min(others) < max(scored) or re.search(_LINK, text, re.I))
-            if is_said and not is_other_network(text):
+            of_links = speeds_in(_OF_A_PART.sub(" ", own)) & others
+            if others and (min(others) < max(scored) or (of_links and re.search(_LINK, own, re.I))):
                 at = " and ".join(f"{gbps}G" for gbps in sorted(scored))
                 raise question(
                     f"{place} says {shown(text)}, but the links would be scored at {at}. Give the "

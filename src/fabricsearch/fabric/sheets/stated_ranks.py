@@ -8,10 +8,15 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.sheets.columns import Role
 from fabricsearch.fabric.sheets.mapping import Mapping, question
 from fabricsearch.fabric.sheets.tables import Cable
 
 _NUMBER = re.compile(r"[^\W\d]{0,8}[ #-]?([0-9]{1,9})(\.0)?")
+_A_GPU = re.compile(r"(?<![a-z])gpu[ #_-]?([0-9]{1,9})(?!.*gpu[ #_-]?[0-9])", re.I)
+_NUMBERED: tuple[Role, ...] = ("gpu", "rank", "unknown")
+_WORDED: tuple[Role, ...] = ("note", "part", "harmless", "network", "of a port")
+"""These count only where they name a GPU, as in `rail 3, GPU 3`."""
 
 Port = tuple[str, str]
 """A host and one of its ports, in their plain spelling."""
@@ -51,7 +56,8 @@ class Column(NamedTuple):
 def columns_of(cables: list[Cable], hosts: set[str]) -> Iterator[Column]:
     """Those that have a number on every row of a host. One that says rank or GPU must."""
     name, port, number_in = cache(plain_name), cache(plain_port), cache(_NUMBER.fullmatch)
-    wanted = cache(lambda table: table.header.having("gpu", "rank", "unknown"))
+    wanted = cache(lambda table: table.header.having(*_NUMBERED, *_WORDED))
+    gpu_in = cache(lambda cell: _A_GPU.search(cell[:200]))
     found: dict[tuple[str, bool], dict[Port, int]] = defaultdict(dict)
     rows: dict[Port, Cable] = {}
     for cable in cables:
@@ -59,9 +65,11 @@ def columns_of(cables: list[Cable], hosts: set[str]) -> Iterator[Column]:
             if name(device) in hosts:
                 rows[name(device), port(at)] = cable
                 for column in wanted(cable.table):
-                    header = cable.table.header
-                    if number := number_in(cable.row.cell(column)):
-                        key = header.name(column), header.roles[column] != "unknown"
+                    header, cell = cable.table.header, cable.row.cell(column)
+                    role = header.roles[column]
+                    number = number_in(cell) if role in _NUMBERED else None
+                    if number := number or gpu_in(cell.replace(device, " ")):
+                        key = header.name(column), role in ("gpu", "rank")
                         found[key][name(device), port(at)] = int(number[1])
     for (title, is_stated), numbers in found.items():
         column = Column(title, is_stated, numbers)

@@ -1,14 +1,26 @@
-"""What a workbook says beside its cells' values: styles and comments."""
+"""What a workbook says beside its cells' values: styles, rules and comments."""
 
 import posixpath
+import re
 import zipfile
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 from xml.parsers import expat
 
-from fabricsearch.fabric.sheets.looks import STRUCK
+from fabricsearch.fabric.sheets.looks import PLAIN, STRUCK, Look, together
+from fabricsearch.fabric.sheets.number_formats import has_words
 
 _LONGEST_COMMENT = 2000
+_LISTS = {"fonts": "font", "fills": "fill", "borders": "border", "dxfs": "dxf"}
+
+
+class Rule(NamedTuple):
+    """A conditional format. Its formula is not worked out, but it has the `words` that it seeks."""
+
+    ranges: str
+    look: Look
+    words: set[str]
 
 
 class Styles:
@@ -16,8 +28,13 @@ class Styles:
 
     def __init__(self, archive: zipfile.ZipFile) -> None:
         self._archive = archive
-        self.looks: dict[str, str] = {}
-        """By its number, each style that strikes out or has a colour."""
+        self.looks: dict[str, Look] = {}
+        """By its number, each style that has a look."""
+        self.number_formats: dict[str, str] = {}
+        """And each that shows words."""
+        self.strings: dict[str, Look] = {}
+        """By its number, each shared string of which some part has a look."""
+        self._of_rules: list[Look] = []
         self.parts: dict[str, str] = {}
         """For each sheet's name, its part of the archive."""
         related = self._related("xl/workbook.xml")
@@ -31,6 +48,8 @@ class Styles:
         for kind, part in related.values():
             if kind == "styles":
                 self._read_styles(part)
+            elif kind == "sharedStrings":
+                self._read_strings(part)
 
     def comments(self, sheet: str) -> dict[str, str]:
         """By their cells, such as C7."""
@@ -56,29 +75,65 @@ class Styles:
                 self._read(table, lambda tag, _: tags.add(tag))
         return "filterColumn" in tags
 
+    def rules(self, part: str) -> list[Rule]:
+        """Those of a sheet that give a look."""
+        found: list[tuple[str, Look, list[str]]] = []
+        ranges, is_formula = "", False
+
+        def start(tag: str, attributes: dict[str, str]) -> None:
+            nonlocal ranges, is_formula
+            is_formula = tag == "formula" and bool(found)
+            if tag == "conditionalFormatting":
+                ranges = attributes.get("sqref", "")
+            elif tag == "cfRule":
+                found.append((ranges, _item(self._of_rules, attributes.get("dxfId", "")), []))
+
+        if any(map(any, self._of_rules)):
+            self._read(part, start, lambda text: found[-1][2].append(text) if is_formula else None)
+        return [
+            Rule(ranges, look, set(re.findall(r'"([^"]*)"', "".join(formula).casefold())) - {""})
+            for ranges, look, formula in found
+            if any(look)
+        ]
+
+    def _read_strings(self, part: str) -> None:
+        number = -1
+
+        def start(tag: str, attributes: dict[str, str]) -> None:
+            nonlocal number
+            number += tag == "si"
+            if any(look := look_of_tag(tag, attributes)):
+                self.strings[str(number)] = together(self.strings.get(str(number), PLAIN), look)
+
+        self._read(part, start)
+
     def _read_styles(self, part: str) -> None:
-        lists: dict[str, list[str]] = {"fonts": [], "fills": [], "cellXfs": []}
-        within = ""
+        lists: dict[str, list[Look]] = {name: [] for name in _LISTS}
+        codes, styles, within = dict[str, str](), list[dict[str, str]](), ""
 
         def start(tag: str, attributes: dict[str, str]) -> None:
             nonlocal within
-            if tag in (*lists, "borders", "cellStyleXfs", "cellStyles", "dxfs", "extLst"):
+            if tag in (*lists, "numFmts", "cellXfs", "cellStyleXfs", "cellStyles", "extLst"):
                 within = tag
-            elif (within, tag) in (("fonts", "font"), ("fills", "fill")):
-                lists[within].append("")
-            elif within in ("fonts", "fills") and lists[within]:
-                if tag == "strike" and attributes.get("val") not in ("0", "false"):
-                    lists[within][-1] = STRUCK
-                elif tag in ("color", "fgColor") and lists[within][-1] != STRUCK:
-                    lists[within][-1] = _colour(attributes)
+            elif (within, tag) == ("numFmts", "numFmt"):
+                codes[attributes.get("numFmtId", "")] = attributes.get("formatCode", "")
             elif (within, tag) == ("cellXfs", "xf"):
-                font = _item(lists["fonts"], attributes.get("fontId", ""))
-                fill = _item(lists["fills"], attributes.get("fillId", ""))
-                colours = " on ".join(filter(None, (font, fill)))
-                lists[within].append(font if font == STRUCK else colours and f"coloured {colours}")
+                styles.append(attributes)
+            elif _LISTS.get(within) == tag:
+                lists[within].append(PLAIN)
+            elif lists.get(within) and (within != "borders" or tag == "diagonal"):
+                if (within, tag) == ("dxfs", "bgColor"):
+                    tag = "fgColor"
+                lists[within][-1] = together(lists[within][-1], look_of_tag(tag, attributes))
 
         self._read(part, start)
-        self.looks = {str(at): look for at, look in enumerate(lists["cellXfs"]) if look}
+        self._of_rules = lists.pop("dxfs")
+        for at, style in enumerate(styles):
+            own = (_item(each, style.get(f"{_LISTS[name]}Id", "")) for name, each in lists.items())
+            if any(look := together(*own)):
+                self.looks[str(at)] = look
+            if has_words(code := codes.get(style.get("numFmtId", ""), "")):
+                self.number_formats[str(at)] = code
 
     def _related(self, part: str) -> dict[str, tuple[str, str]]:
         """For each of a part's links, the kind and the name of the part that it leads to."""
@@ -106,16 +161,35 @@ class Styles:
             parser.ParseFile(file)
 
 
+def look_of_tag(tag: str, attributes: dict[str, str]) -> Look:
+    """What an element of a font, a fill or a border adds to a cell's look."""
+    is_on = attributes.get("val") not in ("0", "false")
+    match tag:
+        case "strike" if is_on:
+            return Look(gone=STRUCK)
+        case "i" if is_on:
+            return Look(slant="in italics")
+        case "diagonal" if attributes.get("style", "none") != "none":
+            return Look(slant="crossed out")
+        case "patternFill" if attributes.get("patternType", "none") not in ("none", "solid"):
+            return Look(ground="hatched")
+        case "color" if colour := _colour(attributes):
+            return Look(ink=f"coloured {colour}")
+        case "fgColor" if colour := _colour(attributes):
+            return Look(ground=f"on a ground coloured {colour}")
+    return PLAIN
+
+
 def _colour(attributes: dict[str, str]) -> str:
     """Black and white are no colours."""
     if rgb := attributes.get("rgb", "")[-6:].upper():
         return "" if rgb in ("000000", "FFFFFF") else rgb
     if attributes.get("theme", "1") not in ("0", "1") or "tint" in attributes:
-        return f"theme {attributes.get('theme', '')[:4]}"
+        return f"theme {attributes.get('theme', '')[:4]} {attributes.get('tint', '')[:5]}".strip()
     index = attributes.get("indexed", "8")[:4]
     return "" if index in ("0", "1", "8", "9", "64", "65") else f"index {index}"
 
 
-def _item(items: list[str], number: str) -> str:
+def _item(items: list[Look], number: str) -> Look:
     at = int(number[:9]) if number.isdecimal() else len(items)
-    return items[at] if at < len(items) else ""
+    return items[at] if at < len(items) else PLAIN

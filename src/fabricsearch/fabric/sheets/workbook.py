@@ -14,16 +14,24 @@ from python_calamine import CalamineError, CalamineWorkbook, SheetTypeEnum, Shee
 
 from fabricsearch.fabric.cable_rows import refusal
 from fabricsearch.fabric.sheets.cells import DATE_MARK, Merged
-from fabricsearch.fabric.sheets.looks import HIDDEN, STRUCK, Styled
-from fabricsearch.fabric.sheets.styles import Styles
+from fabricsearch.fabric.sheets.looks import BY_A_RULE, HIDDEN, PLAIN, Look, Styled, together
+from fabricsearch.fabric.sheets.number_formats import formatted
+from fabricsearch.fabric.sheets.styles import Rule, Styles, look_of_tag
 
 MAX_CELLS = 2**24
 """In the rectangles from A1 that hold the sheets' values. The library keeps every one of them."""
 
 _PLACE = re.compile(r"([A-Za-z]{1,7})([0-9]{1,10})")
 
-_Looks = dict[int, dict[int, str]]
+_Looks = dict[int, dict[int, Look]]
 """By a row's number, and by its columns from 0."""
+
+
+class _Shown(NamedTuple):
+    """How a sheet shows its values. `formats` has a row's number, a column and a number format."""
+
+    looks: _Looks
+    formats: list[tuple[int, int, str]]
 
 
 class Sheet(NamedTuple):
@@ -36,9 +44,12 @@ class Sheet(NamedTuple):
 
 
 def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
-    """Formulas give their saved values, and a merged cell's value fills its first column."""
+    """Formulas give their saved values, and a merged cell's value fills its first column.
+
+    A value has the words that its number format shows.
+    """
     styles = Styles(archive)
-    looks = _Scan(styles).check(archive)
+    shown = _Scan(styles).check(archive)
     try:
         with CalamineWorkbook.from_filelike(io.BytesIO(data)) as book:
             for each in book.sheets_metadata:
@@ -47,8 +58,14 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
                 sheet = book.get_sheet_by_name(each.name, load_merged_cells=True)
                 cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
                 rows = [[c if type(c) is str else _text(c) for c in row] for row in cells]
+                part = styles.parts.get(each.name, "")
+                looks, formats = shown.get(part) or (defaultdict(dict), [])
+                for number, at, code in formats:
+                    if 0 < number <= len(rows) and 0 <= at < len(row := rows[number - 1]):
+                        row[at] = formatted(row[at], cells[number - 1][at], code)
                 _fill(rows, sheet.merged_cell_ranges or [])
-                for number, own in looks.get(styles.parts.get(each.name, ""), {}).items():
+                _apply(styles.rules(part), rows, looks)
+                for number, own in looks.items():
                     if 0 < number <= len(rows):
                         rows[number - 1] = row = Styled(rows[number - 1])
                         row.looks = own
@@ -66,6 +83,28 @@ def _fill(rows: list[list[str]], ranges: list[tuple[tuple[int, int], tuple[int, 
             row[left : left + 1] = map(Merged, rows[top][left : left + 1])
 
 
+def _apply(rules: list[Rule], rows: list[list[str]], looks: _Looks) -> None:
+    """A rule may colour a cell that has its words, and strike out such a cell's row or any."""
+    budget = MAX_CELLS
+    for rule in (rule for rule in rules if rule.words or rule.look.gone):
+        for area in rule.ranges.split():
+            numbers = [int(each[2]) for each in _PLACE.finditer(area)] or [1, len(rows)]
+            for number in range(max(numbers[0], 1), min(numbers[-1], len(rows)) + 1):
+                row = [cell.casefold() for cell in rows[number - 1]]
+                if (budget := budget - 1 - len(row) * len(rule.words)) < 0:
+                    raise refusal("the workbook has too many conditional formats; clear them")
+                hits = [at for at, cell in enumerate(row) if any(w in cell for w in rule.words)]
+                look = Look(ground=BY_A_RULE)
+                if rule.look.gone and (hits or not rule.words):
+                    hits, look = [*range(len(row))], Look(gone=BY_A_RULE)
+                for at in hits:
+                    _add(looks, number, at, look)
+
+
+def _add(looks: _Looks, row: int, column: int, look: Look) -> None:
+    looks[row][column] = together(looks[row].get(column, PLAIN), look)
+
+
 class _Scan:
     """The library would read a formula that was never worked out as a blank, or as 0.
 
@@ -73,21 +112,22 @@ class _Scan:
     """
 
     def __init__(self, styles: Styles) -> None:
-        self._styles, self._look, self._is_hidden, self._is_filtered = styles, "", False, False
-        self._looks: _Looks = {}
+        self._styles, self._style, self._is_hidden, self._is_filtered = styles, "", False, False
+        self._shown = _Shown({}, [])
         self._hidden: list[tuple[int, int]] = []
         self._is_stale, self._earlier_cells = False, 0
         self._row = self._column = self._rows = self._columns = 0
-        self._place, self._is_text, self._is_formula = "", False, False
+        self._place, self._type, self._is_formula = "", "", False
         self._value: str | None = None
 
-    def check(self, archive: zipfile.ZipFile) -> dict[str, _Looks]:
-        """Returns each part's looks. What a filter or a folded group hides is as any other row."""
-        looks: dict[str, _Looks] = {}
+    def check(self, archive: zipfile.ZipFile) -> dict[str, _Shown]:
+        """Returns each part's. What a filter or a folded group hides is as any other row."""
+        shown: dict[str, _Shown] = {}
         for part in sorted(archive.infolist(), key=lambda part: part.filename != "xl/workbook.xml"):
             self._earlier_cells += self._rows * self._columns
             self._row = self._column = self._rows = self._columns = 0
-            self._looks, self._hidden, self._is_filtered = defaultdict(dict), [], False
+            self._shown, self._hidden, self._is_filtered = _Shown(defaultdict(dict), []), [], False
+            self._type = ""
             self._parser = expat.ParserCreate()
             self._parser.StartElementHandler = self._start
             try:
@@ -100,27 +140,28 @@ class _Scan:
                     ) from None
             is_filtered = self._is_filtered or self._styles.has_filtered_table(part.filename)
             for row, column in () if is_filtered else self._hidden:
-                self._looks[row][column] = HIDDEN
-            looks[part.filename] = self._looks
-        return looks
+                _add(self._shown.looks, row, column, Look(gone=HIDDEN))
+            shown[part.filename] = self._shown
+        return shown
 
     def _start(self, tag: str, attributes: dict[str, str]) -> None:
-        match tag.rpartition(":")[2]:
+        match name := tag.rpartition(":")[2]:
             case "c":
-                self._place, self._is_text = attributes.get("r", ""), attributes.get("t") == "str"
-                self._column += 1
-                self._look = self._styles.looks.get(attributes.get("s", ""), "")
+                self._place, self._type = attributes.get("r", ""), attributes.get("t", "")
+                self._column, self._style = self._column + 1, attributes.get("s", "")
                 if place := _PLACE.fullmatch(self._place):
                     self._row, self._column = int(place[2]), _column_number(place[1])
             case "v" | "is":
                 self._grow()
-                if self._look:
-                    self._looks[self._row][self._column - 1] = self._look
-                if self._is_hidden and self._look != STRUCK:
-                    self._hidden.append((self._row, self._column - 1))
-                if self._is_formula:
+                self._note_style()
+                if self._is_formula or (self._type == "s" and self._styles.strings):
                     self._value = ""
                     self._parser.CharacterDataHandler = self._add_text
+                    self._parser.EndElementHandler = self._end
+            case "strike" | "color" | "i" if self._type == "inlineStr":
+                self._mark(look_of_tag(name, attributes))
+            case "conditionalFormatting" | "extLst":
+                self._type = ""
             case "f" if self._column:
                 self._is_formula, self._value = True, None
                 self._parser.EndElementHandler = self._end
@@ -128,11 +169,24 @@ class _Scan:
                 number = attributes.get("r", "")[:10]
                 self._row, self._column = int(number) if number.isdecimal() else self._row + 1, 0
                 is_folded = attributes.get("outlineLevel", "0") != "0"
-                self._is_hidden = attributes.get("hidden") in ("1", "true") and not is_folded
+                is_flat = attributes.get("ht", "").partition(".")[0] in ("0", "1")
+                is_hidden = is_flat or attributes.get("hidden") in ("1", "true")
+                self._is_hidden = is_hidden and not is_folded
             case "filterColumn":
                 self._is_filtered = True
             case "calcPr":
                 self._is_stale = attributes.get("fullCalcOnLoad", "").strip() in ("1", "true")
+
+    def _note_style(self) -> None:
+        self._mark(self._styles.looks.get(self._style, PLAIN))
+        if code := self._styles.number_formats.get(self._style):
+            self._shown.formats.append((self._row, self._column - 1, code))
+        if self._is_hidden:
+            self._hidden.append((self._row, self._column - 1))
+
+    def _mark(self, look: Look) -> None:
+        if look is not PLAIN:
+            _add(self._shown.looks, self._row, self._column - 1, look)
 
     def _add_text(self, text: str) -> None:
         self._value = (f"{self._value}{text}").strip()[:20]
@@ -140,9 +194,16 @@ class _Scan:
     def _end(self, tag: str) -> None:
         self._parser.CharacterDataHandler = None
         if (name := tag.rpartition(":")[2]) not in ("f", "v", "is", "t"):
-            self._is_formula, self._parser.EndElementHandler = False, None
-            is_blank = self._value is None or not (self._value or self._is_text)
-            if name == "c" and (is_blank or (self._is_stale and self._value == "0")):
+            was_formula, self._is_formula = self._is_formula, False
+            self._parser.EndElementHandler = None
+            if self._type == "s":
+                self._mark(self._styles.strings.get(self._value or "", PLAIN))
+            is_blank = self._value is None or not (self._value or self._type == "str")
+            if (
+                was_formula
+                and name == "c"
+                and (is_blank or (self._is_stale and self._value == "0"))
+            ):
                 place = self._place[:20] or f"{self._column} of row {self._row}"
                 raise refusal(
                     f"the formula in cell {place} has no saved value; open the workbook in a "
