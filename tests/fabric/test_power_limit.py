@@ -1,7 +1,9 @@
 """A wiring whose cheapest parts draw too much is built from cooler ones, if those will do."""
 
+from collections import Counter
+from contextlib import suppress
 from decimal import Decimal
-from itertools import combinations, product
+from itertools import combinations, combinations_with_replacement, product
 
 import numpy as np
 import pytest
@@ -10,6 +12,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
+from fabricsearch.fabric.knapsack import Amounts, Group, shares_within
 from fabricsearch.fabric.reprice import Repricer
 from tests.fabric.campaigns import campaign
 
@@ -68,9 +71,96 @@ def test_a_new_quote_never_refuses_or_misprices_what_cooler_parts_build():
             assert repriced is None or repriced[:2] == bill[:2]
 
 
-@pytest.mark.xfail(strict=True, raises=Unbuildable, reason="like devices all get the same model")
-def test_a_mix_of_hot_and_cool_parts_keeps_limits_on_both_cost_and_power():
-    hardware = {kind: parts[: 1 + (kind == "cables")] for kind, parts in quote(1).items()}
-    hot, cool = bills_of_each_choice(hardware)
-    limits = {"max_cost": (hot.cost + cool.cost) / 2, "max_watts": (hot.watts + cool.watts) / 2}
-    assemble(LEAF_SPINE, campaign(128, hardware=hardware, **limits))
+def check_installed(built, question):
+    """The bill's lines, and the parts that are installed, have the bill's totals."""
+    site, hardware = install(built, question), question.hardware
+    models = {each.name: each for each in (*hardware.switches, *hardware.nics, *hardware.cables)}
+    names = [name for device in site.devices for name in device.parts]
+    names += [link.cable for link in site.cables]
+    assert (
+        sum(models[name].watts for name in names) == built.bill.watts <= question.limits.max_watts
+    )
+    assert sum(models[name].price for name in names) == built.bill.cost <= question.limits.max_cost
+    assert sum(line.total for line in site.lines) == Decimal(built.bill.cost)
+    return site
+
+
+def totals_of_each_mix(hardware, counts):
+    cost = watts = np.zeros(1, int)
+    for kind, (hot, cool) in hardware.items():
+        n = np.arange(counts[kind] + 1)
+        cost = np.add.outer(cost, n * cool["price"] + n[::-1] * hot["price"]).ravel()
+        watts = np.add.outer(watts, n * cool["watts"] + n[::-1] * hot["watts"]).ravel()
+    return cost, watts
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_limits_on_both_cost_and_power_refuse_a_wiring_only_if_no_mix_keeps_them(seed):
+    hardware, bill = quote(seed), next(bills_of_each_choice(quote(seed)))
+    counts = {"switches": bill.switches, "nics": 128, "cables": bill.links}
+    cost, watts = totals_of_each_mix(hardware, counts)
+    for most in np.linspace(watts.min(), watts.max(), 7).astype(int).tolist():
+        least = int(cost[watts <= most].min())
+        question = campaign(128, hardware=hardware, max_watts=most, max_cost=least)
+        check_installed(assemble(LEAF_SPINE, question), question)
+        assert Repricer(campaign(128, hardware=hardware), question).price(bill.needs) in (
+            None,
+            bill,
+        )
+        with pytest.raises(Unbuildable, match="max_cost"):
+            assemble(
+                LEAF_SPINE, campaign(128, hardware=hardware, max_watts=most, max_cost=least - 1)
+            )
+
+
+def test_one_protocols_cooler_parts_are_tried_though_anothers_dear_ones_keep_the_power():
+    hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
+    hardware["switches"] = [
+        {"name": name, "protocol": protocol, "ports": {400: 64}, "price": price, "watts": watts}
+        for name, protocol, price, watts in [
+            ("hot", "ethernet", 1000, 900),
+            ("cool", "ethernet", 2000, 100),
+            ("dear", "infiniband", 9000, 100),
+        ]
+    ]
+    cool = assemble(
+        LEAF_SPINE, campaign(128, hardware=hardware | {"switches": hardware["switches"][1:2]})
+    ).bill
+    question = campaign(128, hardware=hardware, max_watts=cool.watts, max_cost=cool.cost)
+    assert assemble(LEAF_SPINE, question).bill == cool
+    assert Repricer(campaign(128, hardware=hardware), question).price(cool.needs) is None
+
+
+def test_a_mix_leaves_each_cage_one_model_of_cable():
+    hardware = quote(1)
+    for switch in hardware["switches"]:
+        switch["ports"] = {800: 32, 400: 64}
+    bills = [*bills_of_each_choice(hardware)]
+    (hot, cool), mixes = (bills[0], bills[-1]), 0
+    for share in np.linspace(0.1, 0.9, 9):
+        watts = int(hot.watts + share * (cool.watts - hot.watts))
+        uniform = min(bill.cost for bill in bills if bill.watts <= watts)
+        question = campaign(128, hardware=hardware, max_watts=watts, max_cost=uniform - 1)
+        with suppress(Unbuildable):
+            site = check_installed(assemble(LEAF_SPINE, question), question)
+            ends = Counter((end, link.cable) for link in site.cables for end in (link.a, link.b))
+            assert all(count % 2 == 0 for (end, _), count in ends.items() if end >= 128)
+            mixes += 1
+    assert mixes > 4
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_sharing_among_many_models_is_found_if_there_is_one(seed):
+    rng = np.random.default_rng(seed)
+    groups = []
+    for size in rng.integers(1, 5, 3):
+        cost, power = (np.sort(rng.choice(40, size, replace=False)).tolist() for _ in "ab")
+        groups.append(Group(int(rng.integers(1, 4)), tuple(map(Amounts, cost, power[::-1]))))
+    each = (combinations_with_replacement(models, jobs) for jobs, models in groups)
+    totals = {tuple(np.sum(sum(chosen, ()), axis=0).tolist()) for chosen in product(*each)}
+    models = np.array([model for group in groups for model in group.models])
+    for power in {power for _, power in totals}:
+        least = min(cost for cost, own in totals if own <= power)
+        assert shares_within(groups, Amounts(least - 1, power)) is None
+        cost, own = shares_within(groups, Amounts(least, power)) @ models
+        assert cost == least and own <= power

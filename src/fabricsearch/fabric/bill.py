@@ -9,6 +9,7 @@ import msgspec
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.knapsack import Amounts
 from fabricsearch.fabric.needs import Needs
 
 
@@ -27,6 +28,12 @@ def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
 
     Raises Unbuildable if a part is lacking.
     """
+    amounts = amounts_of(needs, catalogue)
+    return bill_of(needs, amounts) if amounts else None
+
+
+def amounts_of(needs: Needs, catalogue: Catalogue) -> Amounts | None:
+    """The exact totals behind `price`."""
     parts = [(catalogue.switch_for(ports), count) for ports, count in needs.switches]
     parts += [(card, count) for ports, count in needs.gpus for card in catalogue.nics_for(ports)]
     cost = 0
@@ -37,13 +44,23 @@ def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
         parts.append((cable, band.cables))
         cost += cable.cost_per_step * (band.shortest * band.cables + band.extra_length)
     cost += sum(part.cost * count for part, count in parts)
+    return Amounts(cost, sum(part.milliwatts * count for part, count in parts))
+
+
+def bill_of(needs: Needs, amounts: Amounts) -> Bill:
     return Bill(
-        cost=from_units(cost, MONEY_UNITS),
-        watts=from_units(sum(part.milliwatts * count for part, count in parts), POWER_UNITS),
+        cost=from_units(amounts.cost, MONEY_UNITS),
+        watts=from_units(amounts.milliwatts, POWER_UNITS),
         switches=sum(count for _, count in needs.switches),
         links=sum(band.cables for band in needs.bands),
         needs=msgspec.msgpack.encode(needs),
     )
+
+
+def needs_cooler_parts(bills: list[Bill], limits: Limits) -> bool:
+    """Whether only they can keep the limits, given each protocol's bill with its cheapest parts."""
+    affordable = [bill for bill in bills if bill.cost <= (limits.max_cost or inf)]
+    return all(bill.watts > (limits.max_watts or inf) for bill in affordable or bills)
 
 
 def cheapest_bill(bills: Iterable[Bill], limits: Limits) -> Bill:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.bands import Banding, bands_of
-from fabricsearch.fabric.catalogue import Catalogue, Ports
+from fabricsearch.fabric.catalogue import Cages, Catalogue, Ports
 from fabricsearch.fabric.devices import Tally
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.needs import Band, Needs
@@ -59,7 +59,7 @@ def upgrades_for(
     kinds = sorted(reaches.values())
     speeds = [gbps for gbps, _ in kinds]
     at_speed = Counter(speeds)
-    if all(_always_fits(ports, at_speed, catalogue) for ports in switches.ports):
+    if all(always_fits(ports, at_speed, catalogue.cages_for(ports)) for ports in switches.ports):
         return None
     models = [catalogue.cages_for(ports) for ports in switches.ports]
     lanes = [model.lanes.get(gbps, 1) for model in models for gbps in speeds]
@@ -85,7 +85,7 @@ def has_no_upgrades(needs: Needs, new: Catalogue) -> bool:
     models = {(band.gbps, new.cable_for(band.gbps, band.longest)) for band in needs.bands}
     kinds = Counter(gbps for gbps, _ in models)
     return not any(band.reach for band in needs.bands) and all(
-        _always_fits(ports, kinds, new) for ports, _ in needs.switches
+        always_fits(ports, kinds, new.cages_for(ports)) for ports, _ in needs.switches
     )
 
 
@@ -96,9 +96,9 @@ def _layout(needs: Needs, catalogue: Catalogue) -> object:
     return [cables.index(cable) for cable in cables], cages
 
 
-def _always_fits(ports: Ports, kinds: Counter[int], catalogue: Catalogue) -> bool:
+def always_fits(ports: Ports, kinds: Counter[int], model: Cages) -> bool:
     """Whether a switch has cages enough however its links divide between the kinds of cable."""
-    cages, lanes = catalogue.cages_for(ports)
+    cages, lanes = model
     most = (min(n, (n + kinds[gbps] * (lanes[gbps] - 1)) // lanes[gbps]) for gbps, n in ports)
     return sum(most) <= cages
 

@@ -125,7 +125,7 @@ class Catalogue:
         self.nics_for = cache(self._nics_for)
         self.cable_for = cache(self._cable_for)
         self.cable_for_all = cache(self._cable_for_all)
-        self._cards = cache(self._cheapest_cards)
+        self._cards = cache(self._sets_of_cards)
         self.under = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, switches))
         """The same parts, chosen under some premiums."""
         names = sorted({switch.protocol for switch in switches}, key=str)
@@ -181,25 +181,34 @@ class Catalogue:
         for gbps, _ in ports:
             if all(nic.gbps != gbps for _, nic in self.nics):
                 raise Unbuildable("nic_ports", f"no NIC in hardware.nics has a {gbps}G port")
-        if (cards := self._cards(ports, self._max_nics)) is None:
+        if not (cards := self.every_nics_for(ports)):
             raise Unbuildable(
                 "max_nics_per_gpu",
                 f"a GPU has {describe_ports(ports)} ports, which takes more NICs than "
                 f"limits.max_nics_per_gpu ({self._max_nics})",
             )
-        return cards
+        return cards[0]
 
-    def _cheapest_cards(self, ports: Ports, most: int) -> tuple[Part, ...] | None:
+    def every_nics_for(self, ports: Ports) -> list[tuple[Part, ...]]:
+        """Each set of cards that `nics_for` chooses among."""
+        return self._cards(ports, self._max_nics)
+
+    def _sets_of_cards(self, ports: Ports, most: int) -> list[tuple[Part, ...]]:
+        """In their order. One is left out if an earlier one is as cheap and as cool."""
         if not ports:
-            return ()
+            return [()]
         (gbps, count), others = ports[0], ports[1:]
-        choices = []
+        choices = set()
         for part, nic in self.nics:
             if nic.gbps == gbps and most > 0:
                 left = ((gbps, count - nic.ports), *others) if count > nic.ports else others
-                if (rest := self._cards(left, most - 1)) is not None:
-                    choices.append(tuple(sorted((part, *rest))))
-        return min(choices, key=_cards_order, default=None)
+                choices |= {tuple(sorted((part, *rest))) for rest in self._cards(left, most - 1)}
+        kept: dict[tuple[int, int], tuple[Part, ...]] = {}
+        for cards in sorted(choices, key=_cards_order):
+            own = sum(card.cost for card in cards), sum(card.milliwatts for card in cards)
+            if not any(cost <= own[0] and power <= own[1] for cost, power in kept):
+                kept[own] = cards
+        return [*kept.values()]
 
     def _cable_for(self, gbps: int, steps: int) -> Part:
         """The cheapest cable of a speed that is `steps` half metres long."""

@@ -13,6 +13,7 @@ from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, P
 from fabricsearch.fabric.devices import tally_ports
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of
 from fabricsearch.fabric.graph import Graph, Integers
+from fabricsearch.fabric.mixing import Choice, Mix
 from fabricsearch.fabric.placing import Plan, place
 from fabricsearch.fabric.planes import port_order
 from fabricsearch.fabric.purchase import purchase
@@ -75,7 +76,7 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     floor, offered = floor_of(campaign.cluster), Catalogue(campaign)
     plan = place(trunks_of(compact, floor.gpus_per_rack, offered.speeds), compact.tier, floor)
     of_gpus, of_switches = tally_ports(compact, offered)
-    catalogue, upgrades, _ = purchase(
+    catalogue, upgrades, *_, mix = purchase(
         plan, int(compact.tier.max()), of_gpus, of_switches, offered, campaign.limits
     )
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
@@ -85,20 +86,23 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     node = np.append(
         np.arange(graph.gpus) // floor.gpus_per_rack, floor.racks + np.arange(graph.switches)
     )
-    nics = [catalogue.nics_for(each) for each in ports[: graph.gpus]]
-    switches = [catalogue.switch_for(each) for each in ports[graph.gpus :]]
-    models = [tuple(card.name for card in cards) for cards in nics]
-    models += [(switch.name,) for switch in switches]
+    below, above = ports[: graph.gpus], ports[graph.gpus :]
+    nics = [catalogue.nics_for(each) for each in below]
+    switches: list[Choice] = [(catalogue.switch_for(each),) for each in above]
+    if mix:
+        nics, switches = mix.devices("nic", below), mix.devices("switch", above)
+    models = [tuple(part.name for part in parts) for parts in nics + switches]
     places = zip(*(each[node].tolist() for each in plan.places), strict=True)
     racks = [_rack_name(row, column, floor) for row, column in places]
     runs = _runs(graph, node, plan, upgrades, catalogue)
+    cables = _cables(runs, catalogue, mix)
     devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports))
     orders = [
-        *_device_orders("switch", Counter(switches)),
+        *_device_orders("switch", Counter(switch for [switch] in switches)),
         *_device_orders("nic", Counter(card for cards in nics for card in cards)),
-        *_cable_orders(runs, catalogue),
+        *_cable_orders(runs, cables),
     ]
-    links = _links(graph, runs, catalogue)
+    links = _links(graph, runs, [cable.name for cable in cables])
     return Installation(devices, links, _lines(orders, catalogue), catalogue.protocol)
 
 
@@ -128,6 +132,7 @@ class _Runs(NamedTuple):
     gbps: Integers
     steps: Integers
     reach: Integers
+    trunk: Integers
 
 
 def _runs(
@@ -148,14 +153,17 @@ def _runs(
         reach[2 * np.cumsum(graph.links)[row[link]] - graph.links[row[link]] - 1 - link] = (
             upgrades.reach
         )
-    return _Runs(graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach)
+    return _Runs(graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach, trunk)
 
 
-def _links(graph: Graph, runs: _Runs, catalogue: Catalogue) -> list[Link]:
-    a, b, gbps, steps, reach = runs
-    cables = [
-        catalogue.cable_for(*each).name for each in zip(gbps.tolist(), reach.tolist(), strict=True)
-    ]
+def _cables(runs: _Runs, catalogue: Catalogue, mix: Mix | None) -> list[Part]:
+    mixed = mix.cables(runs.trunk, runs.gbps, runs.steps) if mix else {}
+    usual = map(catalogue.cable_for, runs.gbps.tolist(), runs.reach.tolist())
+    return [mixed.get(link, cable) for link, cable in enumerate(usual)]
+
+
+def _links(graph: Graph, runs: _Runs, cables: list[str]) -> list[Link]:
+    a, b, gbps, steps, *_ = runs
     a_port, b_port = _port_numbers(graph, runs, np.unique(cables, return_inverse=True)[1])
     columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
     return list(map(Link, *columns, cables, map(_metres, steps.tolist())))
@@ -190,13 +198,12 @@ def _device_orders(kind: Kind, parts: Counter[Part]) -> list[_Order]:
     return [_Order(kind, part, quantity) for part, quantity in sorted(parts.items())]
 
 
-def _cable_orders(runs: _Runs, catalogue: Catalogue) -> list[_Order]:
+def _cable_orders(runs: _Runs, parts: list[Part]) -> list[_Order]:
     """By speed and length, with the upgraded ones last."""
     columns = runs.reach != runs.steps, runs.gbps, runs.steps, runs.reach
-    counts = Counter(zip(*(column.tolist() for column in columns), strict=True))
+    counts = Counter(zip(*(column.tolist() for column in columns), parts, strict=True))
     cables: Counter[tuple[Part, int]] = Counter()
-    for (_, gbps, length, reach), quantity in sorted(counts.items()):
-        part = catalogue.cable_for(gbps, reach)
+    for (_, _, length, _, part), quantity in sorted(counts.items()):
         cables[part, length if part.cost_per_step else 0] += quantity
     return [_Order("cable", part, quantity, length) for (part, length), quantity in cables.items()]
 

@@ -4,14 +4,17 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import product
+from operator import add, sub
 from typing import NamedTuple
 
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.bands import Banding, bands_of
-from fabricsearch.fabric.bill import Bill, cheapest_bill, price
+from fabricsearch.fabric.bill import Bill, amounts_of, bill_of, cheapest_bill, needs_cooler_parts
 from fabricsearch.fabric.cages import Upgrades, upgrades_for
-from fabricsearch.fabric.catalogue import Catalogue, Premiums
+from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Premiums, to_units
 from fabricsearch.fabric.devices import Tally
+from fabricsearch.fabric.knapsack import Amounts
+from fabricsearch.fabric.mixing import Mix, mix_within
 from fabricsearch.fabric.needs import Needs
 from fabricsearch.fabric.placing import Plan
 
@@ -25,6 +28,10 @@ class Purchase(NamedTuple):
     catalogue: Catalogue
     upgrades: Upgrades | None
     bill: Bill
+    needs: Needs
+    amounts: Amounts
+    mix: Mix | None = None
+    """What overrules the catalogue's choices."""
 
 
 def purchase(
@@ -37,17 +44,32 @@ def purchase(
         cables = cables or bands_of(plan, protocol)
         upgrades = upgrades_for(plan, cables, switches, protocol)
         bands = upgrades.bands(plan, protocol) if upgrades else cables.bands
-        bill = price(needs._replace(bands=bands), protocol)
-        assert bill is not None, "bands end wherever this catalogue's cheapest cable changes"
-        return Purchase(protocol, upgrades, bill)
+        own = needs._replace(bands=bands)
+        amounts = amounts_of(own, protocol)
+        assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
+        return Purchase(protocol, upgrades, bill_of(own, amounts), own, amounts)
 
     cheapest_cables = bands_of(plan, catalogue)
     protocols = catalogue.protocols_for(ports for ports, _ in needs.switches)
     offers = [offer(protocol, cheapest_cables) for protocol in protocols]
-    if (most := limits.max_watts) is not None and all(each.bill.watts > most for each in offers):
+    if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in offers], limits):
+        is_affordable = min(each.bill.cost for each in offers) <= (limits.max_cost or 0)
         offers += [each for protocol in protocols for each in _cooler(protocol, offer, most)]
+        costs = [each.bill.cost for each in offers if each.bill.watts <= most]
+        if limits.max_cost and is_affordable and min(costs, default=0) > limits.max_cost:
+            both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
+            offers += [*_mixed(plan, offers, both)]
     cheapest = cheapest_bill((each.bill for each in offers), limits)
     return next(each for each in offers if each.bill is cheapest)
+
+
+def _mixed(plan: Plan, offers: list[Purchase], most: Amounts) -> Iterator[Purchase]:
+    """Each offer is a start of its own, since links that are in no bundle keep its cables."""
+    for each in {offer.bill: offer for offer in offers}.values():
+        room = Amounts(*map(sub, most, each.amounts))
+        if found := mix_within(plan, each.needs, each.upgrades, each.catalogue, room):
+            mix, amounts = found[0], Amounts(*map(add, each.amounts, found[1]))
+            yield each._replace(bill=bill_of(each.needs, amounts), amounts=amounts, mix=mix)
 
 
 def _cooler(

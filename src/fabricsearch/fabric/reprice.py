@@ -5,7 +5,7 @@ from math import inf
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.bill import Bill, cheapest_bill, check_limit, price
+from fabricsearch.fabric.bill import Bill, cheapest_bill, check_limit, needs_cooler_parts, price
 from fabricsearch.fabric.cages import has_no_upgrades, same_upgrades
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.floor import floor_of
@@ -47,6 +47,6 @@ class Repricer:
                 return None
             bills.append(bill)
         check_limit(self._limits, "max_tiers", summary.tiers)
-        if all(bill.watts > (self._limits.max_watts or inf) for bill in bills):
-            return None  # Cooler parts may keep the limit.
+        if needs_cooler_parts(bills, self._limits):
+            return None
         return cheapest_bill(bills, self._limits)

@@ -1,0 +1,129 @@
+"""Give like devices or cables unlike models, where no one model keeps the limits."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import chain, islice, repeat
+from math import lcm
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.cages import Upgrades, always_fits
+from fabricsearch.fabric.catalogue import Catalogue, Part, Ports, cages_of, ports_fit
+from fabricsearch.fabric.graph import Integers
+from fabricsearch.fabric.knapsack import Amounts, Group, shares_within
+from fabricsearch.fabric.needs import Needs
+from fabricsearch.fabric.placing import Plan
+
+Choice = tuple[Part, ...]
+"""A switch, one GPU's NICs, or the cables of a *bundle*: parallel links that fill whole cages."""
+
+Job = tuple[Literal["switch", "nic"], Ports] | tuple[Literal["cable"], tuple[int, int]]
+"""A device's ports, or a bundle's speed and its length in half metres."""
+
+
+class Mix(NamedTuple):
+    """The choices for like jobs in turn, and how many of each trunk's links are in bundles."""
+
+    choices: dict[Job, list[Choice]]
+    bundled: Integers
+
+    def devices(self, kind: Literal["switch", "nic"], ports: Iterable[Ports]) -> list[Choice]:
+        left = {job: iter(choices) for job, choices in self.choices.items()}
+        return [next(left[kind, each]) for each in ports]
+
+    def cables(self, trunk: Integers, gbps: Integers, steps: Integers) -> dict[int, Part]:
+        """By its place in these columns, the cable of each link that is in a bundle."""
+        left = {job: chain(*choices) for job, choices in self.choices.items()}
+        links = np.argsort(trunk, kind="stable")
+        in_trunk = np.arange(len(links)) - np.searchsorted(trunk[links], trunk[links])
+        return {
+            link: next(left["cable", (int(gbps[link]), int(steps[link]))])
+            for link in links[in_trunk < self.bundled[trunk[links]]].tolist()
+        }
+
+
+class _Jobs(NamedTuple):
+    """Some like ones, the choice that the catalogue makes for them, and all that would do."""
+
+    job: Job
+    number: int
+    usual: Choice
+    choices: list[Choice]
+
+    def amounts(self, choice: Choice) -> Amounts:
+        steps = self.job[1][1] if self.job[0] == "cable" else 0
+        cost = sum(part.cost + part.cost_per_step * steps for part in choice)
+        return Amounts(cost, sum(part.milliwatts for part in choice))
+
+    def changes(self) -> dict[Amounts, Choice]:
+        """What each choice adds to the usual one, unless another is as cheap and as cool."""
+        usual, best = self.amounts(self.usual), dict[Amounts, Choice]()
+        for (cost, milliwatts), choice in sorted((self.amounts(c), c) for c in self.choices):
+            change = Amounts(cost - usual.cost, milliwatts - usual.milliwatts)
+            if all(change.milliwatts < each.milliwatts for each in best):
+                best[change] = choice
+        return best
+
+
+def mix_within(
+    plan: Plan, needs: Needs, upgrades: Upgrades | None, catalogue: Catalogue, room: Amounts
+) -> tuple[Mix, Amounts] | None:
+    """A mix that adds at most `room` to the catalogue's own choices, and what it adds."""
+    kinds = Counter({gbps: len(each) for gbps, each in catalogue.cables.items()})
+    sizes = _bundle_sizes(needs, catalogue, kinds)
+    bundled = plan.trunks.links - plan.trunks.links % sizes[plan.trunks.speed]
+    if upgrades:
+        bundled[upgrades.trunk] = 0
+    alike: dict[tuple[Amounts, ...], list[_Jobs]] = defaultdict(list)
+    for jobs in (*_devices(needs, catalogue, kinds), *_bundles(plan, bundled, sizes, catalogue)):
+        alike[tuple(jobs.changes())].append(jobs)
+    groups = [Group(sum(jobs.number for jobs in each), models) for models, each in alike.items()]
+    if (shares := shares_within(groups, room)) is None:
+        return None
+    mix, left, added = Mix({}, bundled), iter(shares), list[Amounts]()
+    for models, each in alike.items():
+        in_turn = chain(*[repeat(model, next(left)) for model in models])
+        for jobs in each:
+            own, changes = [*islice(in_turn, jobs.number)], jobs.changes()
+            mix.choices[jobs.job] = [changes[model] for model in own]
+            added += own
+    return mix, Amounts(*map(sum, zip(*added, strict=True)))
+
+
+def _bundle_sizes(needs: Needs, catalogue: Catalogue, kinds: Counter[int]) -> Integers:
+    """For each speed. Only the cages of a switch that could run out of them count."""
+    sizes = dict.fromkeys(catalogue.speeds.tolist(), 1)
+    for ports, _ in needs.switches:
+        if not always_fits(ports, kinds, cages := catalogue.cages_for(ports)):
+            sizes |= {gbps: lcm(sizes[gbps], cages.lanes[gbps]) for gbps, _ in ports}
+    return np.array([*sizes.values()])
+
+
+def _devices(needs: Needs, catalogue: Catalogue, kinds: Counter[int]) -> Iterator[_Jobs]:
+    for ports, number in needs.switches:
+        choices: list[Choice] = [
+            (part,)
+            for part, switch in catalogue.switches
+            if ports_fit(switch, ports)
+            and (
+                (cages := cages_of(switch)) == catalogue.cages_for(ports)
+                or always_fits(ports, kinds, cages)
+            )
+        ]
+        yield _Jobs(("switch", ports), number, (catalogue.switch_for(ports),), choices)
+    for ports, number in needs.gpus:
+        cards = catalogue.every_nics_for(ports)
+        yield _Jobs(("nic", ports), number, catalogue.nics_for(ports), cards)
+
+
+def _bundles(plan: Plan, links: Integers, sizes: Integers, catalogue: Catalogue) -> Iterator[_Jobs]:
+    totals: Counter[tuple[int, int]] = Counter()
+    columns = plan.trunks.speed, plan.steps, links
+    for speed, steps, number in zip(*(column.tolist() for column in columns), strict=True):
+        totals[speed, steps] += number
+    for (speed, steps), number in sorted((+totals).items()):
+        gbps, size = int(catalogue.speeds[speed]), int(sizes[speed])
+        choices = [(part,) * size for part, reach in catalogue.cables[gbps] if steps <= reach]
+        usual = (catalogue.cable_for(gbps, steps),) * size
+        yield _Jobs(("cable", (gbps, steps)), number // size, usual, choices)
