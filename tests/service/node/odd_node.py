@@ -49,6 +49,11 @@ def outrun():
     decide.LONGEST_COPY_S = 0.1
 
 
+def out_of_tries():
+    """It has given up as many of the leader's copies as it may."""
+    member.COPIES_TO_REFUSE = 0
+
+
 def asking_n1():
     """It has the members confirmed, and so its data listed, by n1 and never by n2."""
     confirm, n2 = Remote.confirm, Site.load(Path(sys.argv[1])).plan.nodes["n2"]

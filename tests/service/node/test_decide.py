@@ -321,7 +321,9 @@ def test_two_of_three_go_on_by_themselves_after_one_of_them_reboots():
     assert not isinstance(steps_of(held("a"), paused("b"), waited_s=3600)[0], Wait)
 
 
-@pytest.mark.xfail(strict=True, reason="the leader's file grows for as long as its copy lasts")
-def test_a_copy_from_the_leader_never_lasts_without_limit():
+def test_a_copy_from_the_leader_ends_before_it_fills_the_store_however_many_came_before():
     me, *others = map(serving, "abc")
-    assert beside(THREE, me, *others, copying_s=3600, may_refuse_copy=False) == Hold()
+    crowded = {"may_refuse_copy": False, "is_leader_crowded": True}
+    assert beside(THREE, me, *others, copying_s=COPY_S, **crowded) == Hold()
+    assert isinstance(beside(THREE, me, *others, copying_s=COPY_S / 2, **crowded), Wait)
+    assert isinstance(beside(THREE, me, others[0], copying_s=3600, **crowded), Wait)

@@ -13,8 +13,10 @@ from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.member import COPIES_TO_REFUSE
 from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable
+from tests.service.node.links import relayed
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import (
+    PAST_THE_LOG,
     PRICE,
     change_the_price,
     flush,
@@ -132,6 +134,24 @@ async def test_a_node_that_is_always_outrun_takes_the_leader_s_copy_in_the_end(c
     nodes.start("n3")
     await nodes.check()
     assert nodes.log("n3").count("step: Hold") == COPIES_TO_REFUSE
+
+
+async def test_even_the_last_copy_is_given_up_once_it_crowds_the_leader_s_store(cluster, odd):
+    """Here the copy would take minutes."""
+    nodes = await cluster(quota_mib=64)
+    await put(nodes, 51, bytes(1_000_000))
+    nodes.kill("n3")
+    await put(nodes, PAST_THE_LOG, b"small", kind=b"more")
+    await nodes.save()
+
+    def pause_for(request, piece):
+        return len(piece) / 200_000 if request.startswith(b"POST /raft/snapshot") else 0
+
+    odd("out_of_tries")
+    async with relayed(nodes, "n3", pause_for):
+        nodes.start("n3")
+        await nodes.check()
+    assert "step: Hold(damaged=False)" in nodes.log("n3")
 
 
 @pytest.mark.parametrize("disk", ["empty", "rebooted"])

@@ -59,6 +59,8 @@ class View:
     copying_s: float = 0.0
     """For how long the leader has been sending its member a copy of the store."""
     may_refuse_copy: bool = True
+    is_leader_crowded: bool = False
+    """Its file, which frees nothing during that copy, has little room left for results."""
     has_refetched: bool = False
     """Its member kept ending, and has been given a new log and what its store lacked."""
     waited_s: float = 0.0
@@ -269,6 +271,8 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
         # A voter that is sent a copy commits nothing meanwhile, but could if another were lost.
         is_spare = member.learner or len(others) + 1 >= _VOTERS_TO_SPARE_ONE
         if view.may_refuse_copy and view.copying_s >= (COPY_S if is_spare else LONGEST_COPY_S):
+            return Hold()
+        if view.is_leader_crowded and view.copying_s >= COPY_S:
             return Hold()
         if view.waited_s >= CATCHING_UP_S and not view.copying_s:
             return Hold(damaged=not any(map(me.is_much_slower_than, view.peers)))

@@ -46,6 +46,8 @@ STEADY_S = 60.0
 """A damaged store may let etcd serve for a moment, so its failures count for this long."""
 COPIES_TO_REFUSE = 8
 """A store may take so long to open that the leader's log outruns every fetch."""
+CROWDED_SHARE = 0.75
+"""Of the quota. No copy may take the leader's store on to where new campaigns are refused."""
 log = logging.getLogger(__name__)
 
 
@@ -265,6 +267,7 @@ class MemberKeeper:
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
             may_refuse_copy=self._refusals_left > 0,
+            is_leader_crowded=bool(agreement and await self._is_leader_crowded(agreement)),
             waited_s=now - self._stepped_at,
             learner_s=now - self._learner_since,
             learner_absent_s=now - self._learner_seen_at,
@@ -286,6 +289,17 @@ class MemberKeeper:
                 self._learner_seen_at = time.monotonic()
         ledger = Ledger(self._remote, self._site.plan.cluster, agreement.via)
         return replace(agreed, retired=await ledger.retired(agreed.retired))
+
+    async def _is_leader_crowded(self, agreement: Agreement) -> bool:
+        """While it sends a copy. A store that takes no writes cannot grow."""
+        if self._copying_since:
+            with contextlib.suppress(Unavailable, KeyError):
+                addresses = {each.id: each.address for each in agreement.roster.voters}
+                leader = addresses[(await self._remote.status(agreement.via)).leader]
+                status = await self._remote.status(leader)
+                most_bytes = CROWDED_SHARE * self._site.plan.quota_bytes
+                return status.db_size_in_use >= most_bytes and not status.out_of_space
+        return False
 
     async def _member_answers(self) -> bool:
         """etcd serves only once it has applied an entry that it proposed after starting."""
