@@ -3,6 +3,7 @@
 import asyncio
 import json
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -231,7 +232,6 @@ async def test_evaluations_on_an_idle_machine_leave_their_team_no_debt(world):
     assert len(saved) - before > 30
 
 
-@pytest.mark.xfail(strict=True, reason="what was left out for lost workers is not tried again")
 @simulated(workers=0)
 async def test_a_sound_wiring_is_scored_once_workers_stop_being_killed(world):
     campaign = await world.submit(campaign_named("unlucky", 300))
@@ -241,3 +241,44 @@ async def test_a_sound_wiring_is_scored_once_workers_stop_being_killed(world):
         await asyncio.wait([worker.task])
     world.start_worker()
     assert not (await world.finished(campaign, within_s=600)).search.left_out
+
+
+@pytest.mark.parametrize(("slow", "life_s"), [("screen", 1), ("fine", 1), ("fine", 9)])
+def test_no_wiring_is_left_out_however_long_workers_are_killed(slow, life_s):
+    @simulated(servers=1, workers=0)
+    async def scenario(world):
+        world.physics.seconds_for = lambda key, stage: 1.2 * life_s if stage == slow else 0.04
+        campaign = await world.submit(campaign_named("unlucky", 3))
+        for _ in range(150):
+            worker = world.start_worker()
+            await asyncio.sleep(life_s)
+            worker.kill()
+        status = await world.status(campaign)
+        assert (status.state, status.search.left_out) == ("running", [])
+        assert "a worker that has stayed up" in status.message
+        world.start_worker()
+        status = await world.finished(campaign, within_s=3600)
+        assert (status.spent, status.search.left_out, status.message) == (3, [], None)
+        await checks.check_done(world, campaign, exactly=True)
+
+    scenario()
+
+
+@simulated(workers=0, screen_s=0.3)
+async def test_only_the_fatal_one_of_wirings_that_always_shared_a_worker_is_left_out(world):
+    async def replace_workers():
+        while True:
+            worker = world.start_worker()
+            worker.pool.on_step = partial(end_at_the_fatal_one, worker)
+            await asyncio.wait([worker.task])
+
+    def end_at_the_fatal_one(worker, job):
+        if job.step == "screen":
+            met.append(job.design)
+            if job.design == met[0]:
+                worker.kill()
+
+    met, replacing = [], asyncio.create_task(replace_workers())
+    status = await world.finished(await world.submit(campaign_named("mixed", 4)), within_s=900)
+    replacing.cancel()
+    assert (status.spent, [each.design for each in status.search.left_out]) == (4, met[:1])

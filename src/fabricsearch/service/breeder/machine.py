@@ -2,9 +2,9 @@
 
 import math
 from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import partial
-from itertools import chain, islice
+from itertools import islice
 from typing import cast
 
 import msgspec
@@ -39,6 +39,10 @@ class _Lease:
     task: Leased
     worker: str
     renewed_at: float
+
+
+def _count(ask: Ask) -> int:
+    return max(0, min(ask.count, MOST_TASKS_AN_ASK))
 
 
 class Breeder:
@@ -81,6 +85,8 @@ class Breeder:
             explorer.extend(step.budget)
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
+        for task in self._setbacks.appeals() if step.results else ():
+            explorer.want(task)
         if step.caught_up and not self._caught_up:
             self._is_open = self._caught_up = True
             explorer.caught_up()
@@ -101,7 +107,7 @@ class Breeder:
             elif isinstance(message, Children):
                 self._outsourcing.take(message.genomes)
             else:
-                self._report(worker, message)
+                self._report(worker, message, step.now)
         for worker in step.left:
             self._terms.left(worker, step.now)
             self._setbacks.gone(worker)
@@ -147,7 +153,7 @@ class Breeder:
             if lease := self._leases.get(name):
                 lease.renewed_at = now
 
-    def _report(self, worker: str, report: Report) -> None:
+    def _report(self, worker: str, report: Report, now: float) -> None:
         """The search ignores `duplicate` for a task whose own result it has been told."""
         if report.lease not in self._leases:
             return
@@ -155,7 +161,7 @@ class Breeder:
         use = "reused" if isinstance(task, Result) else task.stage if report.yours else "unsaved"
         self._core_seconds[use] = self._core_seconds.get(use, 0) + report.cpu_s
         if report.setback:
-            self._setbacks.add(task, worker, report)
+            self._setbacks.add(task, worker, report, now)
             return
         self._setbacks.settle(task)
         if not report.key:
@@ -179,16 +185,33 @@ class Breeder:
         if now < self._swept_at + _SWEEP_S:
             return
         self._swept_at = now
-        for task, problem in self._setbacks.hopeless(now):
-            self._refused(task, "workers", f"no worker could price it: it {problem}")
+        self._leave_out(self._setbacks.hopeless(now))
         for name, lease in list(self._leases.items()):
             if self._terms.lapsed(lease.worker, lease.renewed_at, now):
-                if self._setbacks.lapsed(task := self._end_lease(name), lease.worker):
+                task = self._end_lease(name)
+                if self._setbacks.lapsed(task, lease.worker, lease.renewed_at):
                     continue
                 if isinstance(task, Task):
                     self._explorer.lost(task)
                 elif self._backlog:
                     self._backlog.lost(task)
+
+    def _leave_out(self, tasks: Iterable[tuple[Leased, str]]) -> None:
+        for task, problem in tasks:
+            self._refused(task, "workers", f"no worker could price it: it {problem}")
+
+    def _offers(
+        self, worker: str, fine: Callable[[], bool], new: Callable[[], Leased | None], now: float
+    ) -> Iterator[Leased]:
+        """What was handed back, then what is `new`. Each must be leased before the next is drawn."""
+        setbacks = self._setbacks
+        while not setbacks.has_a_trial(worker):
+            task = setbacks.take(worker, fine(), now) or new()
+            if not (task := task or setbacks.trial(worker, fine(), len(self._leases), now)):
+                break
+            yield task
+        if not self._leases:
+            self._leave_out(setbacks.convicted())
 
     def _end_lease(self, name: str) -> Leased:
         task = self._leases.pop(name).task
@@ -211,13 +234,11 @@ class Breeder:
         leases: dict[str, Task] = {}
         screens: dict[str, Genome] = {}
         fine = ask.fine
-        for _ in range(min(ask.count, MOST_TASKS_AN_ASK) if self._is_open else 0):
-            task = self._setbacks.take(worker, fine > 0, now) or self._next_task(fine > 0)
+        offers = self._offers(worker, lambda: fine > 0, lambda: self._next_task(fine > 0), now)
+        for task in islice(offers, _count(ask) if self._is_open else 0):
             if isinstance(task, Result):  # The first phase has ended without it.
                 self._setbacks.settle(task)
                 continue
-            if task is None:
-                break
             fine -= task.stage == "fine"
             self._rechecks_leased += task.stage == "fine"
             name = self._lease(task, worker, now)
@@ -243,11 +264,10 @@ class Breeder:
 
     def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:
         assert self._backlog
-        again = iter(partial(self._setbacks.take, worker, True, now), None)
-        results = chain(again, iter(self._backlog.take, None))
+        results = self._offers(worker, lambda: True, self._backlog.take, now)
         reused = {
             self._lease(result, worker, now): cast(Result, result)
-            for result in islice(results, min(ask.count, MOST_TASKS_AN_ASK))
+            for result in islice(results, _count(ask))
         }
         start = self._start
         earlier = start.earlier_json if reused else ""

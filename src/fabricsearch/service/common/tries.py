@@ -22,12 +22,19 @@ class Tries:
         self._weight = 0
         self._workers: set[str] = set()
         self._wants_memory = False
+        self._interruptions = 0
+
+    @property
+    def blames_the_task(self) -> bool:
+        """Whether it would be hopeless had no worker or evaluator been killed."""
+        return self._weight - self._interruptions * _WEIGHTS["interrupted"] >= _ENOUGH
 
     def add(self, worker: str, report: Report) -> None:
         assert report.setback
         self.count += 1
         self.problem = report.problem
         self._weight += _WEIGHTS[report.setback]
+        self._interruptions += report.setback == "interrupted"
         self._workers.add(worker)
         self._wants_memory |= report.setback != "crash"
 
