@@ -6,8 +6,8 @@ Found by the tester of workers. With 4,000 names it took 158 s, since each retry
 
 Cause: Each name took two reads and a commit, inside the request.
 
-Fix: The first phase copies the names, 127 a commit.
+Fix: The first phase copies the names, 126 a commit.
 
 Test: `tests/service/core/test_own_in_a_new_quote.py`.
 
-Cost: Names arrive a moment after the answer, as the results do.
+Cost: Names arrived a moment after the answer, until [that was mended](queued-quote-shows-no-names.md).

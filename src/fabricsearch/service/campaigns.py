@@ -41,7 +41,7 @@ from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.restores import check_covers
 from fabricsearch.service.reader.view import View, Views
 from fabricsearch.service.receipts import Once
-from fabricsearch.service.reuse.heirs import naming_an_heir, no_running_heir
+from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
 from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import Stage
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
@@ -250,6 +250,9 @@ class Campaigns(Readers):
         while headers:
             guards = [unchanged(records[0].start, headers)]
             guards.append(await no_running_heir(self._store, campaign))
+            with contextlib.suppress(StoreFull):
+                self.check_room()
+                await hand_down_names(self._store, campaign)
             if await landed(self._store, Transaction(guards, deletes=everything)):
                 return
             [headers] = (await self._store.read(records[0])).spans
@@ -267,7 +270,7 @@ class Campaigns(Readers):
             puts += seeds.puts(name) if seeds else []
         if origin and origin.inheritance:
             still_there, heirs = await naming_an_heir(self._store, name, origin.inheritance)
-            guards, puts = guards + still_there, [*puts, heirs]
+            guards, puts = guards + still_there, puts + heirs
         return await self._creating.landed(once.with_receipt(Transaction(guards, puts)))
 
     async def _change(

@@ -1,5 +1,6 @@
 """A new quote keeps users' wirings and their names, however many, or says which it leaves out."""
 
+import asyncio
 import json
 from unittest.mock import patch
 
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.service.common.errors import InUse
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.backlog import Backlog
@@ -110,16 +112,70 @@ async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_long
     assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 2
 
 
+async def names_in(world, campaign):
+    return await read_proposals(world.servers["server-0"].store, campaign)
+
+
+async def cancel(world, campaign):
+    world.cancelled.add(campaign)
+    await api_of(world).cancel(None, campaign)
+
+
+@pytest.mark.parametrize("begun", [False, True])
+def test_a_quote_of_one_that_has_not_finished_its_own_reuse_loses_nothing(begun):
+    @simulated()
+    async def scenario(world):
+        world.physics.still_fits = lambda key: True
+        old = await put_away(world, 40)
+        long = await api_of(world).evaluate(None, old, CableList("long\n" * 9000), "screen")
+        await users.propose(world, old, json.loads(long), "")
+        own = [json.loads(long), *await score_named(world, old, 2)]
+        second = await quote(world, old)
+        if begun:
+            await world.until(lambda: world.store.results[second])
+        await cancel(world, second)
+        assert bool(world.store.results[second]) == begun
+        third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+        with pytest.raises(InUse):
+            await api_of(world).delete(None, old)
+        status, theirs = await world.finished(third), world.store.results[old]
+        assert status.reuse == f"All {len(theirs)} results of the earlier campaign are reused."
+        ours = {(r["stage"], r["key"]): r["source"] for r in world.store.results[third]}
+        assert ours.keys() >= {(r["stage"], r["key"]) for r in theirs}
+        assert [ours["screen", result["key"]] for result in own] == ["user"] * 3
+        assert await names_in(world, third) == await names_in(world, old)
+
+    scenario()
+
+
 @simulated()
-async def test_a_quote_of_one_that_has_not_begun_its_own_reuse_says_what_it_lacks(world):
+async def test_a_quote_of_one_that_has_yet_to_score_users_wirings_afresh_scores_them(world):
     old = await put_away(world, 10)
-    await score_named(world, old, 1)
-    second = await quote(world, old)
+    own = [json.loads(await api_of(world).evaluate(None, old, CableList("a\n" * 9000), "screen"))]
+    own += await score_named(world, old, 1)
+    with patch("fabricsearch.service.api.origins.SIMULATOR", {}):
+        await cancel(world, second := await quote(world, old))
     third = await submit_reusing(world, "team", campaign_named("third", 1), second)
-    assert "nor your own wirings" in (await world.status(third)).reuse
+    assert "left out" not in (await world.finished(third)).reuse
+    ours = {r["key"] for r in world.store.results[third] if r["source"] == "user"}
+    assert ours == {result["key"] for result in own}
 
 
-@pytest.mark.xfail(strict=True, reason="only wirings that have a name are missed")
+@simulated()
+async def test_names_show_as_soon_as_a_quote_is_accepted_and_outlast_the_earlier_campaign(world):
+    old = await put_away(world, 10)
+    await score_named(world, old, 3)
+    names = await names_in(world, old)
+    with patch("fabricsearch.service.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()):
+        second = await quote(world, old)
+        third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+        assert await names_in(world, second) == await names_in(world, third) == names != []
+        for campaign in second, third:
+            await cancel(world, campaign)
+        await users.delete(world, old)
+        assert await names_in(world, second) == await names_in(world, third) == names
+
+
 @simulated()
 async def test_a_quote_of_a_quote_names_a_wiring_without_a_name_that_was_left_out(world):
     old = await put_away(world, 10)

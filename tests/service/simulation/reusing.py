@@ -31,11 +31,14 @@ async def check_reused(world, campaign):
     Only a campaign that was cancelled may lose the earlier one midway.
     """
     earlier, known = world.inheritances.get(campaign, ("", []))
-    theirs = {(r["stage"], r["key"]): r for r in world.store.results.get(earlier, [])}
+    theirs, ancestor = set(), earlier
+    while ancestor:
+        theirs |= {_subject(result) for result in world.store.results.get(ancestor, [])}
+        ancestor, _ = world.inheritances.get(ancestor, ("", []))
     ours = {(r["stage"], r["key"]): r for r in world.store.results[campaign]}
-    for identity, result in ours.items():
+    for result in ours.values():
         if result["source"] == "reused":
-            require(identity in theirs and result["design"] == theirs[identity]["design"], "reuses")
+            require(_subject(result) in theirs, "reuses")
     if "before the others" in ((await world.status(campaign)).reuse or ""):
         require(campaign in world.cancelled, "reuses", "the earlier campaign went too soon")
         return
@@ -43,6 +46,10 @@ async def check_reused(world, campaign):
         if result["outcome"] == "scored" and world.physics.still_fits(result["key"]):
             found = ours.get((result["stage"], result["key"]))
             require(found and found["source"] in ("reused", "user"), "reuses", json.dumps(result))
+
+
+def _subject(result):
+    return result["stage"], result["key"], json.dumps(result["design"], sort_keys=True)
 
 
 def leave_old_imports(world, campaign):

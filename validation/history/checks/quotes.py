@@ -18,17 +18,34 @@ SCORES = (
 )
 
 
+def sources_of(history, c):
+    """Its earlier campaign, and those that that may have had yet to reuse: it was not `done`."""
+    sources, began = [], c.submit_began
+    while c := history.campaigns.get(c.submit["earlier"]):
+        sources.append(c)
+        if any(status["state"] == "done" and line["t1"] < began for line, status in c.statuses):
+            break
+    return sources
+
+
 def quotes(history, c):
     if not (earlier := history.campaigns.get(c.submit["earlier"])):
         return
     if not {r["simulator"] for r in earlier.log} & {r["simulator"] for r in c.log}:
         return
-    most = max(sum(status["saved"].values()) for _, status in earlier.statuses)
-    is_all_seen = len(earlier.log) >= most and not earlier.sent("delete", math.inf)
+    sources = sources_of(history, c)
+    offered = {
+        identity: (each, r) for each in reversed(sources) for identity, r in each.results.items()
+    }
+    is_all_seen = all(
+        len(each.log) >= max(sum(status["saved"].values()) for _, status in each.statuses)
+        and not each.sent("delete", math.inf)
+        for each in sources
+    )
     for r in c.log:
         if r["source"] == "reused":
-            old = earlier.results.get((r["stage"], r["key"]))
-            fields = (*SCORES, *["cost"] * (c.submit["prices"] == earlier.submit["prices"]))
+            source, old = offered.get((r["stage"], r["key"]), (earlier, None))
+            fields = (*SCORES, *["cost"] * (c.submit["prices"] == source.submit["prices"]))
             if old or is_all_seen:
                 history.expect(
                     "reuses",
@@ -72,17 +89,16 @@ def quotes(history, c):
             missing=len(missing),
             of=len(owed),
         )
+    lost_one = any(s.sent(op, math.inf) for s in sources[1:] for op in ("archive", "delete"))
     for _, status in c.statuses[-1:]:
         if found := re.match(r"([\d,]+) of the earlier campaign's ([\d,]+)", status["reuse"] or ""):
             # A wiring that a user had scored in the new quote first is not reused.
             reused = sum(r["source"] == "reused" for r in c.log)
-            own = sum(
-                r["source"] == "user" and (r["stage"], r["key"]) in earlier.results for r in c.log
-            )
+            own = sum(r["source"] == "user" and (r["stage"], r["key"]) in offered for r in c.log)
             said, of = (int(number.replace(",", "")) for number in found.groups())
             history.expect(
                 "reuses",
-                reused <= said <= reused + own and reused + own >= of,
+                reused <= said <= reused + own and (reused + own >= of or lost_one),
                 "`reuse` miscounts",
                 campaign=c.id,
                 reuse=status["reuse"],

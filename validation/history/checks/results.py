@@ -243,9 +243,7 @@ def marked(history, c):
             "a proposal's name is missing or out of order",
             line,
         )
-        # The names are copied when the first phase begins, before any result is reused or found.
-        sources = {r["source"] for r in c.upto(c.known.before(line["t0"]), "screen")} - {"user"}
-        if earlier and sources and ("reused" in sources or not earlier.sent("delete", line["t1"])):
+        if earlier and not earlier.sent("delete", c.submit["t1"]):
             history.expect(
                 "carried_names",
                 carried <= got,

@@ -3,23 +3,28 @@
 import contextlib
 
 import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front
 from fabricsearch.search.task import Task
-from fabricsearch.service.api.call import Call
+from fabricsearch.service.api.call import Backend, Call
 from fabricsearch.service.api.proposals import marked_results
 from fabricsearch.service.campaigns import Origin
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Archived
-from fabricsearch.service.log.records import Inheritance
+from fabricsearch.service.log.records import Control, Inheritance, Progress, decode
 from fabricsearch.service.reuse.backlog import is_textbook
 from fabricsearch.service.reuse.own import NAMES, names_by_key, read_proposals
 from fabricsearch.service.reuse.requote import changes_to_scores
-from fabricsearch.service.reuse.seeds import MOST_SEEDS, own_seed
+from fabricsearch.service.reuse.seeds import MOST_SEEDS, own_seed, read_seeds
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result
-from fabricsearch.store.base import Span, prefix
+from fabricsearch.store.base import Span, Store, prefix
+
+_MOST_BEFORE = 20
+"""Each takes three guards in the commit that creates the campaign."""
 
 
 async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
@@ -28,30 +33,64 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
     old = await campaigns.campaign(call.team, earlier)
     # A search that did without the textbook builds has found any that it has by itself.
     with_textbook = new.search.start_from_known or not old.search.start_from_known
-    names = prefix(layout.proposals(earlier, NAMES))
-    [named] = (await call.backend.store.read(Span(names.start, names.end, 1))).spans
-    only_names = Inheritance(earlier=earlier) if named else None
-    without_own = " Your own wirings are left out: score them again." * bool(named)
+    before, seeds = await _yet_to_take_over(call.backend.store, earlier)
+    own_seeds = [seed for seed in seeds if seed.source == "user"]
+    bare = Inheritance(earlier=earlier, before=[Inheritance(earlier=b.earlier) for b in before])
+    names = [prefix(layout.proposals(link.earlier, NAMES), limit=1) for link in bare.links]
+    is_named = any((await call.backend.store.read(*names)).spans)
+    without_own = " Your own wirings are left out: score them again." * is_named
+
+    def afresh(note: str, seeds: list[Task]) -> Origin:
+        """With no score, but with the names, and the long cable lists that the seeds need."""
+        lists = _named_lists(seeds)
+        return Origin(note, seeds, replace(bare, cable_lists=lists) if lists or is_named else None)
+
     if (await campaigns.header(call.team, earlier)).simulators != SIMULATOR:
-        origin = await _from_the_front(call, earlier, new, with_textbook)
-        return origin._replace(inheritance=origin.inheritance or only_names)
+        return afresh(*await _from_the_front(call, bare, own_seeds, with_textbook))
     if changed := changes_to_scores(old, new):
         note = f"No score can be reused, because {', '.join(changed[:5])} changed."
-        return Origin(note + without_own, inheritance=only_names)
+        return afresh(note + without_own, [])
     upto, saved = await campaigns.extent(call.team, earlier)
-    if not saved and (await campaigns.status(call.team, earlier)).reusing:
-        return Origin(
-            "The earlier campaign is a new quote that has reused nothing yet, so this one has"
-            " neither the results nor your own wirings of the campaign before it."
+    inheritance = Inheritance(
+        earlier=earlier,
+        upto=upto if saved else 0,
+        saved=saved,
+        cable_lists=_named_lists(own_seeds),
+        with_textbook=with_textbook,
+        before=[
+            replace(link, cable_lists=[], with_textbook=with_textbook and link.with_textbook)
+            for link in before
+        ],
+    )
+    if inheritance.saved_in_all:
+        return Origin(seeds=own_seeds, inheritance=inheritance)
+    note = "The earlier campaign has no results to reuse."
+    if seeds:
+        return afresh(f"{note} The search starts from the wirings that it was to score.", seeds)
+    return afresh(note + without_own, [])
+
+
+async def _yet_to_take_over(store: Store, earlier: str) -> tuple[list[Inheritance], list[Task]]:
+    """What it has from the campaigns before it, and may not have saved. Read this before its log."""
+    keys = (layout.named(kind, earlier) for kind in (layout.CONTROLS, layout.PROGRESS))
+    controls, notes = (await store.read(*map(Span, keys))).spans
+    if not notes or (controls and decode(controls[0], Control).state == "done"):
+        return [], []
+    progress = decode(notes[0], Progress)
+    before = progress.inheritance.links if progress.inheritance else []
+    if len(before) > _MOST_BEFORE:
+        raise Conflict(
+            f"campaign {earlier} follows {len(before)} quotes that had not reused their results:"
+            f" let it do so first, or start from campaign {before[-1].earlier}"
         )
-    if not saved:
-        return Origin("The earlier campaign has no results to reuse." + without_own)
-    inheritance = Inheritance(earlier=earlier, upto=upto, saved=saved, with_textbook=with_textbook)
-    return Origin(inheritance=inheritance)
+    return before, await read_seeds(store, earlier, progress.seeds) if progress.seeds else []
 
 
-async def _from_the_front(call: Call, earlier: str, new: Campaign, with_textbook: bool) -> Origin:
+async def _from_the_front(
+    call: Call, lineage: Inheritance, own_seeds: list[Task], with_textbook: bool
+) -> tuple[str, list[Task]]:
     """Users' own wirings, then the fronts' members, and then those that were saved as failed."""
+    earlier = lineage.earlier
     texts = [await call.campaigns.front(call.team, earlier, stage) for stage in STAGES]
     fronts = [msgspec.json.decode(text, type=Front) for text in texts]
     note = (
@@ -59,11 +98,15 @@ async def _from_the_front(call: Call, earlier: str, new: Campaign, with_textbook
         f" {' and '.join(front.simulator for front in fronts)}. The search starts from its front,"
         " scored afresh where it still fits."
     )
-    own = {result.key: result.design for result in await _own_results(call, earlier)}
+    own = {result.key: result.design for result in await _own_results(call.backend, earlier)}
+    for link in lineage.before:
+        with contextlib.suppress(NotFound):
+            own = {r.key: r.design for r in await _own_results(call.backend, link.earlier)} | own
     names = names_by_key(await read_proposals(call.backend.store, earlier))
     seeds = [own_seed(design, key, names.get(key)) for key, design in own.items()]
-    if len(own) > MOST_SEEDS:
-        note += f" Only {MOST_SEEDS:,} of your {len(own):,} own wirings are taken over."
+    seeds += [seed for seed in own_seeds if seed.key not in own]
+    if len(seeds) > MOST_SEEDS:
+        note += f" Only {MOST_SEEDS:,} of your {len(seeds):,} own wirings are taken over."
     results = [member for front in reversed(fronts) for member in front.members]
     if any(front.failed for front in fronts):
         results += await _failed(call, earlier)
@@ -72,9 +115,7 @@ async def _from_the_front(call: Call, earlier: str, new: Campaign, with_textbook
         for result in results
         if result.key not in own and (with_textbook or not is_textbook(result))
     }
-    lists = _named_lists([seed.design for seed in seeds])
-    inheritance = Inheritance(earlier=earlier, cable_lists=lists) if lists else None
-    return Origin(note, [*seeds, *members.values()], inheritance)
+    return note, [*seeds, *members.values()]
 
 
 async def _failed(call: Call, earlier: str) -> list[Result]:
@@ -87,11 +128,12 @@ async def _failed(call: Call, earlier: str) -> list[Result]:
     return failed
 
 
-def _named_lists(designs: list[Design]) -> list[str]:
+def _named_lists(seeds: list[Task]) -> list[str]:
+    designs = (seed.design for seed in seeds if seed.source == "user")
     return sorted({each.sha256 for each in designs if isinstance(each, CableList) and not each.csv})
 
 
-async def _own_results(call: Call, earlier: str) -> list[Result]:
-    lists = [await marked_results(call.backend, call.team, earlier, stage) for stage in STAGES]
+async def _own_results(backend: Backend, earlier: str) -> list[Result]:
+    lists = [await marked_results(backend, None, earlier, stage) for stage in STAGES]
     marked = (r for each in lists for r in msgspec.json.decode(each, type=list[Result]))
     return [result for result in marked if result.source == "user"]

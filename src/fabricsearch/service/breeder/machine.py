@@ -71,6 +71,8 @@ class Breeder:
         self._core_seconds = dict.fromkeys((*STAGES, "unsaved"), 0.0)
         self._saved: dict[Stage, set[str]] = {"screen": set(), "fine": set()}
         self._backlog = Backlog(start.inheritance, self._saved) if start.inheritance else None
+        self._earlier_json = ""
+        """The input of the campaign whose results are being leased."""
         self._reuse: str | None = None
         self._reported: dict[tuple[Stage, str], list[Task]] = {}
         """Tasks whose key is saved, but further on in the log than we have read."""
@@ -93,7 +95,9 @@ class Breeder:
             for left_out in self._setbacks.left_out:
                 explorer.want(left_out.task())
         if self._backlog and step.earlier:
-            self._backlog.own(step.earlier.own, step.earlier.names)
+            if step.earlier.campaign_json:
+                self._earlier_json = step.earlier.campaign_json
+                self._backlog.begin(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
         for key in step.own:
             explorer.recheck_own(key)
@@ -113,7 +117,7 @@ class Breeder:
             self._setbacks.gone(worker)
         self._sweep(step.now)
         if self._backlog and self._caught_up and self._backlog.is_done:
-            self._reuse, self._backlog = self._backlog.outcome(), None
+            self._reuse, self._backlog = self._backlog.outcome(self._seeds.own_keys), None
         grant = self._grant_reuse if self._backlog else self._grant
         answers = [(worker, grant(worker, ask, step.now)) for worker, ask in asks]
         if self._setbacks.is_overrun:
@@ -270,7 +274,7 @@ class Breeder:
             for result in islice(results, _count(ask))
         }
         start = self._start
-        earlier = start.earlier_json if reused else ""
+        earlier = self._earlier_json if reused else ""
         return Tasks(start.campaign, start.team, ask.ask, {}, reused=reused, earlier=earlier)
 
     def _trust(self) -> Trust:
@@ -296,7 +300,7 @@ class Breeder:
             rechecks_pending=explorer.rechecks_pending,
             screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
             rechecks_per_s=(rechecks - rechecks_then) / (now - then) if now > then else None,
-            reuse=self._reuse or self._seeds.note(),
+            reuse=self._seeds.note(self._reuse),
             inheritance=self._start.inheritance if self._backlog else None,
             core_seconds=dict(self._core_seconds),
             message="; ".join(filter(None, problems)) or None,

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fabricsearch.service.breeder.bookmark import Bookmark, brought_up_to_date
 from fabricsearch.service.breeder.compactor import LogCompactor
 from fabricsearch.service.breeder.driver import Driver
-from fabricsearch.service.breeder.steps import Breeders, EarlierPart, Outcome, Start
+from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.timing import wait
@@ -128,15 +128,9 @@ class BreederShell:
             seeds = await read_seeds(self._store, campaign, sha256) if sha256 else []
             start = Start(campaign, view.header.team, run, text, bookmark, seeds)
             start = replace(start, reuse=self._progress.reuse or "")
+            start = replace(start, inheritance=self._progress.inheritance)
             if trust := self._progress.trust:
                 start = replace(start, left_out=trust.left_out)
-            if inheritance := self._progress.inheritance:
-                earlier = Span(layout.campaign_input(inheritance.earlier))
-                [found] = (await self._store.read(earlier)).spans
-                earlier_json = ""
-                with contextlib.suppress(Damaged):  # That harms only the earlier campaign.
-                    earlier_json = decode(found[0], bytes).decode() if found else ""
-                start = replace(start, inheritance=inheritance, earlier_json=earlier_json)
             try:
                 await self._breed(view, compactor, start, control)
             except* (EOFError, ConnectionError):
@@ -171,9 +165,7 @@ class BreederShell:
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, control, stepper)
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
-            if start.inheritance and not start.earlier_json:
-                helpers.append(group.create_task(_inherit_nothing(driver)))
-            elif start.inheritance:
+            if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))
             try:
@@ -300,11 +292,6 @@ class BreederShell:
         is_done = await self._store.commit(ending) is not None
         self._ending_in_doubt = doubted
         return is_done
-
-
-async def _inherit_nothing(driver: Driver) -> None:
-    """No result can be priced again without the campaign that it was scored in."""
-    await driver.step(earlier=EarlierPart(is_whole=False))
 
 
 async def _tell(view: View, driver: Driver, but_for: int = 0) -> None:

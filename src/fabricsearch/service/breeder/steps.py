@@ -27,8 +27,6 @@ class Start(Struct, frozen=True):
     """An earlier campaign's front, to be screened first."""
     inheritance: Inheritance | None = None
     """With one, the search waits until it has been taken over."""
-    earlier_json: str = ""
-    """The input of the campaign that it comes from."""
     left_out: list[LeftOut] = []
     """By its predecessors. They are tried again."""
     reuse: str = ""
@@ -36,13 +34,15 @@ class Start(Struct, frozen=True):
 
 
 class EarlierPart(Struct, frozen=True):
-    """The next results of the campaign that is being reused, as JSON lines."""
+    """The next results of a campaign that is being reused, as JSON lines."""
 
     results: bytes = b""
     is_whole: bool | None = None
     """Set in the last part: whether that log could be read to its end."""
+    campaign_json: str = ""
+    """In the first part: that campaign's input."""
     own: list[tuple[Stage, str]] = []
-    """In the first part: users' wirings whose results came from another source."""
+    """Likewise: users' wirings whose results came from another source."""
     names: dict[str, str] = {}
     """Likewise: users' names for their wirings, by key."""
 

@@ -96,6 +96,10 @@ def heirs(campaign: str) -> bytes:
     return data(campaign) + b"h"
 
 
+def names_copied(campaign: str) -> bytes:
+    return data(campaign) + b"n"
+
+
 def proposals(campaign: str, stage: str) -> bytes:
     return data(campaign) + f"u/{stage}/".encode()
 

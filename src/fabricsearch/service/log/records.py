@@ -144,6 +144,18 @@ class Inheritance(Struct, frozen=True, kw_only=True):
     cable_lists: list[str] = []
     """The hashes of the long cable lists among users' own wirings."""
     with_textbook: bool = True
+    before: "list[Inheritance]" = []
+    """What the earlier campaign had itself yet to take over, the nearest first."""
+
+    @property
+    def links(self) -> "list[Inheritance]":
+        """One for each campaign that it takes from."""
+        return [msgspec.structs.replace(self, before=[]), *self.before]
+
+    @property
+    def saved_in_all(self) -> int:
+        """A result that is in two of them counts twice."""
+        return sum(link.saved for link in self.links)
 
 
 class Progress(Struct, frozen=True, kw_only=True):

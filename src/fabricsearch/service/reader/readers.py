@@ -305,7 +305,7 @@ class Readers:
             stopped_because=control.stopped_because,
             message="; ".join(filter(None, problems)) or None,
             reuse=progress.reuse or _reusing(progress.inheritance, running),
-            reusing=progress.inheritance.saved if progress.inheritance else 0,
+            reusing=progress.inheritance.saved_in_all if progress.inheritance else 0,
             budget=control.budget,
             spent=counts.spent,
             saved=counts.saved,
@@ -334,7 +334,7 @@ def _progress(notes: list[Entry]) -> Progress:
 def _reusing(inheritance: Inheritance | None, running: bool) -> str | None:
     if inheritance is None:
         return None
-    results = f"the earlier campaign's {inheritance.saved:,} results"
+    results = f"the earlier campaign's {inheritance.saved_in_all:,} results"
     if running:
         return f"It prices {results} again, and then searches on."
     return f"It stopped before it had reused all of {results}. Extend it to go on."

@@ -21,11 +21,18 @@ def is_textbook(result: Result) -> bool:
 class Backlog:
     """A result is out from its lease until it is in the new log, or has been refused.
 
+    If there are several earlier logs, each is begun once the last one's results are all in.
     A successor goes through them all again, and leaves out those that are saved.
     """
 
     def __init__(self, inheritance: Inheritance, saved: Mapping[Stage, Container[str]]) -> None:
         self._inheritance = inheritance
+        self._links = deque(inheritance.links)
+        """Those whose logs have yet to be read to their ends."""
+        self._is_reading = True
+        self._seen: set[tuple[Stage, str]] = set()
+        """In all logs but the last."""
+        self._seen_twice = 0
         self._own: set[tuple[Stage, str]] = set()
         self._names: dict[str, str] = {}
         self._met: set[str] = set()
@@ -36,40 +43,49 @@ class Backlog:
         self._waiting: dict[Stage, deque[Result]] = {"screen": deque(), "fine": deque()}
         self._out: set[tuple[Stage, str]] = set()
         self._reused = 0
-        self._is_whole: bool | None = None
-        """Whether the earlier log could be read to its end. None while it is being read."""
+        self._is_whole = True
+        """Whether the earlier logs could be read to their ends."""
 
     @property
     def wants_more(self) -> bool:
-        return self._is_whole is None and len(self._waiting["screen"]) < 2 * MOST_OUT
+        if self._is_reading:
+            return len(self._waiting["screen"]) < 2 * MOST_OUT
+        return bool(self._links) and self._is_empty()
 
     @property
     def is_done(self) -> bool:
-        return self._is_whole is not None and not (self._out or any(self._waiting.values()))
+        return not self._links and self._is_empty()
 
-    def own(self, identities: Iterable[tuple[Stage, str]], names: dict[str, str]) -> None:
-        """Take in which results of other sources are users' own, and what they are called."""
-        self._own.update(identities)
-        self._names |= names
+    def begin(self, own: Iterable[tuple[Stage, str]], names: dict[str, str]) -> None:
+        """Begin a log. Of its results from other sources, `own` are users' own."""
+        self._is_reading = True
+        self._own.update(own)
+        self._names = names | self._names
 
     def add(self, results: Iterable[Result], is_whole: bool | None) -> None:
         """Take in the next part of the earlier log."""
         for result in results:
-            is_own = result.source == "user" or (result.stage, result.key) in self._own
+            if (identity := (result.stage, result.key)) in self._seen:
+                self._seen_twice += 1
+                continue
+            if len(self._links) > 1:
+                self._seen.add(identity)
+            is_own = result.source == "user" or identity in self._own
             if result.key in self._names:
                 self._met.add(result.key)
             carried = replace(result, source="user" if is_own else "reused", position=0)
             if result.outcome != "scored":
                 self.refused(carried, "it had no score")
-            elif is_own or self._inheritance.with_textbook or not is_textbook(result):
+            elif is_own or self._links[0].with_textbook or not is_textbook(result):
                 self._waiting[result.stage].append(carried)
         if is_whole is not None:
-            self._is_whole = is_whole
+            self._is_reading, self._is_whole = False, self._is_whole and is_whole
+            self._links.popleft()
 
     def take(self) -> Result | None:
         """The next to price again. Re-checks come last, so each is saved after its screen."""
         waiting = self._waiting["screen"]
-        if not waiting and self._is_whole is not None and not self._has_screens_out():
+        if not waiting and not self._is_reading and not self._has_screens_out():
             waiting = self._waiting["fine"]
         while waiting and len(self._out) < MOST_OUT:
             result = waiting.popleft()
@@ -95,13 +111,16 @@ class Backlog:
             self._out.remove((result.stage, result.key))
             self._waiting[result.stage].appendleft(result)
 
-    def outcome(self) -> str | None:
-        """For the status, once it is done. None if no result was inherited."""
-        saved, reused = self._inheritance.saved, self._reused
+    def outcome(self, seeds: Container[str | None] = ()) -> str | None:
+        """For the status, once it is done. None if no result was inherited.
+
+        `seeds` are the keys of users' wirings that the search will score afresh.
+        """
+        saved, reused = self._inheritance.saved_in_all - self._seen_twice, self._reused
         if not saved:
             return None
         why_unmet = "the earlier campaign had no result for it"
-        unmet = {key: why_unmet for key in self._names if key not in self._met and self._is_whole}
+        unmet = {key: why_unmet for key in self._names if key not in self._met and key not in seeds}
         own = own_left_out(self._left_out | unmet, self._names)
         if reused >= saved:
             return f"All {reused:,} results of the earlier campaign are reused." + own
@@ -109,6 +128,9 @@ class Backlog:
         if not self._is_whole:
             why = "It was archived, deleted or damaged before the others were."
         return f"{reused:,} of the earlier campaign's {saved:,} results are reused. {why}" + own
+
+    def _is_empty(self) -> bool:
+        return not (self._out or any(self._waiting.values()))
 
     def _has_screens_out(self) -> bool:
         return any(stage == "screen" for stage, _ in self._out)

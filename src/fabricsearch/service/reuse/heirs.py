@@ -13,13 +13,27 @@ from fabricsearch.service.log.records import (
     encode,
     unchanged,
 )
+from fabricsearch.service.reader.view import read_header
+from fabricsearch.service.reuse.own import copy_names
 from fabricsearch.store.base import Entry, Guard, Span, Store
 
 
 async def naming_an_heir(
     store: Store, heir: str, inheritance: Inheritance
+) -> tuple[list[Guard], list[tuple[bytes, bytes]]]:
+    """Guards and writes for the commit that creates it. Raises if the nearest campaign has gone."""
+    guards, put = await _naming_in(store, heir, inheritance)
+    puts = [put]
+    for link in inheritance.before:
+        with contextlib.suppress(NotFound, Archived, Damaged):
+            still_there, put = await _naming_in(store, heir, link)
+            guards, puts = guards + still_there, [*puts, put]
+    return guards, puts
+
+
+async def _naming_in(
+    store: Store, heir: str, inheritance: Inheritance
 ) -> tuple[list[Guard], tuple[bytes, bytes]]:
-    """Guards and a write for the commit that creates it. Raises if there is nothing to inherit."""
     earlier = inheritance.earlier
     keys = [layout.named(kind, earlier) for kind in (layout.HEADERS, layout.CONTROLS)]
     keys.append(layout.heirs(earlier))
@@ -30,6 +44,15 @@ async def naming_an_heir(
         raise Archived(earlier)
     heirs = [*await _unfinished(store, records), heir]
     return list(map(unchanged, keys, found)), (layout.heirs(earlier), encode(heirs))
+
+
+async def hand_down_names(store: Store, campaign: str) -> None:
+    """Before it is deleted. An heir that has stopped may still be showing names from it."""
+    [records] = (await store.read(Span(layout.heirs(campaign)))).spans
+    for heir in await _unfinished(store, records):
+        with contextlib.suppress(NotFound, Damaged):
+            while not await copy_names(store, heir, (await read_header(store, heir)).exists(heir)):
+                pass
 
 
 async def no_running_heir(store: Store, campaign: str) -> Guard:

@@ -7,14 +7,16 @@ import msgspec
 from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.log.records import Progress, decode, encode
 from fabricsearch.service.log.writes import landed
 from fabricsearch.simulate.result import Stage
-from fabricsearch.store.base import MAX_OPERATIONS, Entry, Guard, Store, Transaction, prefix
+from fabricsearch.store.base import MAX_OPERATIONS, Entry, Guard, Span, Store, Transaction, prefix
 
 NAMES = "names"
 ABOUT_OWN = " Your wiring "
 _LONG_NOTE = 1000
+_NAMES_A_COMMIT = MAX_OPERATIONS - 2
+"""Each has a guard, as do the writer and its token."""
 
 
 def proposal_in(note: Entry) -> Proposal:
@@ -22,9 +24,29 @@ def proposal_in(note: Entry) -> Proposal:
 
 
 async def read_proposals(store: Store, campaign: str) -> list[Proposal]:
-    """Each wiring under each of its names, newest first."""
-    [notes] = (await store.read(prefix(layout.proposals(campaign, NAMES)))).spans
-    return sorted(map(proposal_in, notes), key=lambda proposal: -proposal.scored_at)
+    """Each wiring under each of its names, newest first, with those that it has yet to copy."""
+    ours, theirs = await _names(store, campaign)
+    notes = ((theirs or {}) | ours).values()
+    return sorted(map(proposal_in, notes), key=lambda each: (-each.scored_at, each.key, each.name))
+
+
+async def _names(
+    store: Store, campaign: str
+) -> tuple[dict[bytes, Entry], dict[bytes, Entry] | None]:
+    """Its own notes, and any that are still to be copied, by the keys that they have in it."""
+    ours, copied = prefix(layout.proposals(campaign, NAMES)), Span(layout.names_copied(campaign))
+    progress = Span(layout.named(layout.PROGRESS, campaign))
+    own, is_copied, notes = (await store.read(ours, copied, progress)).spans
+    theirs = None
+    if not is_copied and notes and (inheritance := decode(notes[0], Progress).inheritance):
+        spans = [prefix(layout.proposals(link.earlier, NAMES)) for link in inheritance.links[::-1]]
+        *found, own = (await store.read(*spans, ours)).spans
+        theirs = {
+            ours.start + note.key.removeprefix(span.start): note
+            for span, each in zip(spans, found, strict=True)
+            for note in each
+        }
+    return {note.key: note for note in own}, theirs
 
 
 async def noted_keys(store: Store, campaign: str, stage: Stage) -> list[str]:
@@ -34,15 +56,15 @@ async def noted_keys(store: Store, campaign: str, stage: Stage) -> list[str]:
     return [note.key.removeprefix(start).decode() for note in notes]
 
 
-async def copy_names(store: Store, earlier: str, campaign: str, fence: Guard) -> bool:
-    """Add those that the campaign lacks. False if a guard failed, and some are still to add."""
-    old, new = (layout.proposals(each, NAMES) for each in (earlier, campaign))
-    theirs, ours = (await store.read(prefix(old), prefix(new))).spans
-    present = {note.key for note in ours}
-    copies = ((new + note.key.removeprefix(old), encode(decode(note, bytes))) for note in theirs)
-    puts = [put for put in copies if put[0] not in present]
-    for start in range(0, len(puts), MAX_OPERATIONS - 1):
-        some = puts[start : start + MAX_OPERATIONS - 1]
+async def copy_names(store: Store, campaign: str, fence: Guard) -> bool:
+    """Add those that it inherits and lacks. False if a guard failed, and some are still to add."""
+    ours, theirs = await _names(store, campaign)
+    if theirs is None:
+        return True
+    puts = [(key, encode(decode(note, bytes))) for key, note in theirs.items() if key not in ours]
+    puts.append((layout.names_copied(campaign), encode(None)))
+    for start in range(0, len(puts), _NAMES_A_COMMIT):
+        some = puts[start : start + _NAMES_A_COMMIT]
         guards = [fence, *(Guard(key, None) for key, _ in some)]
         if not await landed(store, Transaction(guards, some)):
             return False
@@ -50,8 +72,9 @@ async def copy_names(store: Store, earlier: str, campaign: str, fence: Guard) ->
 
 
 def names_by_key(proposals: Sequence[Proposal]) -> dict[str, str]:
-    """Each wiring's newest name."""
-    return {proposal.key: proposal.name for proposal in reversed(proposals) if proposal.name}
+    """Each wiring's newest name, which is empty if it has never had one."""
+    named = {proposal.key: proposal.name for proposal in reversed(proposals) if proposal.name}
+    return {proposal.key: named.get(proposal.key, "") for proposal in reversed(proposals)}
 
 
 def own_left_out(problems: dict[str, str], names: dict[str, str]) -> str:
@@ -59,7 +82,7 @@ def own_left_out(problems: dict[str, str], names: dict[str, str]) -> str:
     note = ""
     for key, problem in problems.items():
         if len(note) < _LONG_NOTE:
-            name = f" ({names[key]})" if key in names else ""
+            name = f" ({names[key]})" if names.get(key) else ""
             note += f"{ABOUT_OWN}{key[:KEY_DIGITS]}{name} is left out: {problem.rstrip('.')}."
     if len(problems) > 1:
         note += f" In all, {len(problems):,} of your wirings are left out."

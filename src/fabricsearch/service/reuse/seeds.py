@@ -27,6 +27,7 @@ class Seeds:
     def __init__(self, stored: Sequence[Task], note: str) -> None:
         own = [seed for seed in stored if seed.source == "user"]
         self._keys = {seed.design: seed.key for seed in own}
+        self.own_keys = {seed.key for seed in own}
         self._names = {seed.key: seed.known_as for seed in own if seed.key and seed.known_as}
         self._problems: dict[str, str] = {}
         self._note = note.partition(ABOUT_OWN)[0]  # A successor meets the same refusals.
@@ -39,9 +40,11 @@ class Seeds:
         if task.source == "user" and (key := self._keys.get(task.design)):
             self._problems[key] = problem or "its cable list could not be read"
 
-    def note(self) -> str | None:
-        """For the status, if there is anything to add."""
-        return self._note + own_left_out(self._problems, self._names) if self._problems else None
+    def note(self, reused: str | None) -> str | None:
+        """For the status, if there is anything to add. `reused` is what the first phase came to."""
+        if not self._problems:
+            return reused
+        return (reused or self._note) + own_left_out(self._problems, self._names)
 
 
 async def blob_of_seeds(seeds: Sequence[Task]) -> Blob:
