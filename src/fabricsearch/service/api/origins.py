@@ -71,7 +71,7 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
 
 
 async def _yet_to_take_over(store: Store, earlier: str) -> tuple[list[Inheritance], list[Task]]:
-    """What it has from the campaigns before it, and may not have saved. Read this before its log."""
+    """What it has from the campaigns before it, and may not have saved. Read before its log."""
     keys = (layout.named(kind, earlier) for kind in (layout.CONTROLS, layout.PROGRESS))
     controls, notes = (await store.read(*map(Span, keys))).spans
     if not notes or (controls and decode(controls[0], Control).state == "done"):

@@ -207,7 +207,7 @@ class Breeder:
     def _offers(
         self, worker: str, fine: Callable[[], bool], new: Callable[[], Leased | None], now: float
     ) -> Iterator[Leased]:
-        """What was handed back, then what is `new`. Each must be leased before the next is drawn."""
+        """What was handed back, then what is `new`. Lease each before drawing the next."""
         setbacks = self._setbacks
         while not setbacks.has_a_trial(worker):
             task = setbacks.take(worker, fine(), now) or new()
