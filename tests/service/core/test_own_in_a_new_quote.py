@@ -172,7 +172,6 @@ async def test_names_show_as_soon_as_a_quote_is_accepted_and_outlast_the_earlier
         assert await names_in(world, second) == await names_in(world, third) == names != []
         for campaign in second, third:
             await cancel(world, campaign)
-        world.deleted.add(old)
         await api_of(world).delete(None, old)
         assert await names_in(world, second) == await names_in(world, third) == names
 
