@@ -31,7 +31,7 @@ Putting the checks in `cable_list.py` would have made results that 0.4.0 saved i
 
 ## What it costs
 
-- Sound files get more questions: a column of installers' names, spines called north and south, a rack elevation, an as-built
+- Sound files get more questions: a column with an unknown title and a few words, a rack elevation, an as-built
   list with missing cables. One line of a mapping settles each.
 - A list that 0.4.0 accepted may be asked about when it is sent again.
 - At 16,384 GPUs a CSV file takes 2.7 s in place of 1.8, a workbook 4.3 in place of 2.5, and a plain list 4.3 s before it is built.

@@ -1,12 +1,15 @@
 """What a file says beside its rows: in styles, comments, footnotes and marks on parallel cables."""
 
+import json
 import re
 
 import pytest
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.sheets.convert import inferred
+from tests.cli.support import small
 from tests.fabric.campaigns import CABLES, NICS, campaign
 from tests.fabric.test_odd_files import PAIRS, THIRD, with_edges
 from tests.fabric.test_sheets import (
@@ -342,6 +345,53 @@ def test_parallel_cables_may_be_told_apart_by_their_way(title, ways):
 def test_spines_may_be_of_another_make(port):
     rows = DOWN + [[a, p, f"backbone{b[2]}", port.format(q[3:])] for a, p, b, q in UP]
     assert built(design_of(sheet(rows).replace(b"lf", b"leaf"))) == built(CableList(plain()))
+
+
+@pytest.mark.parametrize(
+    ("title", "cells"),
+    [
+        ("Installer", ["Ann", "Bob", "Chen"]),
+        ("Installed by", ["JS", "MK"]),
+        ("Checked", ["Y", "N"]),
+        ("Part number", ["MFP7E10-N010", "MFP7E10-N020"]),
+        ("Loss dB", [0.3, 0.5]),
+        ("Status", ["Installed", "In progress"]),
+    ],
+)
+def test_columns_of_people_parts_and_measurements_are_passed_over(title, cells):
+    header, *rows, _ = (line.split(",") for line in plain().splitlines())
+    data = sheet([[*row, cells[at % len(cells)]] for at, row in enumerate(rows)], [*header, title])
+    assert built(design_of(data)) == built(CableList(plain()))
+
+
+def test_a_column_of_rails_is_no_quantity():
+    header, *rows, _ = plain().splitlines()
+    rails = [int(re.search(r"lf(.)", row)[1]) % 4 for row in rows]
+    text = "\n".join([f"{header},Rail", *map("{},{}".format, rows, rails)])
+    assert design_of(text.encode()) == CableList(text)
+
+
+@pytest.mark.parametrize("names", [["north", "south"], ["A", "B"], ["zeus", "hera", "ares"]])
+def test_a_tier_of_like_switches_may_have_names_without_numbers(names):
+    rows = [f"leaf{leaf},{name},400,2" for leaf in range(8) for name in names]
+    down = plain().replace("lf", "leaf").splitlines()[1:49]
+    text = "\n".join(["a,b,gbps,quantity", *down, *rows])
+    assert design_of(text.encode()) == CableList(text)
+
+
+def test_the_gpus_that_need_a_cable_are_those_on_which_the_job_is_placed():
+    job = {"gpus": 32, "parallel": {"tp": 8}}
+    file = small(cluster={"gpus": 48, "gpus_per_server": 12})
+    file["workloads"] = [file["workloads"][0] | job]
+    question = parse_campaign(json.dumps(file).encode())
+
+    def without(*gpus):
+        rows = (f"gpu{gpu},leaf1,400" for gpu in range(48) if gpu not in gpus)
+        return "\n".join(["a,b,gbps", *rows]).encode()
+
+    spares = [gpu for gpu in range(48) if gpu % 12 >= 8]
+    assert design_of(without(*spares), "", question) == CableList(without(*spares).decode())
+    assert "gpu40 has no cable" in refusal_of(without(40), "", question)
 
 
 def dual(without=(), again=()):

@@ -29,7 +29,10 @@ _LIST = re.compile(r"\s*(?:[,;&+|/\n]|\band\b|\bor\b)\s*|\s+")
 _RANGE = re.compile(r"(.*?)([0-9]{1,9}) ?[-\u2013—] ?(?:\1)?([0-9]{1,9})")
 _DOMAIN = re.compile(r"(\.[a-z0-9-]+)*\.[a-z]{2,}\.?$")
 _ADDRESS = re.compile(r"(0x)?(?=[a-f]*[0-9])[0-9a-f]{6,}|([0-9a-f]{2,4}[:.-]){2,}[0-9a-f]{2,4}")
+_ONE_OF_TWO = re.compile(r"[ab]|left|right|north|south|east|west|red|blue|alpha|beta")
 _USUAL_SHARE = 2 / 3
+
+_Families = dict[tuple[str, ...], list[int]]
 
 
 @lru_cache(maxsize=2**16)
@@ -86,7 +89,7 @@ class _Switches:
                     side = self._below if tiers[peer] < tiers[node] else self._above
                     side[node][peer] += links
                     self._gbps[node] += gbps * links
-        self._tiers: dict[int, dict[tuple[str, ...], list[int]]] = defaultdict(dict)
+        self._tiers: dict[int, _Families] = defaultdict(dict)
         for node, name in self._names.items():
             self._tiers[tiers[node]].setdefault(family(name), []).append(node)
 
@@ -135,7 +138,8 @@ class _Switches:
         are_leaves_above = any("leaf" in words for words in self._tiers.get(2, ()))
         are_leaves_above &= not any("leaf" in words for words in self._tiers.get(1, ()))
         gpu_links = sum(self._size(n)[0] for each in self._tiers.get(1, {}).values() for n in each)
-        for tier, families in self._tiers.items():
+        for tier, own in self._tiers.items():
+            families = self._as_one_family(own) if tier > 1 else own
             ranked = sorted(families, key=lambda words: self._weight(words, families[words]))
             usual = families[main := ranked[-1]]
             sizes = {self._size(node) for node in usual}
@@ -244,6 +248,15 @@ class _Switches:
             own - Counter({peer: own[peer]}) < self._above[peer] - Counter({node: own[peer]})
             for peer in own
         )
+
+    def _as_one_family(self, families: _Families) -> _Families:
+        """Switches that are cabled alike may each have a word of their own for a name."""
+        nodes = [node for each in families.values() for node in each]
+        names = [self._names[node] for node in nodes]
+        are_alike = len(nodes) == len(families) and len(set(map(self._size, nodes))) == 1
+        are_a_set = len(nodes) > 2 or all(map(_ONE_OF_TWO.fullmatch, names))
+        is_one = are_alike and are_a_set and not any(map(_is_numbered, names))
+        return {(): nodes} if is_one else families
 
     def _size(self, node: int) -> tuple[int, int]:
         return self._below[node].total(), self._above[node].total()

@@ -62,6 +62,9 @@ _HARMLESS |= {"su", "plane", "tier", "label", "tag", "id", "serial", "sn", "asse
 _HARMLESS |= {"vlan", "mtu", "ip", "address", "mac", "guid", "lid", "asn", "colour"}
 _HARMLESS |= {"color", "model", "vendor", "manufacturer", "sku", "pn", "connector", "transceiver"}
 _HARMLESS |= {"optic", "optics", "ber", "power", "watts", "firmware", "fec"}
+_HARMLESS |= {"installer", "technician", "engineer", "owner", "team", "crew", "contractor"}
+_HARMLESS |= {"supplier", "po", "ticket", "latency", "loss", "attenuation", "db", "dbm"}
+_HARMLESS |= {"checked", "tested", "labelled", "labeled"}
 _NOTES = {"note", "notes", "comment", "comments", "remark", "remarks", "date", "revision", "rev"}
 _NETBOX = ("side_a_device", "side_a_name", "side_b_device", "side_b_name")
 _SHORT = 100
@@ -141,6 +144,8 @@ def role_of(title: str) -> Role:
         ("gpu" in words and words <= {"gpu", "local", "host"} | _NUMBERS, "gpu"),
         (words == {"local", "rank"}, "gpu"),
         ("rank" in words, "rank"),
+        (title.lower().endswith(" by") and words & {"installed", "laid", "cabled"}, "harmless"),
+        ("part" in words and words & _NUMBERS, "harmless"),
         (words & _STATES, "status"),
         (words & _NETWORKS and not words & _HARMLESS, "network"),
         (words & _PARTS and words <= _PARTS | {"type", "name", "model"}, "part"),

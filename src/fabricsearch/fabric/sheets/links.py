@@ -1,5 +1,6 @@
 """Check a new file's links as a wiring."""
 
+from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_evidence import uneven_gpus, unproven_switches
 from fabricsearch.fabric.cable_list import NOTHING, CheckedLinks, Link, some, spare_gpus
@@ -23,6 +24,7 @@ class NewLinks(CheckedLinks):
     ) -> None:
         super().__init__(campaign.cluster.gpus, spare_gpus(campaign))
         self._hosts, self._odd_ports, self._is_plain = hosts, odd_ports, is_plain
+        self._campaign = campaign
         self.notes: list[str] = []
         """What `graph` found odd, and let pass."""
         self._mentioned: set[str] = set()
@@ -41,8 +43,14 @@ class NewLinks(CheckedLinks):
         return super()._add(row)
 
     def _are_spare(self, missing: list[int], cabled: set[int]) -> bool:
-        """Jobs take the first ranks."""
-        return missing[0] >= self._gpus - self._spare_gpus and super()._are_spare(missing, cabled)
+        """A job takes the first servers, and may leave the last GPUs of each."""
+        cluster = self._campaign.cluster
+        places = [divmod(gpu, cluster.gpus_per_server) for gpu in missing]
+        for workload in self._campaign.workloads:
+            used = gpus_used_per_server(workload, cluster)
+            if any(gpu < used and server * used + gpu < workload.gpus for server, gpu in places):
+                return False
+        return super()._are_spare(missing, cabled)
 
     def _gpu_problems(self, graph: Graph) -> list[str]:
         problems = super()._gpu_problems(graph)

@@ -34,6 +34,7 @@ _GONE_IF_SHORT = _any_of(
 )
 _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
+    r"in progress|delivered|shipped|laid|complete(d)?|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
     r"dac|aoc|acc|aec|copper|optics?|optical|fib(re|er)|mmf|smf|mpo|passive|cable|link|"
     r"osfp|qsfp(-?dd)?|host|server|leaf|spine|core|switch|to|isl|uplink|downlink|"

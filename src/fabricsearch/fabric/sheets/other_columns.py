@@ -128,6 +128,8 @@ class OtherColumns:
             cells = {cable.row.cell(column): cable for cable in reversed(among)}
             if role == "unknown" and len(cells) == len(among) >= _LEAST_SERIALS:
                 continue
+            if title in ("rail", "tray") and len(cells) > 1 and "".join(cells).isdigit():
+                continue
             for cell, cable in reversed(cells.items()):
                 if _may_count(
                     cell, "unknown" if title.endswith("label") and len(cells) < len(among) else role
