@@ -13,6 +13,8 @@ Cause: each has the shape of a file that would be misread: slower uplinks, a sec
 | Spines named `backbone1` have ports `Ethernet1`, and the leaves `swp1` | Ports that are named as a switch's show that it is no panel. |
 | A column of installers, suppliers, part numbers, losses or rails | Its title is known. Words such as `removed` in it are still asked about. |
 | Spines called north and south, or zeus, hera and ares | A whole tier that is cabled alike needs no numbers. |
+| Leaves whose rows state different quantities | A row is missed only if the rows show it, each counted once. |
+| A plain list's switch called `hub`, beside numbered ones | A word that over eight GPUs are joined to is a switch, unless it is known for something else. |
 | A plain list in which one GPU lacks its second cable | It is scored as it is, and the GPU is named in the lines on how it was read. |
 
 The last was a choice. A plain list names each GPU's every cable, and 0.4.0's manual says that it is read so. A designer writes one to learn what

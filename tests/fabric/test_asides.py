@@ -394,6 +394,25 @@ def test_the_gpus_that_need_a_cable_are_those_on_which_the_job_is_placed():
     assert "gpu40 has no cable" in refusal_of(without(40), "", question)
 
 
+def with_quantities(counts):
+    rows = [f"lf{n},sp{spine},400,{count}" for n, count in enumerate(counts) for spine in (0, 1)]
+    return "\n".join(["a,b,gbps,quantity", *plain().splitlines()[1:49], *rows])
+
+
+def test_leaves_may_differ_in_the_quantities_that_their_rows_state():
+    text = with_quantities([1, 4, 4, 4, 3, 3, 3, 3])
+    assert design_of(text.encode()) == CableList(text)
+    lost = with_quantities([3] * 8).replace("lf2,sp1,400,3\n", "")
+    assert re.search("'lf2'.*lost", refusal_of(lost.encode()))
+
+
+def test_a_word_to_which_a_plain_list_joins_many_gpus_is_a_switch():
+    rows = [f"gpu{gpu},{name},200" for gpu in range(48) for name in ("hub", f"rail{gpu % 4}")]
+    text = "\n".join(["a,b,gbps", *rows])
+    assert design_of(text.encode(), "", TWO_SPEEDS) == CableList(text)
+    assert "'tbd'" in refusal_of(text.replace("hub", "TBD").encode(), "", TWO_SPEEDS)
+
+
 def dual(without=(), again=()):
     rows = [(gpu, f"leaf-{side}") for side in "ab" for gpu in range(48)]
     rows = [row for row in [*rows, *again] if row not in without]

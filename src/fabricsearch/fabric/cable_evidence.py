@@ -13,6 +13,7 @@ from fabricsearch.fabric.cable_doubts import SWITCH_WORD, parts_of
 from fabricsearch.fabric.graph import Graph, gpu_rows, node_tiers
 
 HOST_WORD = re.compile(r"(?<![a-z])(node|host|server|srv|dgx|hgx|login)(?![a-z])")
+UNNAMED = "is not named like a switch"
 
 _ROLES = frozenset(("spine", "leaf", "core", "superspine", "agg", "tor"))
 _OTHER_THING = re.compile(
@@ -152,7 +153,7 @@ class _Switches:
                     name = self._names[node]
                     is_named = _is_numbered(name) or SWITCH_WORD.search(name)
                     if len(nodes) == 1 and not is_named and 2 * numbered >= len(self._names):
-                        yield node, "is not named like a switch"
+                        yield node, UNNAMED
                     elif tier > 1 and self._is_in_line(node) and not set(words) & _ROLES:
                         yield node, "only carries one switch's cables on, as a patch panel does"
                     elif tier > 1 and has_leaves and not (is_a_tier or UPPER_WORD.search(name)):

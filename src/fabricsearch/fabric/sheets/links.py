@@ -1,17 +1,23 @@
 """Check a new file's links as a wiring."""
 
+from collections import Counter
+
+import numpy as np
+
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.cable_evidence import uneven_gpus, unproven_switches
+from fabricsearch.fabric.cable_evidence import UNNAMED, uneven_gpus, unproven_switches
 from fabricsearch.fabric.cable_list import NOTHING, CheckedLinks, Link, some, spare_gpus
 from fabricsearch.fabric.cable_rows import Row, shown
-from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.graph import Graph, gpu_rows, graph_of_links
 from fabricsearch.fabric.sheets.hosts import Hosts
 from fabricsearch.fabric.sheets.speeds import UNSTATED
 
 LACKING = "GPUs that lack a cable are scored without it"
 
 _MAPPING = "in a mapping, the file NAME.mapping.yaml"
+_MOST_STRAYS = 8
+"""A plain list has no free ports, so a word that more GPUs are joined to is a switch."""
 _ONE_IN = 16
 """So many GPUs of a plain list may each lack a cable, as in a fabric that has been in use."""
 
@@ -80,6 +86,22 @@ class NewLinks(CheckedLinks):
         if UNSTATED in graph.gbps:
             graph = graph._replace(gbps=graph.gbps * 0)
         by_names, by_pattern = unproven_switches(graph, names, self._mentioned)
+        if by_pattern and any(link.quantity > 1 for link in self._links):
+            # A quantity is stated, so only the rows themselves can show that one is lost.
+            rows = graph_of_links(
+                self._gpus, *np.array([(*link[1:3], 0) for link in self._links], np.int32).T
+            )
+            by_rows = unproven_switches(rows, names, self._mentioned)[1]
+            by_pattern = {node: why for node, why in by_pattern.items() if node in by_rows}
+        if self._is_plain:
+            gpus = Counter(graph.b[: gpu_rows(graph)].tolist())
+            by_names = {
+                node: why
+                for node, why in by_names.items()
+                if why != UNNAMED
+                or gpus[node] <= _MOST_STRAYS
+                or not names[node - self._gpus].isalpha()
+            }
         return next(filter(None, map(self._unless_known, (by_ports | by_names, by_pattern))), [])
 
     def _shown(self, node: int) -> str:
