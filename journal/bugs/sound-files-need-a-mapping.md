@@ -9,7 +9,7 @@ Cause: each has the shape of a file that would be misread: slower uplinks, a sec
 | File | Fix |
 | --- | --- |
 | No speeds, and a remark such as `400G links (100G per lane)` | The speed of a lane beside its link's, of a cage, or in a clause on another network is no link's. |
-| A column tells parallel cables apart, as `Tray 1` or `link 1 of 2` does | Words for a cable's way are no mark. |
+| A column or a sheet tells parallel cables apart, as `Tray 1` or `link 1 of 2` does | Words for a cable's way are no mark. |
 | Spines named `backbone1` have ports `Ethernet1`, and the leaves `swp1` | Ports that are named as a switch's show that it is no panel. |
 | A column of installers, suppliers, part numbers, losses or rails | Its title is known. Words such as `removed` in it are still asked about. |
 | Spines called north and south, or zeus, hera and ares | A whole tier that is cabled alike needs no numbers. |

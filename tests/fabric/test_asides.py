@@ -341,6 +341,12 @@ def test_parallel_cables_may_be_told_apart_by_their_way(title, ways):
     assert built(design_of(sheet(rows, [*HEADER, title]))) == built(meant)
 
 
+def test_parallel_cables_may_have_a_sheet_for_each_way():
+    east, west = [HEADER, *FOUR_EACH[::2]], [HEADER, *FOUR_EACH[1::2]]
+    data = as_workbook({"Hosts": [HEADER, *DOWN], "Uplinks east": east, "Uplinks west": west})
+    assert built(design_of(data)) == built(design_of(sheet(DOWN + FOUR_EACH)))
+
+
 @pytest.mark.parametrize("port", ["Ethernet{}", "et-0/0/{}", "Eth1/{}", "FourHundredGigE0/0/0/{}"])
 def test_spines_may_be_of_another_make(port):
     rows = DOWN + [[a, p, f"backbone{b[2]}", port.format(q[3:])] for a, p, b, q in UP]

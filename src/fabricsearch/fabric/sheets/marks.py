@@ -9,6 +9,7 @@ from functools import cache, lru_cache
 
 from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.sheets.columns import words_of
 from fabricsearch.fabric.sheets.tables import Cable
 
 
@@ -17,6 +18,11 @@ def _any_of(words: str) -> re.Pattern[str]:
 
 
 _LEAST_PAIRS = 4
+_WAYS = {"tray", "route", "path", "pathway", "duct", "conduit", "ladder", "basket", "trunk", "leg"}
+_WAYS |= {"bundle", "harness", "member", "link", "uplink", "cable", "isl", "lag", "plane", "rail"}
+_WAYS |= {"side", "left", "right", "north", "south", "east", "west", "overhead", "underfloor"}
+_WAYS |= {"first", "second", "primary", "secondary", "parallel", "via", "of"}
+"""Words that tell parallel cables apart by their way or their place among the others."""
 _MANAGEMENT = "mgmt|mgt|management|oob|bmc|ipmi|ilo|idrac|console"
 MANAGEMENT = _any_of(_MANAGEMENT)
 
@@ -63,6 +69,13 @@ def unknown_words(text: str) -> str:
     if len(text) == 1 and not text.isdigit():  # A tick or a cross.
         return text.lower()
     return " ".join(re.findall(r"[^\W\d_]+", _HARMLESS.sub(" ", text[:500]))).lower()
+
+
+@lru_cache(maxsize=2**12)
+def is_a_way(cell: str, title: str = "") -> bool:
+    """As `Tray 2` is, or `2` or `B` under `Route`."""
+    words = words_of(cell) - {*"abcd", "uplinks", "links", "cables"} or words_of(title)
+    return any(map(str.isalnum, cell)) and bool(words) and words <= _WAYS
 
 
 def set_apart(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:

@@ -2,17 +2,23 @@
 
 import re
 from collections import defaultdict
-from functools import cache, lru_cache
+from functools import cache
 from itertools import groupby, pairwise
 
 from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import Role, words_of
+from fabricsearch.fabric.sheets.columns import Role
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, set_apart, unknown_words
+from fabricsearch.fabric.sheets.marks import (
+    is_a_way,
+    is_gone,
+    is_other_network,
+    set_apart,
+    unknown_words,
+)
 from fabricsearch.fabric.sheets.tables import Cable, Line, Table, by_table
 
 _MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
@@ -29,11 +35,6 @@ _PANEL = re.compile(r"dcim\.(front|rear)port")
 _VOID = re.compile(r"[-\u2013\u2014]+|none|n/?a|0", re.I)
 _INDEX = re.compile(r"(lag |link |cable |uplink )?(member|index|#|no\.?|number)|link|lane", re.I)
 """Titles under which parallel cables are numbered."""
-_WAYS = {"tray", "route", "path", "pathway", "duct", "conduit", "ladder", "basket", "trunk", "leg"}
-_WAYS |= {"bundle", "harness", "member", "link", "uplink", "cable", "isl", "lag", "plane", "rail"}
-_WAYS |= {"side", "left", "right", "north", "south", "east", "west", "overhead", "underfloor"}
-_WAYS |= {"first", "second", "primary", "secondary", "parallel", "via", "of"}
-"""Words that tell parallel cables apart by their way or their place among the others."""
 _LEAST_SERIALS = 8
 _MOST_MARKS = 6
 
@@ -187,8 +188,8 @@ class OtherColumns:
         for cable in cables:
             kind = role == "status" or frozenset(family(self._name(d)) for d in (cable.a, cable.b))
             cell, title = cable.row.cell(column), cable.table.header.name(column)
-            is_a_way = role == "unknown" and _is_a_way(cell, title)
-            kinds[kind]["" if is_a_way else unknown_words(cell)].append(cable)
+            says_nothing = role == "unknown" and is_a_way(cell, title)
+            kinds[kind]["" if says_nothing else unknown_words(cell)].append(cable)
         for marks in kinds.values():
             blank = [cable for cable in marks.get("", ()) if not cable.row.cell(column)]
             if role == "network" and 2 * len(blank) < sum(map(len, marks.values())):
@@ -239,16 +240,9 @@ def _mark(cell: str, role: Role, title: str = "") -> str:
         return "none" * (not cell)
     if _VOID.fullmatch(cell) or (role == "status" and not cell):
         return "none"
-    if role != "status" and _is_a_way(cell, title):
+    if role != "status" and is_a_way(cell, title):
         return ""
     return cell if unknown_words(cell) or has_number(cell) else ""
-
-
-@lru_cache(maxsize=2**12)
-def _is_a_way(cell: str, title: str) -> bool:
-    """As `Tray 2` is, or `2` or `B` under `Route`."""
-    words = words_of(cell) - set("abcd") or words_of(title)
-    return any(map(str.isalnum, cell)) and bool(words) and words <= _WAYS
 
 
 def _may_count(cell: str, role: Role) -> bool:

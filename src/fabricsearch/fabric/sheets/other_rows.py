@@ -12,7 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.columns import gives_ranks, is_inventory
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, set_apart
+from fabricsearch.fabric.sheets.marks import is_a_way, is_gone, is_other_network, set_apart
 from fabricsearch.fabric.sheets.tables import (
     Cable,
     Contents,
@@ -90,7 +90,10 @@ class OtherRows:
         if len(kinds := dict.fromkeys(marks)) < 2:
             return None
         odd = next((mark for mark in kinds if is_gone(mark) or is_other_network(mark)), None)
-        return cables[marks.index(odd)] if odd else set_apart(cables, marks, upper)
+        if odd:
+            return cables[marks.index(odd)]
+        cable = set_apart(cables, marks, upper)
+        return None if cable and is_a_way(marks[cables.index(cable)]) else cable
 
     def _sheets(self, but: str | None = None) -> list[str]:
         sheets = (table.sheet for table in self._contents.tables if table.sheet != but)
