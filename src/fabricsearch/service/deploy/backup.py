@@ -31,6 +31,7 @@ from fabricsearch.service.deploy.salvage import read_disk
 from fabricsearch.service.log.layout import SERVERS, TOKENS
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.service.node.address import Address
+from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.eras import in_order
 from fabricsearch.service.node.remote import ERAS, EraRecord
@@ -104,7 +105,7 @@ def read_position(backup: Path, scratch: Path) -> int:
     with nameless(scratch) as (file, _), _reading_the_store(backup):
         _unpack(backup, file.write)
         file.flush()
-        names = (name for name, _ in history.history_in(history.tree_in(file)))
+        names = (name for name, _ in history.history_in(tree_in(file)))
         return jumped(manifest.jumps, int.from_bytes(max(names, default=b"")[:8]))
 
 
@@ -141,7 +142,7 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             of_eras = list(_jumps_of_eras(agreed, spool))
             pairs = ((change.name, spool.read(change)) for change in agreed.changes)
             history.write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
-        written = history.history_in(history.tree_in(database))
+        written = history.history_in(tree_in(database))
         digests = [(name, hashlib.sha256(data).digest()) for name, data in written]
         if digests != [(change.name, change.digest) for change in agreed.changes]:
             raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
@@ -215,7 +216,7 @@ def _unpack(backup: Path, write: Callable[[bytes], object]) -> None:
 
 def _forget_the_cluster(file: IO[bytes], path: Path) -> int:
     """Delete its servers' heartbeats and its own tokens. Returns the revision before that."""
-    tree = history.tree_in(file)
+    tree = tree_in(file)
     names, is_spent = [], {}
     for name, data in history.history_in(tree):
         names.append(name)

@@ -10,14 +10,12 @@ import os
 import struct
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
 
 from google.protobuf.message import DecodeError
 
 from fabricsearch.service.log.integrity import is_whole
-from fabricsearch.service.node import bolt
 from fabricsearch.service.node.bolt import HISTORY, Pair, Tree
 from fabricsearch.service.node.draft import Draft
 from fabricsearch.store.etcd_messages import classes_of
@@ -169,11 +167,6 @@ def _best(held: Sequence[Change | None], spotless: Sequence[bool]) -> tuple[Chan
 
     best, *others = sorted(votes, key=lambda each: (rank(each), bool(each)), reverse=True)
     return best, not others or rank(others[0]) < rank(best)
-
-
-def tree_in(file: IO[bytes]) -> Tree:
-    read = partial(os.pread, file.fileno())
-    return Tree(read, bolt.newest_meta(read))
 
 
 def history_in(tree: Tree) -> Iterator[Pair]:

@@ -17,6 +17,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import history
 from fabricsearch.service.deploy.history import Agreed, Copy, KeyValue, Spool, name_of
 from fabricsearch.service.node import etcd_log
+from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.deposed import last_acknowledged
 from fabricsearch.service.node.raft_log import RaftLog, read_log
@@ -60,7 +61,7 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             raise InputError(f"{data} is in use: stop its node first") from None
         _check_owner(plan, data, log := read_log(folder))
         try:
-            tree = history.tree_in(file)
+            tree = tree_in(file)
             changes = [spool.add(name, value) for name, value in history.history_in(tree)]
             copy = Copy(str(data), changes, history.tables_in(tree))
             entries, doubts = _entries_after(folder, copy)

@@ -3,9 +3,11 @@
 Whatever is not as it should be raises ValueError.
 """
 
+import os
 import struct
 from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple
+from functools import partial
+from typing import IO, NamedTuple
 
 HISTORY = b"key"
 """The table of every value that the store holds, under the revision that wrote it.
@@ -136,6 +138,12 @@ class Tree:
         if not is_inside or len(data := self._read(size, offset)) < size:
             raise ValueError(f"the file ends before byte {offset + size}")
         return data
+
+
+def tree_in(file: IO[bytes]) -> Tree:
+    """As of its newest commit."""
+    read = partial(os.pread, file.fileno())
+    return Tree(read, newest_meta(read))
 
 
 def leaf(pairs: Sequence[Pair], *, of_tables: bool = False) -> tuple[bytes, list[Entry]]:

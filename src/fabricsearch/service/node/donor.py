@@ -118,7 +118,7 @@ class Donor:
         else:
             snapshot = await asyncio.to_thread(etcd_log.newest_snapshot, self._folder)
         async with self._turn:
-            return await asyncio.to_thread(_contents_of, await self._hold_anew(), snapshot)
+            return await asyncio.to_thread(contents_of, await self._hold_anew(), snapshot)
 
     async def _values(self, body: bytes) -> list[Pair]:
         """Those that it has. Others were compacted, or have not arrived here yet."""
@@ -174,7 +174,7 @@ def sums_of(pairs: Sequence[Pair]) -> list[Sum]:
     return [(key, google_crc32c.value(value)) for key, value in pairs]
 
 
-def _contents_of(tree: Tree, snapshot: Snapshot | None) -> Contents:
+def contents_of(tree: Tree, snapshot: Snapshot | None) -> Contents:
     sizes = {key: size for node in tree.nodes(HISTORY) for key, _, size in node.entries}
     tables = {name: tree.pairs(name) for name in tree.tables if name != HISTORY}
     return Contents(sizes, tables, snapshot)

@@ -12,6 +12,8 @@ from collections import deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.node import kept_values
 from fabricsearch.service.node.address import Address
@@ -46,10 +48,13 @@ log = logging.getLogger(__name__)
 
 
 class Fetcher:
-    """Works on one folder, until it is closed."""
+    """Works on one folder, until it is closed.
 
-    def __init__(self, remote: Remote, folder: Path) -> None:
-        self._remote, self._folder = remote, folder
+    `own` lists the store that the draft is a copy of, if that is to be kept wherever it can be.
+    """
+
+    def __init__(self, remote: Remote, folder: Path, own: Contents | None = None) -> None:
+        self._remote, self._folder, self._own = remote, folder, own
         self._opened: Draft | None = None
         self._tail: LogTail | None = None
         self._shunned_until: dict[Address, float] = {}
@@ -79,6 +84,7 @@ class Fetcher:
         contents = await self._remote.fetch(via, "contents", None, Contents, PATIENCE_S)
         if not self._opened:
             await asyncio.to_thread(self._open, contents)
+        contents = self._wanted(contents)
         while self._uncompared:
             await kept_values.mend(self._remote, self._draft, self._uncompared[0], via, others)
             self._uncompared.popleft()
@@ -109,9 +115,17 @@ class Fetcher:
         tail, self._tail, self._fresh_until = self._tail, None, 0.0
         await tail.write(self._folder, member_id, cluster_id)
 
-    def _open(self, contents: Contents) -> None:
+    def _wanted(self, theirs: Contents) -> Contents:
+        """Its own store, if the peer's log goes on from that. No checksum covers a peer's list."""
+        begins = theirs.snapshot.end.position if theirs.snapshot else 0
+        if self._own and (self._own.position < begins or self._draft.lacking(self._own.sizes)):
+            self._own = None
+        return replace(self._own, snapshot=theirs.snapshot) if self._own else theirs
+
+    def _open(self, theirs: Contents) -> None:
         """Dead values are dropped at once, so that new ones take their place."""
         self._opened = Draft(store_file(self._folder))
+        contents = self._wanted(theirs)
         lacking = {*self._opened.lacking(contents.sizes)}
         kept = [key for key in contents.sizes if key not in lacking]
         self._uncompared = deque(_pieces(kept, contents.sizes, COMPARED_BYTES))

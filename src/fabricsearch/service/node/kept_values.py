@@ -20,12 +20,13 @@ log = logging.getLogger(__name__)
 async def mend(
     remote: Remote, draft: Draft, keys: list[bytes], via: Address, others: Sequence[Address]
 ) -> None:
-    """Where `via` differs, a whole value wins, then the one that most hold, then its own."""
+    """Where `via` differs, a whole value wins, then the one that most hold, then the kept."""
     own = await asyncio.to_thread(draft.values, keys)
     if not (doubted := await _doubted(remote, own, via)):
         return
     asked, kept = [key for key, _ in doubted], dict(doubted)
-    copies = [dict(await remote.fetch(via, "values", asked, list[Pair], PATIENCE_S)), kept]
+    theirs = dict(await remote.fetch(via, "values", asked, list[Pair], PATIENCE_S))
+    copies = [kept, theirs]
     for peer in {*others} - {via}:
         with contextlib.suppress(Unavailable):
             copies.append(dict(await remote.fetch(peer, "values", asked, list[Pair], PATIENCE_S)))
@@ -33,7 +34,7 @@ async def mend(
     if cures := [(key, value) for key, value in best if value != kept[key]]:
         log.error("this node's data differs from the others': %d values come anew", len(cures))
         await asyncio.to_thread(draft.add, cures)
-    if any(copies[0].get(key, value) != value for key, value in best):
+    if any(theirs.get(key, value) != value for key, value in best):
         log.error("the data at %s may be damaged: other nodes hold other values", via)
 
 

@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import errno
 import logging
+import struct
 import time
 from collections.abc import AsyncIterator, Sequence
 
 from fabricsearch.service.node.address import Address, Member
+from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.disk import Disk
-from fabricsearch.service.node.etcd_log import LogEnd
+from fabricsearch.service.node.donor import Contents, contents_of
+from fabricsearch.service.node.etcd_log import LogEnd, store_file
 from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.leadership import change_leader
 from fabricsearch.service.node.remote import Agreement, NotOffered, Remote, Withheld
@@ -52,7 +55,8 @@ class Recovery:
                 if agreement:
                     await self._remote.note_place(agreement.via)
                 folder = await asyncio.to_thread(self._disk.draft, in_place=bool(agreement))
-                self._fetcher = Fetcher(self._remote, folder)
+                own = None if agreement else await asyncio.to_thread(self._own_contents)
+                self._fetcher = Fetcher(self._remote, folder, own)
             try:
                 await self._fetcher.go_round(donor, helpers)
             except Withheld as error:
@@ -62,6 +66,18 @@ class Recovery:
                 self._shunned_until[donor] = time.monotonic() + SHUNNED_S
                 advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
                 raise Withheld(f"{error}: {advice}") from error
+
+    def _own_contents(self) -> Contents | None:
+        """In an outage all fetch from one node, so its damage would leave no whole copy."""
+        disk = self._disk
+        with (
+            contextlib.suppress(OSError, ValueError, LookupError, struct.error),
+            store_file(disk.etcd).open("rb", buffering=0) as file,
+        ):
+            own = contents_of(tree_in(file), None)
+            if disk.whole and disk.log and own.position <= disk.log.end.position:
+                return own
+        return None
 
     async def inherit(
         self,

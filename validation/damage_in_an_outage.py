@@ -1,0 +1,87 @@
+"""Three real nodes lose power, and one bit changes in the store of the one with the newest log.
+
+    python -m validation.damage_in_an_outage count|key|place|none [PORT]
+
+It exits with 1 if a finished campaign's results do not read back the same, or nothing is saved.
+"""
+
+import json
+import os
+import sys
+import tempfile
+import time
+from argparse import Namespace
+from http.client import IncompleteRead
+from pathlib import Path
+
+from fabricsearch.service.node import bolt
+from validation.history.load.inputs import make_spec
+from validation.history.rig.cluster import Cluster
+from validation.history.rig.programs import Unclear, until
+
+AUDIT_S = 15
+
+
+def bit_to_change(tree, harm, campaign):
+    """Its offset in the file, and its mask."""
+    if harm == "place":  # How far the log has been applied.
+        entries = (each for node in tree.nodes(b"meta") for each in node.entries)
+        return next(each.offset for each in entries if each.key == b"consistent_index") + 5, 0x10
+    wanted = (b"n/%b" if harm == "key" else b"d/%b/b/") % campaign.encode()
+    for node in tree.nodes(bolt.HISTORY):
+        for entry in node.entries if harm == "key" else node.entries[-1:]:
+            if (at := tree.value(entry).find(wanted)) == 2:
+                if harm == "key":
+                    return entry.offset + at + len(wanted) - 1, 0x40
+                count = len(node.entries)  # A page's count of entries falls, which hides its last.
+                return node.page * tree.meta.page_bytes + 10, count & -count
+    raise Unclear("no such record ends a page")
+
+
+def change_a_bit(node, harm, campaign):
+    with node.store_file.open("r+b", buffering=0) as file:
+        offset, mask = bit_to_change(bolt.tree_in(file), harm, campaign)
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ mask]), offset)
+
+
+def survives(cluster, harm):
+    def submit(name):
+        campaign = json.loads(cluster.call("/v1/campaigns", make_spec(name, 600)))["id"]
+        until("done", lambda: b'"done"' in cluster.call(f"/v1/campaigns/{campaign}"))
+        return campaign
+
+    campaign = submit("before")
+    results = cluster.call(f"/v1/campaigns/{campaign}/results")
+    time.sleep(25)  # Until its loose batches have left the store's history.
+    leader = cluster.leader()
+    for node in sorted(cluster.nodes, key=lambda node: node is leader):
+        time.sleep(0.3 * (node is leader))
+        node.power_off()
+    if harm != "none":
+        change_a_bit(leader, harm, campaign)
+    for node in cluster.nodes:
+        node.start()
+    try:
+        until("the nodes to serve", cluster.is_whole, 150)
+        time.sleep(AUDIT_S)
+        until("the nodes to serve", cluster.is_whole)
+        submit("after")
+        return cluster.call(f"/v1/campaigns/{campaign}/results") == results
+    except (OSError, IncompleteRead, Unclear) as error:
+        print(error, getattr(error, "read", str)(), cluster.operate("status").stdout)
+        return False
+
+
+def main(harm, port="15000"):
+    options = Namespace(
+        port=int(port), nodes=3, servers=1, partitions=3, quota_mib=None, upgrade_from=None
+    )
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        Cluster(Path(folder), options, False) as cluster,
+    ):
+        return 0 if survives(cluster, harm) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
