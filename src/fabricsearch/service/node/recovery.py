@@ -55,8 +55,8 @@ class Recovery:
                 if agreement:
                     await self._remote.note_place(agreement.via)
                 folder = await asyncio.to_thread(self._disk.draft, in_place=bool(agreement))
-                own = None if agreement else await asyncio.to_thread(self._own_contents)
-                self._fetcher = Fetcher(self._remote, folder, own)
+                kept = None if agreement else await asyncio.to_thread(self._own_contents)
+                self._fetcher = Fetcher(self._remote, folder, kept)
             try:
                 await self._fetcher.go_round(donor, helpers)
             except Withheld as error:
