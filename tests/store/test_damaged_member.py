@@ -5,8 +5,11 @@ import random
 
 import pytest
 
+from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.batch import ROW, Batch
 from fabricsearch.service.log.integrity import is_whole
+from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node.address import ETCD
 from fabricsearch.service.node.etcd_log import store_file
@@ -123,14 +126,30 @@ async def test_of_two_copies_a_checksum_decides_and_nothing_else_does(cluster):
             await store.read(Span(second.key))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no checksum covers a position, or a header's key"
-)
-@pytest.mark.parametrize("part", ["key", "revision"])
-async def test_a_lone_member_gives_no_changed_key_or_position(tmp_path, part):
+async def test_a_lone_member_gives_no_result_at_a_changed_position(tmp_path):
+    put = Batch.of(1, bytes(ROW.itemsize), b"").stored_at(layout.batch("campaign", 0, 1))
+    with contextlib.closing(Stocked(tmp_path / "cluster", 1, tls=False)) as cluster:
+        await cluster.stock(dict([put]))
+        async with cluster.through(1) as store:
+
+            async def positions():
+                lane = Lane("campaign", 0)
+                [entries] = (await patiently(lambda: store.read(lane.span()))).spans
+                return [each.position for each in lane.take(entries)]
+
+            for seed in range(8):
+                assert await positions() == [cluster.entries[0].revision]
+                cluster.damage(1, cluster.entries, "revision", seed)
+                with pytest.raises(Damaged, match="position"):
+                    await positions()
+                cluster.damage(1, cluster.entries, "revision", seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checksum covers a header's key")
+async def test_a_lone_member_gives_no_changed_key(tmp_path):
     with contextlib.closing(Stocked(tmp_path / "cluster", 1, tls=False)) as cluster:
         await cluster.stock({layout.named(layout.HEADERS, "campaign"): encode("header")})
-        cluster.damage(1, cluster.entries, part)
+        cluster.damage(1, cluster.entries, "key")
         async with cluster.through(1) as store:
             with contextlib.suppress(Unavailable):
                 [found] = (await store.read(EVERYTHING)).spans

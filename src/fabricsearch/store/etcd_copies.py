@@ -43,7 +43,7 @@ class Copy(NamedTuple):
         """Of a transaction that read at that revision, or else at the member's newest."""
         pages = tuple(
             Page(
-                tuple(Pair(kv.key, kv.value, kv.mod_revision, kv.version) for kv in page.kvs),
+                tuple(Pair(kv.key, kv.value, revision_of(kv), kv.version) for kv in page.kvs),
                 page.more,
             )
             for page in (outcome.response_range for outcome in reply.responses)
@@ -59,6 +59,12 @@ class Verdict(NamedTuple):
     """The members that differ by more than values which fail their checksums."""
     differing: dict[int, bytes]
     """Every member that differs, and a key at or soon after which it does."""
+
+
+def revision_of(stored: Message) -> int:
+    """0 if it is damaged. A key that was written once has its revision twice, so that shows."""
+    is_damaged = stored.version == 1 and stored.create_revision != stored.mod_revision
+    return 0 if is_damaged else int(stored.mod_revision)
 
 
 def broken(pages: Pages | None, is_whole: IsWhole) -> list[Pair]:

@@ -16,7 +16,8 @@ _FIELD = descriptor_pb2.FieldDescriptorProto
 
 _MESSAGES = {
     "Header": "uint64 cluster_id=1, uint64 member_id=2, int64 revision=3, uint64 raft_term=4",
-    "KeyValue": "bytes key=1, int64 mod_revision=3, int64 version=4, bytes value=5",
+    "KeyValue": "bytes key=1, int64 create_revision=2, int64 mod_revision=3, int64 version=4,"
+    " bytes value=5",
     "Range": "bytes key=1, bytes range_end=2, int64 limit=3, int64 revision=4, bool serializable=7",
     "Page": "KeyValue[] kvs=2, bool more=3",
     "Put": "bytes key=1, bytes value=2",

@@ -12,6 +12,7 @@ from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.records import FORMAT, body_of
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.store.base import Entry
+from fabricsearch.store.etcd_copies import revision_of
 from fabricsearch.store.etcd_messages import CLASSES
 
 _DELETION = b"t"
@@ -39,7 +40,7 @@ def is_whole_history(name: bytes, data: bytes) -> bool:
         return False
     if name[17:] == _DELETION:
         return bool(pair.key) and not pair.mod_revision
-    is_in_place = pair.mod_revision == int.from_bytes(name[:8]) and pair.version > 0
+    is_in_place = revision_of(pair) == int.from_bytes(name[:8]) and pair.version > 0
     return is_in_place and is_whole(pair.key, pair.value)
 
 

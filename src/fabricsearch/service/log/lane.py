@@ -60,6 +60,8 @@ class Lane:
             if batch.first_sequence > expected:
                 raise Damaged(f"the batch before {entry.key!r} is missing")
             position, guard = batch.position or entry.revision, Guard(entry.key, entry.value)
+            if not position:
+                raise Damaged(f"the position of {entry.key!r} has changed on disk")
             landed.append(Landed(batch, self.partition, sequence, position, guard))
             expected = sequence + 1
         return landed
