@@ -1,24 +1,22 @@
 # A removed node's key still opens the store
 
-Kind: security. Status: open.
+Kind: security. Status: fixed.
 
-Found by reading the project's own docs and journal. After `cluster remove n3`, n3's certificate still completes a request to another node's etcd.
+Found by reading the project's own docs and journal. After `cluster remove n3`, n3's certificate still completed a request to another node's etcd.
 
-The cause: etcd and the supervisors accept whatever the cluster's authority has signed.
+Cause: etcd and the supervisors accepted whatever the cluster's authority had signed.
 
-No fix was built. We tried `--client-crl-file` on etcd 3.4.23, and read `pkg/transport/listener_tls.go`:
+Fix: The ledger holds the serial numbers of each node's certificates. A node notes its own when it first serves, and each change of the nodes notes those in the operator's folder.
+That covers a cluster of 0.4.0, which issued them again at each change. Now a node keeps one. Each node lists those of removed nodes in `withdrawn.crl`, which etcd's two ports and the
+supervisor go by. `cluster remove` returns once the working nodes have done so, or after 10 s. The supervisor answers such a key with the reason, so a removed node still stops by itself.
 
-- The list is read at each handshake, so a change needs no restart. It goes by serial number alone.
-- Its signature is not checked. One that another key had signed took effect, so a supervisor could write it without the authority's key.
-- A connection that was already open goes on working.
-- While the file is missing, every caller is refused.
+etcd 3.4.23 reads the list at each handshake, goes by serial number alone, and does not check its signature. So a node can write it without the authority's key.
+While the file is missing or garbled etcd refuses everybody, so it is checked before each start.
 
-That is not enough for a sound fix:
+Wrong guess: that an existing cluster needs a new authority. The only old certificates that left the operator's machine are those that nodes run on.
 
-- Every node's folder holds the plan, with the first admin and worker tokens. A retired folder would still open every campaign through the API.
-  Those would have to be replaced at each removal, on the other nodes, the workers and the clients.
-- Certificates are issued again at each change of plan, and no serial numbers are on record. An existing cluster's older ones cannot be listed,
-  so it needs a new authority.
-- The list has to reach a node that was away before its member listens, and open connections have to be cut.
+What it does not cover has [a file of its own](removed-folder-keeps-some-access.md).
 
-The test is `tests/cli/test_node_keys.py`.
+Cost: Each new connection to etcd reads a small file, and a supervisor takes 0.1 s longer to start.
+
+Test: `tests/service/node/test_withdrawn_keys.py` and `tests/cli/test_node_keys.py`.

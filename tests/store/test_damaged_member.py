@@ -20,12 +20,14 @@ from tests.store.damage import PARTS, flip_a_bit, one_of_each_kind
 from tests.store.etcd_cluster import EtcdCluster, patiently
 
 EVERYTHING = Span(b"\x00", b"~")
+PADDING = b"~padding", bytes(2**16)
+"""etcd may answer from a copy of a tiny table, and so not meet the damage."""
 
 
 class Stocked(EtcdCluster):
     async def stock(self, values):
         async with self.store() as store:
-            for put in values.items():
+            for put in [PADDING, *values.items()]:
                 await patiently(lambda put=put: store.commit(Transaction(puts=[put])))
             [self.entries] = (await patiently(lambda: store.read(EVERYTHING))).spans
         for member in self.members:

@@ -22,6 +22,7 @@ from fabricsearch.store.jumps import jumped
 
 PATIENCE_S = 4.0
 LOCK_PATIENCE_S = 60.0
+WITHDRAWAL_S = 10.0
 Value = TypeVar("Value")
 
 
@@ -116,7 +117,13 @@ class Admin:
             self.plan = Plan.load(self.folder)
             layout.check_authority(self.folder, self.plan)
             self.plan = self._run(lambda remote: self._current_plan(remote, leaving))
+            self._run(self._note_keys)
             yield
+
+    async def _note_keys(self, remote: Remote) -> None:
+        """Each node notes its own too, once it serves. One that never has may yet be removed."""
+        via = (await self._agreement(remote, self.plan)).via
+        await Ledger(remote, self.plan.cluster, via).note_keys(layout.serials_in(self.folder))
 
     async def _current_plan(self, remote: Remote, leaving: str = "") -> Plan:
         """A node that is `leaving` stays, so that a removal which was cut short can be repeated."""
@@ -170,6 +177,21 @@ class Admin:
         await remove_node(
             remote, self.plan.cluster, await self._agreement(remote, rest), name, size
         )
+        with contextlib.suppress(TimeoutError, Unavailable):
+            async with asyncio.timeout(WITHDRAWAL_S):
+                await self._until_withdrawn(remote, name, rest)
+
+    async def _until_withdrawn(self, remote: Remote, name: str, rest: Plan) -> None:
+        """By each node that works. Any other does so once it serves, and none of 0.4.0 does."""
+        via, roster, *_ = await self._agreement(remote, rest)
+        waiting = [each.address for each in roster.voters]
+        withdrawn = await Ledger(remote, self.plan.cluster, via).withdrawn_keys(roster)
+        while waiting and name in withdrawn.values():
+            reports = (await remote.reports(waiting)).items()
+            waiting = [
+                at for at, x in reports if x.run and not x.stopped and name not in x.withdrawn
+            ]
+            await asyncio.sleep(0.1)
 
     async def _can_stay(self, remote: Remote, name: str, successor: Address) -> bool:
         """Whether a node to be replaced votes, and can run on. `cluster up` would stop it."""

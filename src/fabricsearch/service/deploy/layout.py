@@ -23,6 +23,7 @@ from fabricsearch.service.node.bundle import (
     founders,
     sha256_of,
 )
+from fabricsearch.service.node.withdrawn_keys import serial_of
 from fabricsearch.service.system.files import sync, write_private
 from fabricsearch.store.jumps import Jump
 
@@ -80,7 +81,7 @@ def create(
         certificates.create_authority(folder, cluster)
         certificates.issue(folder, folder, "operator", ["operator.invalid"])
     for name in nodes:
-        _write_node(folder, plan, name)
+        _write_node(folder, plan, name, is_new=True)
         seed = folder / name / SEED
         write_private(seed, b"")
         if snapshot:
@@ -116,7 +117,7 @@ def update(folder: Path, plan: Plan, added: str = "") -> None:
     """Write a changed plan. A new node's folder has no seed, so that node can only join."""
     for name in plan.nodes:
         if name == added or (folder / name).exists():
-            _write_node(folder, plan, name)
+            _write_node(folder, plan, name, is_new=name == added)
     _publish(folder, plan)
 
 
@@ -125,6 +126,15 @@ def check_authority(folder: Path, plan: Plan) -> None:
     for path in (folder / "ca.pem", folder / "ca.key") if plan.tls else ():
         if not path.is_file():
             raise InputError(f"{path} is missing: use the whole folder that `cluster init` wrote")
+
+
+def serials_in(folder: Path) -> dict[str, int]:
+    """Of the certificates in the operator's copies of the nodes' folders."""
+    found = {}
+    for path in folder.glob("n[0-9]*/node.pem"):
+        with contextlib.suppress(OSError, ValueError, InputError):
+            found[NodeBundle.load(path.parent).name] = serial_of(path)
+    return found
 
 
 def drop_seeds(folder: Path) -> None:
@@ -146,10 +156,11 @@ def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> N
                 raise InputError(f"{other} and {address} overlap: each node uses {ports} ports")
 
 
-def _write_node(folder: Path, plan: Plan, name: str) -> None:
+def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
+    """A node keeps its one certificate, since only those on record can be withdrawn."""
     home = folder / name
     home.mkdir(mode=0o700, exist_ok=True)
-    if plan.tls:
+    if plan.tls and (is_new or not all((home / x).exists() for x in ("node.pem", "node.key"))):
         certificates.issue(folder, home, name, sorted({plan.nodes[name].host, "127.0.0.1"}))
         shutil.copy(folder / "ca.pem", home)
     kept = NodeBundle.load(home).format if (home / NodeBundle.FILE).exists() else 1

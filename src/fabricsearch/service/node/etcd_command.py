@@ -100,6 +100,11 @@ def serving(me: Member, listen: Address, plan: Plan, tls: Tls | None, *, new: bo
     return _flags(options | TUNING)
 
 
+def refusing(revoked: Path) -> list[str]:
+    """The flags that shut out the certificates on a list."""
+    return _flags({"client-crl-file": revoked, "peer-crl-file": revoked})
+
+
 def limit_bytes(plan: Plan) -> int:
     """Where etcd refuses all writes. Beyond the quota is room to cancel, repack and archive."""
     return plan.quota_bytes + min(plan.quota_bytes // 4 + 4 * 2**20, 2**30)

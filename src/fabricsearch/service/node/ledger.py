@@ -1,17 +1,19 @@
-"""What the store keeps for its nodes: names that were given out, replaced or retired, and eras."""
+"""What the store keeps for its nodes: their names, keys and successors, and eras."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
 from fabricsearch.service.node.address import Address, Member
 from fabricsearch.service.node.eras import jump_target
 from fabricsearch.service.node.remote import CHANGE_S, ERAS, RETIRED, EraRecord, Remote
+from fabricsearch.service.node.report import Roster
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
 
 _NAMED, _SUCCEEDED, _KNOWS_ERAS = "~named/", "~succeeded/", "~knows-eras/"
+_KEYS = "~key/"
 
 
 class _Roles(Reply):
@@ -55,6 +57,18 @@ class Ledger:
     async def retired(self, with_keys: Iterable[str]) -> tuple[str, ...]:
         """All of them, given those that an agreement lists."""
         return tuple(sorted({*with_keys, *await self._roles(RETIRED)}))
+
+    async def note_keys(self, serials: Mapping[str, int]) -> None:
+        """Record certificates of these nodes, so that they can be withdrawn."""
+        known = await self._roles(_KEYS)
+        for role in {f"{name}/{serial}" for name, serial in serials.items()} - {*known}:
+            await self._add_role(_KEYS, role)
+
+    async def withdrawn_keys(self, roster: Roster) -> dict[int, str]:
+        """The name under each serial number, of the retired nodes that are no longer members."""
+        gone = {name for name in await self.retired(roster.retired) if not roster.find(name)}
+        noted = (role.partition("/") for role in await self._roles(_KEYS))
+        return {int(at): name for name, _, at in noted if name in gone and at.isdecimal()}
 
     async def note_knows_eras(self, name: str) -> None:
         if name not in await self._roles(_KNOWS_ERAS):

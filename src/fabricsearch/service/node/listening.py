@@ -5,15 +5,20 @@ from collections.abc import AsyncIterator, Sequence
 from ssl import SSLContext
 
 from aiohttp import web
+from aiohttp.typedefs import Middleware
 
 from fabricsearch.service.node.address import Address
 
 
 @contextlib.asynccontextmanager
 async def listening(
-    at: Address, offsets: Sequence[int], routes: Sequence[web.RouteDef], tls: SSLContext | None
+    at: Address,
+    offsets: Sequence[int],
+    routes: Sequence[web.RouteDef],
+    tls: SSLContext | None,
+    *middlewares: Middleware,
 ) -> AsyncIterator[None]:
-    app = web.Application()
+    app = web.Application(middlewares=middlewares)
     app.add_routes(routes)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()

@@ -67,6 +67,7 @@ class MemberKeeper:
         self.presence = Presence(site, remote)
         self._recovery = Recovery(site, remote, self.disk)
         self._standing = Standing(site, remote, self.disk)
+        self.withdrawn_keys = self._standing.keys
         self.numbering: Numbering | None = None
         """How the store's revisions count, once this node has served."""
         self.serving = False
@@ -104,6 +105,7 @@ class MemberKeeper:
             may_have_left=disk.is_of_older_release,
             failing=self._failures >= FAILURES_TO_REJOIN,
             trusted=time.monotonic() < self._trusted_until,
+            withdrawn=self._standing.withdrawn,
             serving=self.serving and self._led,
             led=self._led,
             joining=self._recovery.is_at_work,
@@ -397,6 +399,9 @@ class MemberKeeper:
             *etcd_command.membership(self.disk.etcd, me, founders or [me], site.plan),
             *etcd_command.serving(me, site.listen, site.plan, site.tls, new=bool(founders)),
         ]
+        if keys := self.withdrawn_keys:
+            await asyncio.to_thread(keys.save, keys.serials)
+            command += etcd_command.refusing(keys.path)
         self._recovery.close()
         await asyncio.to_thread(self.disk.drop_leftovers)
         await asyncio.to_thread(self.disk.vouch)

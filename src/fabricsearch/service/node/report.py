@@ -76,6 +76,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Its member keeps ending."""
     trusted: bool = False
     """The operator has said that the nodes out of sight are not to be waited for."""
+    withdrawn: tuple[str, ...] = ()
+    """The removed nodes whose keys it refuses."""
     serving: bool = False
     led: bool = False
     """Its member votes and has a leader. So a majority is at work, however slowly it answers."""

@@ -1,6 +1,7 @@
-"""What a voting node keeps in step with the cluster: its members, and how its revisions count."""
+"""What a voting node keeps in step with the cluster: members, keys, and how revisions count."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterable
 
 from fabricsearch.campaign.errors import InputError
@@ -11,8 +12,9 @@ from fabricsearch.service.node.eras import Numbering, era_of
 from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.raft_log import read_log
 from fabricsearch.service.node.remote import Agreement, Remote
-from fabricsearch.service.node.report import Report
+from fabricsearch.service.node.report import Report, Roster
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.withdrawn_keys import WithdrawnKeys
 
 
 class Standing:
@@ -22,6 +24,10 @@ class Standing:
         self._site, self._remote, self._disk = site, remote, disk
         self._ledger = Ledger(remote, site.plan.cluster, site.nearest)
         self._numbering: Numbering | None = None
+        self.keys = WithdrawnKeys(site.tls) if site.tls else None
+        self.withdrawn: tuple[str, ...] = ()
+        """The nodes whose keys it is known to refuse."""
+        self._keys_as_of: Roster | None = None
 
     async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
         """Raises InputError if a peer shows that this is not the cluster's true history."""
@@ -34,6 +40,9 @@ class Standing:
         if own.roster.outdates(self._disk.roster):
             await self._remote.settle(site.nearest)
             await asyncio.to_thread(self._disk.remember, own.roster)
+        if self.keys and (not self._keys_as_of or own.roster.outdates(self._keys_as_of)):
+            with contextlib.suppress(OSError):  # A full disk does not keep it from serving.
+                await self._follow_keys(self.keys, own.roster)
         era = era_of(own.term)
         until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
         numbering = Numbering(era, own.jumps, until_key)
@@ -41,6 +50,12 @@ class Standing:
             await asyncio.to_thread(NodeBundle.shut_out_older_releases, site.folder)
         self._numbering = numbering
         return numbering
+
+    async def _follow_keys(self, keys: WithdrawnKeys, roster: Roster) -> None:
+        await self._ledger.note_keys({self._site.name: keys.own})
+        withdrawn = await self._ledger.withdrawn_keys(roster)
+        await asyncio.to_thread(keys.save, withdrawn)
+        self.withdrawn, self._keys_as_of = tuple(withdrawn.values()), roster
 
     def _lacks_record(self, own: Agreement) -> bool:
         plan, era = self._site.plan, era_of(own.term)

@@ -9,6 +9,7 @@ import signal
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
@@ -100,6 +101,16 @@ def _reporting(
 ) -> contextlib.AbstractAsyncContextManager[None]:
     """Answers other nodes and the operator, who must both show a certificate."""
 
+    @web.middleware
+    async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
+        """etcd only hangs up on a removed node, so this is where that learns why."""
+        if keys := keeper.withdrawn_keys:
+            if not (shown := request.get_extra_info("peercert")):  # It has hung up.
+                raise web.HTTPServiceUnavailable
+            if int(shown["serialNumber"], 16) in keys.serials:
+                raise web.HTTPConflict(text="this node was removed from the cluster")
+        return await handler(request)
+
     async def report(request: web.Request) -> web.Response:
         if caller := request.query.get("caller"):
             keeper.presence.heard_of.add(Address.parse(caller))
@@ -113,4 +124,4 @@ def _reporting(
     cluster = site.plan.cluster
     routes = [web.get(f"/{cluster}/report", report), web.post(f"/{cluster}/trust", trust)]
     tls = site.tls.server_context(nodes_only=True) if site.tls else None
-    return listening(site.listen, [SUPERVISOR], routes + donor.routes(), tls)
+    return listening(site.listen, [SUPERVISOR], routes + donor.routes(), tls, admit)

@@ -1,0 +1,52 @@
+"""The keys of removed nodes, which this node's member and supervisor refuse.
+
+They are a list of revoked certificates in the node's folder. etcd reads it at each handshake, goes
+by serial numbers alone, and refuses every caller while it is missing or garbled.
+"""
+
+import contextlib
+import datetime
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from fabricsearch.service.system.files import write_private
+from fabricsearch.store.tls import Tls
+
+_FILE = "withdrawn.crl"
+_ISSUER = x509.Name.from_rfc4514_string("CN=node")
+_EVER = datetime.datetime(2020, 1, 1), datetime.datetime(9999, 1, 1)
+
+
+def serial_of(certificate: Path) -> int:
+    return x509.load_pem_x509_certificate(certificate.read_bytes()).serial_number
+
+
+class WithdrawnKeys:
+    """Only the operator has the authority's key, so the node signs the list with its own."""
+
+    def __init__(self, tls: Tls) -> None:
+        key = serialization.load_pem_private_key(Path(tls.key).read_bytes(), None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        self._key, self.path = key, Path(tls.key).with_name(_FILE)
+        self.own = serial_of(Path(tls.certificate))
+        self.serials = self._read() or frozenset()
+
+    def save(self, serials: Iterable[int]) -> None:
+        """Make the file list just these."""
+        if (serials := frozenset(serials)) != self._read():
+            entries = [x509.RevokedCertificateBuilder(each, _EVER[0]).build() for each in serials]
+            draft = x509.CertificateRevocationListBuilder(_ISSUER, *_EVER, [], entries)
+            signed = draft.sign(self._key, hashes.SHA256())
+            write_private(self.path, signed.public_bytes(serialization.Encoding.DER))
+        self.serials = serials
+
+    def _read(self) -> frozenset[int] | None:
+        with contextlib.suppress(OSError, ValueError, x509.InvalidVersion):
+            found = x509.load_der_x509_crl(self.path.read_bytes())
+            if found.is_signature_valid(self._key.public_key()):
+                return frozenset(each.serial_number for each in found)
+        return None
