@@ -165,3 +165,11 @@ def test_rows_that_a_conditional_format_marks_are_asked_about(rule, style):
 def test_a_conditional_format_that_marks_no_row_is_passed_over(formula, style):
     data = with_rule({"type": "formula", "criteria": formula}, style, ROWS)
     assert built(design_of(data)) == MEANT
+
+
+def test_a_length_of_nothing_is_seen_behind_its_unit():
+    def touch(page):
+        metres = page.book.add_format({"num_format": '0" m"'})
+        page.write_column("E2", [30] * len(ROWS) + [0] * len(MORE), metres)
+
+    assert "Length" in refusal_of(as_workbook({"A": [[*HEADER, "Length"], *ROWS, *MORE]}, touch))

@@ -187,7 +187,7 @@ def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) 
 def _keep_numbers(table: Table) -> None:
     """A column of numbers keeps them bare, unless a format's words change their meaning."""
     header = table.header
-    for column in header.having("quantity", "gpu", "rank", "lanes", "speed"):
+    for column in header.having("quantity", "gpu", "rank", "lanes", "speed", "harmless"):
         for line in table.lines:
             if isinstance(cell := (line.cells[column:] or [""])[0], Formatted):
                 is_unit = header.roles[column] == "speed" and speeds_in(cell)
