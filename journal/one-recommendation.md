@@ -18,7 +18,7 @@ lengthens the step, and a resilience of -0.1 stops a job as surely as one of -1.
 ## What went wrong on the way
 
 - Fatal links were first guessed from a result's ports and `gpus_cut_off`. That would have given a GPU with both ports on one
-  leaf a stop for each link. So results now save the two counts, as `lifelines`.
+  leaf a stop for each link. So results now save the two counts, within `needs`, since [0.4.0 drops a new field](bugs/old-server-saves-without-a-field.md).
 - With two serious wirings the knee is a tie, and the cheaper won even if it was 20% slower. Ties now go by training cost.
 
 ## Costs

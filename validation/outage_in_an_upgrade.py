@@ -55,16 +55,21 @@ class Hosts:
         nodes = Admin(self.folder).status().nodes
         return {node.name for node in nodes if node.state == "serving"} >= {*names}
 
+    def upgrade(self, old, *names):
+        """Form the cluster under the old release, and then upgrade these nodes."""
+        nodes = Admin(self.folder).plan.nodes
+        for name in nodes:
+            self.start(name, old)
+        until(lambda: self.serve(*nodes))
+        for name in names:
+            self.start(name, NEW)
+            until(lambda name=name: self.serve(name))
 
-def differs(hosts, old, last_program):
+
+def differs(hosts, old, control):
     plan = Admin(hosts.folder).plan
     *upgraded, last = plan.nodes
-    for name in plan.nodes:
-        hosts.start(name, old)
-    until(lambda: hosts.serve(*plan.nodes))
-    for name in upgraded:
-        hosts.start(name, NEW)
-        until(lambda name=name: hosts.serve(name))
+    hosts.upgrade(old, *upgraded)
     hosts.stop(*plan.nodes)
     shutil.rmtree(hosts.folder / "marks")
     for name in upgraded:
@@ -78,7 +83,7 @@ def differs(hosts, old, last_program):
     campaign = Client(first, plan.admin_token).submit(small(60))
     campaign.wait()
     saved = list(campaign.results())
-    hosts.start(last, last_program)
+    hosts.start(last, NEW if control else old)
     try:
         asked = Client(last_url, plan.admin_token, patience_s=_RETURN_S)
         served = list(asked.campaign(campaign.id).results())
@@ -89,22 +94,25 @@ def differs(hosts, old, last_program):
     return served != saved
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+@contextlib.contextmanager
+def old_cluster(description, nodes, *choices):
+    """By the command line: its hosts, the old command, and whether to leave the trigger out."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("old")
     parser.add_argument("--port", type=int)
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         hosts, old = Hosts(Path(scratch, "cluster")), [options.old]
-        addresses = map(str, free_addresses(5, 1, options.port))
-        settings = ["--data", hosts.folder, "--no-tls", "--servers=1"]
+        addresses = map(str, free_addresses(nodes, 1, options.port))
+        settings = ["--data", hosts.folder, "--no-tls", "--servers=1", *choices]
         subprocess.run([*old, "cluster", "init", *settings, *addresses], check=True)
         try:
-            return differs(hosts, old, NEW if options.control else old)
+            yield hosts, old, options.control
         finally:
             hosts.stop(*hosts.processes)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    with old_cluster(__doc__, 5) as setting:
+        sys.exit(differs(*setting))

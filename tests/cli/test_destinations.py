@@ -1,6 +1,5 @@
 """No command destroys its input, an archive or a run's files, or drops what its file lacks."""
 
-import json
 import os
 import shutil
 import sqlite3
@@ -9,7 +8,6 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-import httpx
 import pytest
 
 from fabricsearch.cli.client.remote import Remote
@@ -116,13 +114,6 @@ def test_an_archive_s_fronts_cover_all_of_its_results(client, tmp_path, monkeypa
 def test_a_client_that_would_leave_fields_out_drops_nothing(tmp_path, monkeypatch):
     with service_in(tmp_path, workers=1) as service:
         campaign = finished(service.client)
-        url, body = (
-            f"{service.url}/v1/campaigns/{campaign.id}/archive",
-            {"upto": campaign.front().upto},
-        )
-        token = {"Authorization": f"Bearer {service.admin_token}"}
-        as_of_old = httpx.post(url, content=json.dumps(body), headers=token, trust_env=False)
-        assert as_of_old.status_code == 409 and "Upgrade" in as_of_old.text
         earlier = {"screen": "screen-1", "fine": "fine-1"}
         monkeypatch.setattr("fabricsearch.cli.client.archive.SIMULATOR", earlier)
         with pytest.raises(Failure, match="later release"):

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from fabricsearch.campaign.failures import Failures
-from fabricsearch.fabric.needs import Band, Needs
+from fabricsearch.fabric.needs import Band, Needs, with_lifelines
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
@@ -28,11 +28,12 @@ def overview(members, marked=(), rates=None, **cluster):
     return Overview(campaign, samples.status(), samples.front(members), list(marked))
 
 
-def homed(number, ports, cost=100, copper=0, **fields):
+def homed(number, ports, cost=100, copper=0, lifelines=None, **fields):
     """64 GPUs on two switches, which ten optical links join."""
     gbps, links = 400 // ports, 64 * ports + 10
     bands = Band(gbps, 1, 4, copper, 0), Band(gbps, 5, 60, links - copper, 0)
     needs = msgspec.msgpack.encode(Needs(1, ((((gbps, ports),), 64),), (), bands))
+    needs = with_lifelines(needs, lifelines)
     return result(number, cost, 1.0, 0.8 if ports > 1 else -0.5, needs=needs, **fields)
 
 

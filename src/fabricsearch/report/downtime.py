@@ -8,7 +8,7 @@ import msgspec
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.floor import STEPS_PER_M
-from fabricsearch.fabric.needs import Needs
+from fabricsearch.fabric.needs import Lifelines, Needs
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.survival import relays, survives_dead_port, survives_dead_switch
 
@@ -37,6 +37,7 @@ class _Links(NamedTuple):
     to_gpus: int
     in_all: int
     copper: int
+    lifelines: Lifelines | None = None
 
 
 def downtime(result: Result, campaign: Campaign) -> Downtime:
@@ -50,7 +51,7 @@ def downtime(result: Result, campaign: Campaign) -> Downtime:
     gpu_links = failing(links.to_gpus, links.copper)
     trunks = failing(links.in_all, links.copper) - gpu_links
     switches = (result.switches or 0) * rates.switch_per_year
-    to_gpus, between = result.lifelines or (0 if relays(campaign) else links.only, 0)
+    to_gpus, between = links.lifelines or (0 if relays(campaign) else links.only, 0)
     if not survives_dead_port(1, campaign):
         to_gpus = links.to_gpus
     fatal_links = gpu_links * to_gpus / max(1, links.to_gpus)
@@ -97,4 +98,5 @@ def _links(result: Result, campaign: Campaign) -> _Links:
         copper=sum(
             b.cables for b in needs.bands if (b.reach or b.longest) <= copper.get(b.gbps, -1)
         ),
+        lifelines=needs.lifelines,
     )

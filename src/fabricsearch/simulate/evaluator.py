@@ -11,6 +11,7 @@ from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.lifelines import lifelines
+from fabricsearch.fabric.needs import with_lifelines
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
@@ -153,6 +154,7 @@ class Evaluator:
             failure_s = over_workloads(campaign, (s.failure_s or s.packed_s for s in scores))
             resilience = resilience if cut_off else min(1.0, self.placed.ideal_s / failure_s)
             slowdown = failure_s / over_workloads(campaign, (s.packed_s for s in scores))
+        fatal = lifelines(candidate.wiring.compact, reach, relays(campaign))
         return Result(
             key=candidate.wiring.key,
             stage=stage,
@@ -163,14 +165,13 @@ class Evaluator:
             cost=bill.cost,
             failure_slowdown=slowdown,
             gpus_cut_off=cut_off,
-            lifelines=lifelines(candidate.wiring.compact, reach, relays(campaign)),
             workloads={w.name: s for w, s in zip(campaign.workloads, scores, strict=True)},
             switches=bill.switches,
             links=bill.links,
             watts=bill.watts,
             known_as=self._known.family_of(candidate.wiring),
             design=candidate.design,
-            needs=bill.needs,
+            needs=with_lifelines(bill.needs, fatal),
         )
 
     @cached_property

@@ -46,7 +46,11 @@ class WorkloadScore(Struct, frozen=True, gc=False):
 
 
 class Result(Struct, frozen=True, kw_only=True, gc=False):
-    """A scored wiring, or a failed one, which has a `reason` and no scores."""
+    """A scored wiring, or a failed one, which has a `reason` and no scores.
+
+    During an upgrade, older servers save these and older clients archive them. Both would drop a
+    field that they do not know.
+    """
 
     key: str
     stage: Stage
@@ -62,8 +66,6 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     cost: int | float | None = None
     failure_slowdown: float | None = None
     gpus_cut_off: int | None = None
-    lifelines: tuple[int, int] | None = None
-    """The links to GPUs, and between switches, of which the loss of any one cuts GPUs off."""
     workloads: dict[str, WorkloadScore] = {}
     switches: int | None = None
     links: int | None = None
@@ -73,4 +75,4 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     source: Literal["search", "textbook", "user", "reused"] = "search"
     design: Design
     needs: bytes = b""
-    """What the wiring needs from a catalogue, packed, so that it can be priced again."""
+    """What the wiring needs from a catalogue, packed, to price it again, and its lifelines."""

@@ -40,7 +40,6 @@ from fabricsearch.service.api.shapes import (
     SubmitQuery,
 )
 from fabricsearch.service.common.errors import Conflict
-from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
@@ -51,7 +50,6 @@ _LOG_READER_BYTES = 10 * 2**20
 _CABLE_LIST_READER_BYTES = 48 * 2**20
 _PARSE_CAMPAIGN = Within(Limits(2**30, 120), parse_campaign)
 _JSON_LINES = "application/x-ndjson"
-_OLD_CLIENTS_KNOW: dict[Stage, str] = {"screen": "screen-3", "fine": "fine-3"}
 
 
 async def submit(call: Call) -> web.Response:
@@ -255,20 +253,7 @@ async def archive(call: Call) -> web.Response:
     Download the results first. It is refused if any is newer than `upto`.
     """
     upto = (await call.body(Archival)).upto
-    simulators = (await call.campaigns.header(call.team, call.id)).simulators
-    if _is_an_old_client(call.request) and is_older(_OLD_CLIENTS_KNOW, simulators):
-        raise Conflict(
-            "nothing was dropped: a client of release 0.4.0 or earlier leaves fields of these"
-            " results out of its file. Upgrade it, and archive again to a new file. Any other"
-            " program should send its Content-Type"
-        )
     return reply(await call.campaigns.archive(call.team, call.id, upto))
-
-
-def _is_an_old_client(request: web.Request) -> bool:
-    """Those do not name themselves, but differ from the usual ways of sending JSON."""
-    agent = request.headers.get(hdrs.USER_AGENT, "")
-    return agent.startswith("python-httpx/") and hdrs.CONTENT_TYPE not in request.headers
 
 
 async def delete(call: Call) -> web.Response:

@@ -12,7 +12,7 @@ from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.fabric.needs import Needs
+from fabricsearch.fabric.needs import Needs, lifelines_in, with_lifelines
 from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.simulate.result import SIMULATOR, Result
 
@@ -65,7 +65,7 @@ class Requote:
             raise Unbuildable("stale", "it might score differently now")
         if result.gpus_cut_off and self._new.limits.survive_any_switch:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
-        bill = self._repricer.price(result.needs)
+        bill = self._repricer.price(with_lifelines(result.needs, None))
         if bill and self._same_textbook:
             known_as = result.known_as
         elif bill and isinstance(design, Genome):
@@ -73,6 +73,7 @@ class Requote:
         else:
             candidate = assemble(design, self._new)
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
+        bill = bill._replace(needs=with_lifelines(bill.needs, lifelines_in(result.needs)))
         return replace(result, known_as=known_as, **bill._asdict())
 
     def _host_is_no_matter(self, result: Result) -> bool:
