@@ -42,3 +42,20 @@ def test_a_blank_field_keeps_the_merged_value():
     )
     first, other = parse_campaign(text).workloads
     assert other.parallel == first.parallel and other.parallel.pp == 2
+
+
+def test_text_in_json_has_two_readings_as_in_yaml():
+    values = parse_campaign(edited(("12000", "13.4990"))).model_dump(mode="json")
+    values["hardware"]["switches"][0]["name"] = "13.499"
+    assert parse_campaign(campaign_json(values)).hardware.switches[0].price == 13.499
+    values["hardware"]["switches"][0]["price"] = "13.499"
+    with pytest.raises(InputError, match=r"price: '13.499' has two readings"):
+        parse_campaign(campaign_json(values))
+
+
+@pytest.mark.parametrize(("price", "kept"), [("0.00000438", "0.000004"), ("4e-7", "0.000000")])
+def test_a_price_of_power_that_the_bill_would_round_is_refused(price, kept):
+    with pytest.raises(InputError, match=f"price_per_watt: would be counted as {kept}"):
+        parse_campaign(edited(("hardware:", f"hardware:\n  price_per_watt: {price}")))
+    for fine in ("0.000004", "0.00438", "5.256000000000001", "4.3812345"):
+        parse_campaign(edited(("hardware:", f"hardware:\n  price_per_watt: {fine}")))

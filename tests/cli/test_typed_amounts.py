@@ -27,3 +27,13 @@ def test_a_bound_on_the_step_is_kept_or_refused(command, folder, point):
     )
     if outcome.status != 2:
         assert all(member["step_time_s"] <= bound_s for member in outcome.json["members"])
+
+
+@pytest.mark.parametrize("typed", ["35.000", "€35.500", " 35.000 "])
+def test_a_price_with_two_readings_orders_nothing(command, folder, tmp_path, typed):
+    out = tmp_path / "bom.csv"
+    arguments = "export", folder, "recommended", "--format", "bom", "--out", out, "--gpu-price"
+    refused = command(*arguments, typed)
+    assert refused.status == 2 and "two readings" in refused.err and not out.exists()
+    for plain in ("35,000", "35.500k", "35.5", "0.028"):
+        assert command(*arguments, plain).status == 0

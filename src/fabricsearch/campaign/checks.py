@@ -1,5 +1,6 @@
 """Find numbers in a campaign that don't agree with one another."""
 
+import math
 from collections.abc import Iterable, Iterator
 
 from fabricsearch.campaign.errors import FieldPath, Problem
@@ -20,6 +21,7 @@ def check_cluster(cluster: Cluster) -> Iterator[Problem]:
 
 def check_hardware(hardware: Hardware) -> Iterator[Problem]:
     """Each part has a name of its own, and every switch names its protocol or none does."""
+    yield from _price_of_power(hardware.price_per_watt)
     if any(switch.protocol for switch in hardware.switches):
         for index, switch in enumerate(hardware.switches):
             if not switch.protocol:
@@ -28,6 +30,13 @@ def check_hardware(hardware: Hardware) -> Iterator[Problem]:
     yield from check_names(("hardware", "switches"), (part.name for part in hardware.switches))
     yield from check_names(("hardware", "nics"), (part.name for part in hardware.nics))
     yield from check_names(("hardware", "cables"), (part.name for part in hardware.cables))
+
+
+def _price_of_power(price: float) -> Iterator[Problem]:
+    """A bill counts whole billionths for each milliwatt."""
+    if not math.isclose(kept := round(price, 6), price, rel_tol=1e-3):
+        text = f"would be counted as {kept:.6f}; state every price in a smaller unit, or round it"
+        yield Problem(("hardware", "price_per_watt"), text)
 
 
 def check_host_link(cluster: Cluster, hardware: Hardware) -> Iterator[Problem]:

@@ -12,6 +12,7 @@ from ruamel.yaml.composer import Composer, MaxDepthExceededError
 from ruamel.yaml.error import MarkedYAMLError
 from ruamel.yaml.nodes import MappingNode, Node, ScalarNode, SequenceNode
 from ruamel.yaml.reader import ReaderError
+from ruamel.yaml.scanner import Scanner, ScannerError
 
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
 from fabricsearch.campaign.fields import THOUSANDS, bits_of_bytes, speed_in_gbps
@@ -33,6 +34,8 @@ class Document:
     values: object = None
     repeated: list[str] = field(default_factory=list)
     """A message for each key that is given twice."""
+    quoted: set[FieldPath] = field(default_factory=set)
+    """The values that are in quotes."""
     _lines: dict[FieldPath, int] = field(default_factory=dict)
     _visits: int = 0
 
@@ -73,6 +76,8 @@ class Document:
             for index, item in enumerate(node.value):
                 self._lines[*path, index] = item.start_mark.line + 1
             return [self._value(item, (*path, i), depth + 1) for i, item in enumerate(node.value)]
+        if isinstance(node, ScalarNode) and node.style:
+            self.quoted.add(path)
         return None if node.tag == _NULL else _with_pairs_joined(node.value.strip())
 
     def _mapping(self, node: MappingNode, path: FieldPath, depth: int) -> dict[str, object]:
@@ -131,12 +136,30 @@ class _BoundedComposer(Composer):
         return super().compose_node(parent, index)
 
 
+class _CheckedScanner(Scanner):
+    """Gives a line to two mistakes that the library leaves to an assertion and to `chr`."""
+
+    def scan_yaml_directive_value(self, start_mark: Any) -> Any:
+        version = super().scan_yaml_directive_value(start_mark)
+        if version not in ((1, 1), (1, 2)):
+            raise ScannerError(problem="only YAML 1.1 and 1.2 are read", problem_mark=start_mark)
+        return version
+
+    def scan_flow_scalar_non_spaces(self, double: Any, start_mark: Any) -> Any:
+        try:
+            return super().scan_flow_scalar_non_spaces(double, start_mark)
+        except (ValueError, OverflowError):
+            problem = "in double quotes, \\U and eight digits must be a character's code"
+            raise ScannerError(problem=problem, problem_mark=start_mark) from None
+
+
 def _compose(data: bytes, source: str) -> Node:
     if len(data) > MAX_BYTES:
         raise InputError(f"{source}: a campaign file may hold at most {MAX_BYTES // 1024} KiB")
     yaml = YAML(typ="safe", pure=True)
     yaml.Composer = _BoundedComposer
     yaml.max_depth = MAX_DEPTH
+    yaml.Scanner = _CheckedScanner
     try:
         root: Node | None = yaml.compose(data)
     except _TooManyValues:

@@ -53,7 +53,7 @@ def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = 
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error) + problems) from None
-    problems += doubtful_points(campaign, document.values, data)
+    problems += doubtful_points(campaign, document, data)
     if check and not problems:
         problems += check(campaign)
     if problems or document.repeated:

@@ -5,23 +5,28 @@ from collections.abc import Iterator
 import msgspec
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
+from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.fields import THOUSANDS
 
 
-def doubtful_points(section: BaseModel, typed: object, data: bytes) -> Iterator[Problem]:
+def doubtful_points(section: BaseModel, document: Document, data: bytes) -> Iterator[Problem]:
     """Each field of the section that would take its number either way. `data` is the file."""
     try:
         msgspec.json.decode(data)
         is_json = True
     except (msgspec.DecodeError, UnicodeDecodeError):
         is_json = False
-    for path, text in _both_ways(section, typed, ()):
-        if not is_json or text.endswith("0"):  # A program writes 1.234, but never 1.200.
-            small = f"{float(text):g}" if text.endswith("0") else f"{text}0"
-            yield Problem(
-                path, f"{text!r} has two readings; write {text.replace('.', '')} or {small}"
-            )
+    for path, text in _both_ways(section, document.values, ()):
+        # A program writes 1.234, but never 1.200 or "1.234".
+        if not is_json or text.endswith("0") or path in document.quoted:
+            yield Problem(path, two_readings(text))
+
+
+def two_readings(text: str) -> str:
+    """How to mend such a number."""
+    small = f"{float(text):g}" if text.endswith("0") else f"{text}0"
+    return f"{text!r} has two readings; write {text.replace('.', '')} or {small}"
 
 
 def _both_ways(read: object, typed: object, path: FieldPath) -> Iterator[tuple[FieldPath, str]]:

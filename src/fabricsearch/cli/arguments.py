@@ -77,10 +77,13 @@ def open_source(argument: str) -> "Source":
 
 def open_campaign(argument: str) -> "tuple[Campaign, Source | None]":
     """The campaign, and its saved results unless it is only a campaign file."""
+    from zipfile import is_zipfile
+
     from fabricsearch.campaign.load import load_campaign
 
     path = Path(argument)
-    if path.is_dir() or path.suffix == ".zip" or (not path.exists() and _may_be_id(argument)):
+    is_archive = path.suffix == ".zip" or (path.is_file() and is_zipfile(path))
+    if path.is_dir() or is_archive or (not path.exists() and _may_be_id(argument)):
         source = open_source(argument)
         return source.input(), source
     return load_campaign(path), None

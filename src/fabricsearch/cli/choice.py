@@ -20,6 +20,12 @@ def _amount(text: str, small: bool = False) -> float:
 
 
 def _price(text: str) -> float:
+    """A filter that is read a thousand times too small admits nothing, but a price would pick."""
+    from fabricsearch.campaign.fields import THOUSANDS
+    from fabricsearch.campaign.thousands import two_readings
+
+    if THOUSANDS.fullmatch(digits := text.strip().lstrip("$€£¥")):
+        raise typer.BadParameter(two_readings(digits))
     if not 0 <= (price := float(_amount(text))) <= _MOST_GPU_PRICE:
         raise typer.BadParameter(f"{text!r} is not from 0 to {_MOST_GPU_PRICE:,}.")
     return price

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from decimal import Decimal
 from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -76,8 +77,7 @@ class Client:
         """Start a campaign from its file's path or contents, reusing an earlier one's scores."""
         query = {"from": reuse}
         if isinstance(file, Mapping):
-            _check_numbers(file)
-            body = campaign_json(file)
+            body = campaign_json(_plain(file))
         else:
             body, query["filename"] = (
                 _read_campaign(Path(file)),
@@ -267,7 +267,7 @@ class Remote(Source):
         return self._transport.send(Request("GET", self._path + path, query))
 
     def _post(self, path: str, **body: int) -> Status:
-        request = Request("POST", self._path + path, {}, _encode(body), _once())
+        request = Request("POST", self._path + path, {}, _encode(_plain(body)), _once())
         return _decode(self._transport.send(request), type=Status)
 
 
@@ -305,13 +305,21 @@ def _read_campaign(path: Path) -> bytes:
         raise InputError(f"{path}: {error.strerror}") from None
 
 
-def _check_numbers(value: object, *place: object) -> None:
-    """JSON would have null for these, which is a blank field."""
-    if isinstance(value, float) and not math.isfinite(value):
-        raise InputError(f"{'.'.join(map(str, place))}: {value} is not a number that can be used.")
-    if isinstance(value, Mapping | list | tuple):
-        for name, part in value.items() if isinstance(value, Mapping) else enumerate(value):
-            _check_numbers(part, *place, name)
+def _plain(value: Any, *place: object) -> Any:
+    """With numpy's numbers and decimals as Python's own."""
+    value = value.tolist() if hasattr(value, "tolist") else value
+    value = float(value) if isinstance(value, Decimal) else value
+    if isinstance(value, Mapping):
+        return {_plain(name, *place): _plain(part, *place, name) for name, part in value.items()}
+    if isinstance(value, list | tuple):
+        return [_plain(part, *place, index) for index, part in enumerate(value)]
+    field = ".".join(map(str, place))
+    if isinstance(value, float) and not math.isfinite(value):  # JSON would leave the field blank.
+        raise InputError(f"{field}: {value} is not a number that can be used.")
+    try:
+        return msgspec.to_builtins(value)
+    except TypeError:
+        raise InputError(f"{field}: {value!r} is neither a number nor text.") from None
 
 
 def _once(key: str | None = None) -> dict[str, str]:

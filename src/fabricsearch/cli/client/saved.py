@@ -50,6 +50,8 @@ class Saved(Source):
             self._root = self._path if self._path.is_dir() else zipfile.Path(self._path)
         except _ZIP_ERRORS:
             raise InputError(f"{path} is neither the folder of a run nor an archive.") from None
+        except FileNotFoundError as error:
+            raise InputError(f"{path}: {error.strerror}") from None
 
     def input(self) -> "Campaign":
         from pydantic import ValidationError
@@ -69,6 +71,7 @@ class Saved(Source):
         return self._decode(STATUS, data, Status)
 
     def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
+        _check_stage(stage)
         last = self._decode(FRONTS[stage], self._read(FRONTS[stage]), Front)
         if upto is None:
             return last
@@ -83,6 +86,8 @@ class Saved(Source):
         )
 
     def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
+        if stage is not None:
+            _check_stage(stage)
         last = count = 0
         with self._open(RESULTS) as lines:
             status = self._status and self._decode(STATUS, self._status, Status)
@@ -97,6 +102,7 @@ class Saved(Source):
             raise InputError(f"Position {after} is in the future: the last is {last}.")
 
     def marked(self, stage: Stage = "fine") -> list[Result]:
+        _check_stage(stage)
         both = self._decode(MARKED, self._read(MARKED), list[Result])
         return [result for result in both if result.stage == stage]
 
@@ -192,6 +198,11 @@ def write_records(source: Source, create: Create) -> int:
         with create(_cable_file(sha256)) as file:
             file.write(source.cable_list(sha256).encode())
     return last_position
+
+
+def _check_stage(stage: str) -> None:
+    if stage not in STAGES:
+        raise InputError(f"{stage!r} is not a stage. Give {' or '.join(STAGES)}.")
 
 
 def _long_list_of(result: Result) -> str | None:

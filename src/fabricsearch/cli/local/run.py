@@ -76,6 +76,8 @@ def run_in(
 
 def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict[Stage, Result]:
     """Add a wiring to a finished run, at both stages, and write the run's files again."""
+    if folder.is_file():
+        raise InputError(f"{folder} is an archive, which takes no more results. Use `evaluate`.")
     assemble(design, Saved(folder).input())  # Refuse it before starting anything.
     with locked(folder):
         stored = check_nothing_lost(folder) if (folder / STORE).exists() else None

@@ -1,0 +1,67 @@
+"""The client takes the values that a notebook has, and refuses those that it cannot mean."""
+
+from decimal import Decimal
+
+import numpy as np
+import pytest
+
+from fabricsearch.client import Client, InputError, Saved
+from tests.cli.support import service_in, small
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    with service_in(tmp_path_factory.mktemp("service"), workers=1) as service:
+        yield service.client
+
+
+@pytest.fixture(scope="module")
+def archive(client, tmp_path_factory):
+    campaign, file = client.submit(small(20)), tmp_path_factory.mktemp("archive") / "Q1.ZIP"
+    campaign.wait()
+    campaign.archive(file)
+    return file
+
+
+def test_numpy_and_decimal_numbers_are_numbers(client):
+    values = small(np.int64(20), limits={"gpu_forwarding": np.True_})
+    first, second = values["hardware"]["switches"]
+    first |= {"price": np.float64(4000.5), "ports": {np.int32(400): np.int64(8)}}
+    second |= {"price": Decimal("12.500"), "watts": Decimal("13.499")}
+    campaign = client.submit(values)
+    campaign.cancel()
+    first, second = campaign.input().hardware.switches
+    assert (first.price, first.ports, second.price, second.watts) == (
+        4000.5,
+        {400: 8},
+        12.5,
+        13.499,
+    )
+    assert campaign.input().limits.gpu_forwarding
+    assert campaign.extend(np.int64(500)).budget == 500
+    campaign.delete()
+
+
+@pytest.mark.parametrize("value", [np.float32("nan"), Decimal("NaN"), object()], ids=range(3))
+def test_a_value_that_no_file_could_hold_is_refused(value):
+    with pytest.raises(InputError, match=r"^limits\.max_cost: "):
+        Client("http://127.0.0.1:1", "token").submit(small(limits={"max_cost": value}))
+
+
+@pytest.mark.parametrize("reader", ["front", "results", "marked", "contenders"])
+def test_a_misspelt_stage_is_not_an_empty_one(archive, reader):
+    with pytest.raises(InputError, match="'Fine' is not a stage"):
+        list(getattr(Saved(archive), reader)("Fine"))
+
+
+def test_a_missing_folder_is_a_mistake(tmp_path):
+    with pytest.raises(InputError, match="No such file"):
+        Saved(tmp_path / "out")
+
+
+def test_an_archive_is_read_whatever_it_is_called(archive, command, tmp_path):
+    bill = tmp_path / "bom.csv"
+    outcome = command("export", archive, "recommended", "--format", "bom", "--out", bill)
+    assert outcome.status == 0 and bill.read_text().startswith("kind,")
+    refused = command("score", archive, "fat-tree")
+    assert refused.status == 2 and "is an archive" in refused.err
