@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 from collections import Counter
+from functools import partial
 
 import pytest
 
+from fabricsearch.service.log.writes import until_answered
 from fabricsearch.store import etcd
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.etcd_grpc import Members
@@ -136,12 +138,44 @@ def test_slow_disks_on_loaded_machines_refuse_no_read(run):
     run(SlowDisks(slowness=1), work)
 
 
-GIVEN_UP = pytest.mark.xfail(strict=True, reason="every call is given up after 6 s, so none lands")
+@pytest.mark.parametrize("spans", [3, 40])
+def test_a_read_that_is_repeated_gets_its_turn_among_a_crowd(run, spans):
+    """Each call for reads takes longer than a read may be left waiting."""
+
+    async def work(store):
+        async def read():
+            with contextlib.suppress(Unavailable):
+                await store.read(Span(b"k"))
+
+        async def crowd(tasks):
+            while now() < 90:
+                tasks.create_task(read())
+                await asyncio.sleep(1 / 60)
+
+        answered = 0
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(crowd(tasks))
+            while now() < 90:
+                await until_answered(lambda: store.read(*[Span(b"k")] * spans))
+                answered += 1
+        return answered
+
+    assert run(Distant(1.5, MEMBERS), work) >= 10
+
+
+@pytest.mark.parametrize("call_s", [0.24, 0.5, 1, 2])
+def test_starved_machines_go_on_saving(run, call_s):
+    """Between the 500th call's time and the 1,000th, there is a commit for every 20 calls."""
+    first_half, whole = (
+        run(Machines(call_s / CALL_S), partial(commits_beside_readers, seconds=calls * call_s))
+        for calls in (500, 1000)
+    )
+    assert whole - first_half >= 25
 
 
 @pytest.mark.parametrize(
     ("delay_s", "slow"),
-    [(7, MEMBERS[:2]), (5, MEMBERS), pytest.param(7, MEMBERS, marks=GIVEN_UP)],
+    [(7, MEMBERS[:2]), (5, MEMBERS), (7, MEMBERS)],
     ids=["a minority", "all", "all, past the limit"],
 )
 def test_saving_goes_on_while_answers_take_seconds(run, delay_s, slow):
@@ -183,7 +217,6 @@ def test_a_commit_that_is_only_slow_is_waited_for(run):
     run(machines, work)
 
 
-@pytest.mark.xfail(strict=True, reason="its confirmation waits behind the probes, and is given up")
 def test_a_slow_commit_is_acknowledged_while_the_machines_stay_slow(run):
     machines = Machines(slowness=1)
 

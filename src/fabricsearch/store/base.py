@@ -1,11 +1,14 @@
 """The contract of a store: ordered keys, one revision counter and guarded transactions."""
 
 from collections.abc import Sequence
+from contextvars import ContextVar
 from typing import NamedTuple, Protocol
 
 MAX_OPERATIONS = 128
 """The most guards, the most writes (puts and deletes together) and the most spans in one call."""
 MAX_COMMIT_BYTES = 1024 * 1024
+INSISTS = ContextVar("insists", default=False)
+"""Set by a caller that repeats a call until it is answered. Refusing it would shed no load."""
 
 
 class Unavailable(Exception):
@@ -101,7 +104,7 @@ class Usage(NamedTuple):
 
 
 class Store(Protocol):
-    """A linearizable key-value store. No call waits more than a few seconds for an answer."""
+    """A linearizable key-value store. A call waits a few seconds, or more while all are slow."""
 
     async def read(self, *spans: Span) -> Snapshot:
         """Read at one revision, which includes every commit that returned before this call."""

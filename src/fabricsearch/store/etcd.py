@@ -12,6 +12,7 @@ from itertools import accumulate, islice
 from typing import NamedTuple
 
 from fabricsearch.store.base import (
+    INSISTS,
     MAX_OPERATIONS,
     Entry,
     Guard,
@@ -46,8 +47,6 @@ values before 3.4.42, 3.5.28 and 3.6.9. See journal/etcd-bugs.md.
 """
 DOUBTED = b"~doubted/"
 """With a member's id, the key of a note to its node: a key at which its store seems to differ."""
-_CALLS_A_READ = 3
-"""At most, one after another. On slow disks no read is refused for waiting out the one before."""
 _DOUBT_AGAIN_S = 2.0
 _NO_KEY = Span(b"~")
 log = logging.getLogger(__name__)
@@ -65,6 +64,7 @@ class _FirstPages(NamedTuple):
 class _Read(NamedTuple):
     spans: Sequence[Span]
     asked_at: float
+    insists: bool
     answer: asyncio.Future[_FirstPages]
 
 
@@ -112,7 +112,8 @@ class EtcdStore:
 
     async def read(self, *spans: Span) -> Snapshot:
         check_spans(spans)
-        self._waiting.append(read := _Read(spans, self._loop.time(), self._loop.create_future()))
+        read = _Read(spans, self._loop.time(), INSISTS.get(), self._loop.create_future())
+        self._waiting.append(read)
         if self._spare_readers() > 0:
             self._readers.add(asyncio.create_task(self._read_waiting()))
         return await self._whole(spans, await read.answer)
@@ -148,6 +149,7 @@ class EtcdStore:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        await self._witnesses.close()
         await self._failover.close()
 
     def _spare_readers(self) -> int:
@@ -165,6 +167,7 @@ class EtcdStore:
                 revision, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES), 0)
             except Exception as error:
                 _fail(reads, error)
+                self._refuse_overdue()
                 continue
             pages = iter(found)
             for read in reads:
@@ -173,16 +176,26 @@ class EtcdStore:
                     read.answer.set_result(own)
 
     def _next_reads(self) -> list[_Read]:
-        """As many as fit in a call. Small ones go first: heartbeats and commits depend on them."""
-        turn_s = 0 if self._is_busy() else _CALLS_A_READ * self._failover.slowest_s
-        asked_by = self._loop.time() - max(PATIENCE_S, turn_s)
-        overdue = [read for read in self._waiting if read.asked_at < asked_by]
-        _fail(overdue, Unavailable("no majority of the nodes answered in time"))
+        """As many as fit in a call. None is refused that fits, however long it has waited.
+
+        Saving depends on callers that insist, so they have half of the room, in turn. The rest
+        goes to the smallest reads.
+        """
         reads = [read for read in self._waiting if not read.answer.done()]
-        reads.sort(key=lambda read: len(read.spans))
-        fit = bisect_right(list(accumulate(len(read.spans) for read in reads)), MAX_OPERATIONS)
+        insisting = sorted((read for read in reads if read.insists), key=lambda read: read.asked_at)
+        first = insisting[: max(1, _fitting(insisting, MAX_OPERATIONS // 2))]
+        placed = {read.answer for read in first}
+        others = [read for read in reads if read.answer not in placed]
+        reads = first + sorted(others, key=lambda read: len(read.spans))
+        fit = _fitting(reads, MAX_OPERATIONS)
         self._waiting = reads[fit:]
+        self._refuse_overdue()
         return reads[:fit]
+
+    def _refuse_overdue(self) -> None:
+        asked_by = self._loop.time() - PATIENCE_S
+        overdue = [read for read in self._waiting if read.asked_at < asked_by and not read.insists]
+        _fail(overdue, Unavailable("no majority of the nodes answered in time"))
 
     async def _read_pages(self, spans: Sequence[Span], revision: int) -> _FirstPages:
         with contextlib.suppress(_Parted):
@@ -196,9 +209,15 @@ class EtcdStore:
             )
             return await self._confirm(Copy.of(reply, revision), spans)
         first, other = await self._read_newest(spans)
-        if other and other.revision > first.revision:
-            first = await self._witnesses.second(first.member, spans, other.revision) or first
-        return await self._confirm(first, spans)
+        if not other or other.revision <= first.revision:
+            return await self._confirm(first, spans)
+        besides = partial(self._witnesses.second, spans=spans, revision=other.revision)
+        asking = [asyncio.create_task(besides(each.member)) for each in (first, other)]
+        try:
+            newer, second = await asking[0], await asking[1]
+        finally:
+            drop(asking)
+        return await self._confirm(newer or first, spans, newer and second)
 
     async def _read_newest(self, spans: Sequence[Span]) -> tuple[Copy, Copy | None]:
         """Also how far another voter is: one that alone refused a commit is right up to there."""
@@ -214,9 +233,12 @@ class EtcdStore:
         finally:
             drop(asking)
 
-    async def _confirm(self, first: Copy, spans: Sequence[Span]) -> _FirstPages:
-        """The pages at its revision."""
-        second = await self._witnesses.second(first.member, spans, first.revision)
+    async def _confirm(
+        self, first: Copy, spans: Sequence[Span], second: Copy | None = None
+    ) -> _FirstPages:
+        """The pages at its revision. A second copy of that revision may be at hand."""
+        if not second or second.member == first.member:
+            second = await self._witnesses.second(first.member, spans, first.revision)
         pages = first.pages
         if second and (second.pages != pages or broken(pages, self._witnesses.is_whole)):
             verdict = await self._verdict([first, second], spans, first.revision)
@@ -271,6 +293,10 @@ class EtcdStore:
 
     def _entries(self, page: Page) -> list[Entry]:
         return [Entry(pair.key, pair.value, self._jumped(pair.revision)) for pair in page.pairs]
+
+
+def _fitting(reads: Sequence[_Read], most_spans: int) -> int:
+    return bisect_right(list(accumulate(len(read.spans) for read in reads)), most_spans)
 
 
 def _fail(reads: Sequence[_Read], error: Exception) -> None:

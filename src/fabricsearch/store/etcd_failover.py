@@ -18,6 +18,11 @@ from fabricsearch.store.etcd_messages import Message
 LATE_S = 0.4
 """The least wait before a search. It is longer while answers are slow."""
 LONGEST_S = 6.0
+"""The wait for any answer, unless answers are slow."""
+STARVED_S = 120.0
+"""The most that it grows to."""
+CALLS_AHEAD = 32
+"""On starved machines, a call may wait behind this many others."""
 PATIENCE_S = 2.5
 """No new attempt starts after this long. It outlasts an election."""
 PAUSE_S = 0.03
@@ -50,7 +55,11 @@ class Failover:
         self._in_flight: dict[asyncio.Timeout, _Route] = {}
         self.slowest_s = 0.0
         """The longest that an answer has taken lately."""
+        self._probed_s = 0.0
+        """How long the answer took that ended the last search. It fades as `slowest_s` does."""
         self._trouble = ""
+        self._late_call: asyncio.Timeout | None = None
+        """The one whose lateness is the only reason for the search."""
         self._revision = 0
         self._members_at: dict[str, int] = {}
         self._shunned_until: dict[str, float] = {}
@@ -91,6 +100,11 @@ class Failover:
         """The id of the one in use, or 0 if it has yet to answer."""
         return self._members_at.get(self._route.endpoint, 0)
 
+    @property
+    def limit_s(self) -> float:
+        """When a call is given up. A fixed time would let no call through on slower machines."""
+        return min(max(LONGEST_S, CALLS_AHEAD * self.slowest_s, 2 * self._probed_s), STARVED_S)
+
     def shun(self, member: int, confirmed: int) -> None:
         """Leave a member whose store is not the others'. Only `confirmed` is surely a revision."""
         for endpoint in [at for at, each in self._members_at.items() if each == member]:
@@ -110,7 +124,7 @@ class Failover:
         return self._loop.time() < self._shunned_until.get(endpoint, 0)
 
     def _late_s(self) -> float:
-        return max(LATE_S, 4 * self.slowest_s)
+        return max(LATE_S, min(4 * self.slowest_s, LONGEST_S + self.slowest_s))
 
     async def _has_route(self, give_up_at: float) -> bool:
         if self._found.is_set():
@@ -123,12 +137,11 @@ class Failover:
 
     async def _attempt(self, method: Method, request: Mapping[str, object]) -> Message:
         route, sent_at, limit = self._route, self._loop.time(), asyncio.timeout(None)
-        trouble = f"{route.endpoint} is slow to answer"
-        late = self._loop.call_later(self._late_s(), self._search, trouble)
+        late = self._loop.call_later(self._late_s(), self._search_beside, limit)
         try:
             async with limit:
                 self._in_flight[limit] = route
-                reply = await self._ask(route.endpoint, method, request)
+                reply = await self._ask(route.endpoint, method, request, self.limit_s)
         except TimeoutError:
             raise Unavailable(f"{route.endpoint} or its leader failed") from None
         finally:
@@ -136,16 +149,15 @@ class Failover:
             self._in_flight.pop(limit, None)
         if reply.header.raft_term == route.term:  # A wait for an election says nothing of speed.
             self.slowest_s = max(self._loop.time() - sent_at, 0.9 * self.slowest_s)
+            self._probed_s *= 0.9
+            if self._late_call is limit and method == "Txn" and route == self._route:
+                self._found.set()  # It was only slow, and further probes would make it slower.
         elif route == self._route:
             self._route = _Route(route.endpoint, reply.header.raft_term)
         return reply
 
     async def _ask(
-        self,
-        endpoint: str,
-        method: Method,
-        request: Mapping[str, object],
-        timeout_s: float = LONGEST_S,
+        self, endpoint: str, method: Method, request: Mapping[str, object], timeout_s: float
     ) -> Message:
         """A member whose revision has fallen counts as failed, so no further call goes to it."""
         seen = self._revision
@@ -157,8 +169,14 @@ class Failover:
             self._revision = max(self._revision, reply.header.revision)
         return reply
 
+    def _search_beside(self, late_call: asyncio.Timeout) -> None:
+        if self._found.is_set():
+            self._search(f"{self._route.endpoint} is slow to answer")
+            self._late_call = late_call
+
     def _search(self, trouble: str) -> None:
         """Hold new calls back, and ask each member, one question at a time for all the callers."""
+        self._late_call = None
         if self._found.is_set():
             self._found.clear()
             self._trouble = trouble
@@ -167,24 +185,31 @@ class Failover:
                     self._probes[endpoint] = asyncio.create_task(self._probe(endpoint))
 
     async def _probe(self, endpoint: str) -> None:
-        """A linearizable read is answered only by a member that is part of a majority."""
-        answers, pause_s = 0, PAUSE_S
+        """A linearizable read is answered only by a member that is part of a majority.
+
+        One that gives no answer gets twice as long for the next, as all may be slow.
+        """
+        answers, pause_s, took_s = 0, PAUSE_S, 0.0
         if endpoint != self._route.endpoint:
             await asyncio.sleep(PAUSE_S)
         while not self._found.is_set():
             if self._is_shunned(endpoint):
                 await asyncio.sleep(LONGEST_PAUSE_S)
                 continue
+            sent_at, limit_s = self._loop.time(), max(self.limit_s, min(2 * took_s, STARVED_S))
             try:
-                reply = await self._ask(endpoint, "Txn", _ANY_READ)
+                reply = await self._ask(endpoint, "Txn", _ANY_READ, limit_s)
             except Unavailable as error:
+                took_s = self._loop.time() - sent_at
                 if endpoint == self._route.endpoint:
                     self._trouble = str(error)
                 await asyncio.sleep(pause_s)
                 answers, pause_s = 0, min(1.1 * pause_s, LONGEST_PAUSE_S)
                 continue
+            took_s = self._loop.time() - sent_at
             answers += ANSWERS_TO_MOVE if endpoint == self._route.endpoint else 1
             if answers >= ANSWERS_TO_MOVE and not self._found.is_set():
+                self._probed_s = took_s
                 self._take(_Route(endpoint, reply.header.raft_term))
 
     def _take(self, route: _Route) -> None:

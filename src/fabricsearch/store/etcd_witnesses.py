@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd_copies import Copy, IsWhole, Verdict, broken, judge
-from fabricsearch.store.etcd_failover import LONGEST_S, PATIENCE_S, PAUSE_S, Failover
+from fabricsearch.store.etcd_failover import PATIENCE_S, PAUSE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_member import NotReached, Outlived
 from fabricsearch.store.etcd_messages import reading
@@ -45,15 +45,18 @@ class Witnesses:
         self._voters: list[Voter] = []
         """The last to answer first comes first, unless it was slow."""
         self._listed_at = -math.inf
+        self._listings: dict[str, asyncio.Task[None]] = {}
+        """By the endpoint that was asked, so that one which hangs holds up no other."""
         self._slowest_s = 0.0
 
     async def others(self, member: int) -> list[Voter]:
         """The voters besides that one. One that has never run has no endpoint."""
         if not self._voters:
-            await self._list()
+            await asyncio.shield(self._listing())
         elif self._loop.time() > self._listed_at + LIST_S:
-            with contextlib.suppress(Unavailable):
-                await self._list()
+            listing = self._listing()
+            if len(self._voters) == 1:  # Otherwise the old list gives a witness meanwhile.
+                await asyncio.wait([listing])
         return [voter for voter in self._voters if voter.id != member]
 
     async def second(self, member: int, spans: Sequence[Span], revision: int) -> Copy | None:
@@ -108,7 +111,7 @@ class Witnesses:
         """A member that lags is asked again, at last in the slow way that makes it catch up."""
         if not voter.endpoint:
             raise Unavailable("a new node has yet to start")
-        call = partial(self._members.call, voter.endpoint, "Txn", timeout_s=LONGEST_S)
+        call = partial(self._members.call, voter.endpoint, "Txn", timeout_s=self._failover.limit_s)
         for pause_s in (*_PAUSES_S, 0) if revision else (0,):
             with contextlib.suppress(NotReached):
                 copy = Copy.of(await call(reading(spans, revision, bool(pause_s))), revision)
@@ -118,9 +121,22 @@ class Witnesses:
             await asyncio.sleep(pause_s)
         return Copy(voter.id, revision, None)
 
-    async def _list(self) -> None:
-        self._listed_at = began = self._loop.time()
-        reply = await self._members.call(self._failover.endpoint, "MemberList", {}, LONGEST_S)
+    async def close(self) -> None:
+        """End the calls that nobody waits for."""
+        drop(self._listings.values())
+        await asyncio.gather(*self._listings.values(), return_exceptions=True)
+
+    def _listing(self) -> asyncio.Task[None]:
+        endpoint = self._failover.endpoint
+        if endpoint not in self._listings or self._listings[endpoint].done():
+            self._listed_at = self._loop.time()
+            self._listings[endpoint] = asyncio.create_task(self._list(endpoint))
+            self._listings[endpoint].add_done_callback(_ignore)
+        return self._listings[endpoint]
+
+    async def _list(self, endpoint: str) -> None:
+        began = self._loop.time()
+        reply = await self._members.call(endpoint, "MemberList", {}, self._failover.limit_s)
         self.listing_s = self._loop.time() - began
         listed = [each for each in reply.members if not each.is_learner]
         voters = [Voter(each.id, next(iter(each.client_urls), "")) for each in listed]
@@ -130,7 +146,7 @@ class Witnesses:
     async def _first_of(
         self, voters: Sequence[Voter], spans: Sequence[Span], revision: int
     ) -> Copy:
-        """The next is asked when one fails or is late."""
+        """The next is asked when one fails or is late. Each that is under way doubles the wait."""
         waiting, asked, trouble = list(voters), set[asyncio.Task[Copy]](), None
         sent_at = {}
         try:
@@ -138,7 +154,8 @@ class Witnesses:
                 if waiting:
                     sent_at[waiting[0].id] = self._loop.time()
                     asked.add(asyncio.create_task(self.ask(waiting.pop(0), spans, revision)))
-                done, asked = await _next_done(asked, self._late_s() if waiting else None)
+                late_s = self._late_s() * 2 ** (len(asked) - 1)
+                done, asked = await _next_done(asked, late_s if waiting else None)
                 errors = [task.exception() for task in done]
                 for task in done:
                     if not task.exception():
@@ -173,4 +190,9 @@ def drop(asked: Collection[asyncio.Task[Any]]) -> None:
     """Cancel calls whose answers and errors nobody wants."""
     for task in asked:
         task.cancel()
-        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
+        task.add_done_callback(_ignore)
+
+
+def _ignore(ended: asyncio.Task[Any]) -> None:
+    if not ended.cancelled():
+        ended.exception()

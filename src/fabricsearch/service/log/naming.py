@@ -3,6 +3,7 @@
 Left to chance, some partition would get twice its share of lanes, and hold all their campaigns up.
 """
 
+import asyncio
 import contextlib
 import secrets
 
@@ -13,6 +14,8 @@ from fabricsearch.store.base import Span, Store, Transaction, Unavailable
 
 _TURNS = layout.named(layout.RATCHETS, "next lanes")
 _TRIES = 12
+_PATIENCE_S = 2.0
+"""On a slow store, submissions that compete for turns would outlast their callers."""
 
 
 async def new_id(store: Store, partitions: int) -> str:
@@ -25,6 +28,8 @@ async def new_id(store: Store, partitions: int) -> str:
 
 async def _take_a_turn(store: Store) -> int:
     """If that is hard, any will do. Only the balance depends on it."""
+    loop = asyncio.get_running_loop()
+    give_up_at = loop.time() + _PATIENCE_S
     with contextlib.suppress(Unavailable, Damaged):
         for _ in range(_TRIES):
             [found] = (await store.glance(Span(_TURNS))).spans
@@ -32,4 +37,6 @@ async def _take_a_turn(store: Store) -> int:
             taking = Transaction([unchanged(_TURNS, found)], [(_TURNS, encode(str(turn)))])
             if await store.commit(taking) is not None:
                 return turn
+            if loop.time() > give_up_at:
+                break
     return int(secrets.token_hex(2), 16)

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode, unchanged
-from fabricsearch.store.base import Span, Store, StoreFull, Transaction, Unavailable
+from fabricsearch.store.base import INSISTS, Span, Store, StoreFull, Transaction, Unavailable
 
 PAUSE_S = 0.05
 _FULL_PAUSE_S = 1.0
@@ -16,11 +16,16 @@ Value = TypeVar("Value")
 
 async def until_answered(call: Callable[[], Awaitable[Value]]) -> Value:
     """Repeat a call to the store for as long as it takes."""
-    while True:
-        try:
-            return await call()
-        except Unavailable as error:
-            await asyncio.sleep(_FULL_PAUSE_S if isinstance(error, StoreFull) else PAUSE_S)
+    insisted = INSISTS.get()
+    INSISTS.set(True)
+    try:
+        while True:
+            try:
+                return await call()
+            except Unavailable as error:
+                await asyncio.sleep(_FULL_PAUSE_S if isinstance(error, StoreFull) else PAUSE_S)
+    finally:
+        INSISTS.set(insisted)
 
 
 async def landed(store: Store, transaction: Transaction) -> bool:

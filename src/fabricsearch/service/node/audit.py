@@ -67,6 +67,7 @@ class Audit:
         watch_at = 0.0
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._own.close)
+            stack.push_async_callback(self._witnesses.close)
             while True:
                 try:
                     if not self._is_serving():
