@@ -17,6 +17,6 @@ same reason.
 
 The fix leaves out a server that has at most half as many workers as the best-reached one, so any two owners
 share a worker, and a worker hands a task that it cannot save back for another. It costs the use of such servers while the cut lasts.
-With it, `links` finishes all three campaigns. [Workers that share no server](workers-that-share-no-server-stall.md) still stall.
+With it, `links` finishes all three campaigns. [Workers that share no server](workers-that-share-no-server-stall.md) needed more.
 
 The test is in `tests/service/core/test_unfit_owners.py`.

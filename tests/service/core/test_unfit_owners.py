@@ -4,6 +4,8 @@ import errno
 
 import pytest
 
+from fabricsearch.service.log.records import Presence
+from fabricsearch.service.ownership.plan import ALONE_S, Reach, sample_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -40,7 +42,6 @@ async def test_campaigns_finish_while_each_worker_lacks_one_server(world):
     await _all_finish(world)
 
 
-@pytest.mark.xfail(strict=True, reason="servers with equally many workers may have none in common")
 @simulated(servers=3, partitions=3)
 async def test_campaigns_finish_while_the_workers_share_no_server(world):
     first, *others = world.servers
@@ -48,3 +49,34 @@ async def test_campaigns_finish_while_the_workers_share_no_server(world):
         worker.cannot_reach.update(servers)
         worker.hang_up()
     await _all_finish(world)
+
+
+@simulated(servers=3, workers=3, partitions=3)
+async def test_campaigns_finish_while_no_worker_reaches_every_server(world):
+    for worker, server in zip(world.workers, world.servers, strict=True):
+        worker.cannot_reach.add(server)
+        worker.hang_up()
+    await _all_finish(world)
+
+
+@pytest.mark.parametrize("size", [1, 7, 300])
+@pytest.mark.parametrize(
+    ("teams", "owners"),
+    [
+        ({"a": "xy", "b": "xy", "c": "xy"}, "abc"),
+        ({"a": "x", "b": "y", "c": "y"}, "bc"),
+        ({"a": "x", "b": "x", "c": "y", "d": "y", "e": "x"}, "abe"),
+        ({"a": "x", "b": "y", "c": "y", "old": "x"}, ["b", "c", "old"]),
+        ({"a": "", "b": ""}, "ab"),
+    ],
+)
+def test_the_most_servers_that_share_a_worker_are_owners(teams, owners, size):
+    """Each letter stands for that many workers. The old server gives no sample."""
+    live = []
+    for server, letters in teams.items():
+        workers = [f"{letter}{number}" for letter in letters for number in range(size)]
+        sample = [] if server == "old" else sample_of(workers)
+        live.append(Presence(server, "", {}, len(workers), sampled_workers=sample))
+    reach = Reach()
+    assert reach.observe(live, 0) == list(teams)
+    assert reach.observe(live, ALONE_S + 1) == list(owners)

@@ -57,6 +57,8 @@ class Presence(Struct, frozen=True):
     """Counts its heartbeats, so that no two are alike."""
     unfit_for: list[str] = []
     """The campaigns whose breeders keep failing on this server."""
+    sampled_workers: list[int] = []
+    """The lowest hashes of its workers' names. Release 0.4.0 gives none."""
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -26,6 +26,7 @@ from fabricsearch.service.ownership.plan import (
     able_to_own,
     plan_campaigns,
     plan_partitions,
+    sample_of,
     tie_break,
 )
 from fabricsearch.service.partition.shell import PartitionShell
@@ -106,8 +107,9 @@ class OwnershipManager:
         key = layout.named(layout.SERVERS, settings.name)
         workers, own = self._context.counters.workers_connected, self._context.versions.own
         unfit_for = self._failures.unfit_for(self._context.clock.now())
+        sampled = sample_of(self._context.workers.connections)
         presence = Presence(
-            settings.owner, settings.url, own, workers, next(self._beats), unfit_for
+            settings.owner, settings.url, own, workers, next(self._beats), unfit_for, sampled
         )
         puts = [(key, encode(presence))]
         while not await self._replace_heartbeat(puts):
@@ -142,10 +144,10 @@ class OwnershipManager:
             self._watched_at, self._has_beaten = now, False
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
         live = self._liveness.observe(heartbeats, self._watched_s)
-        self.live_urls = [directory.servers[owner][0].url for owner in live]
-        self._context.versions.live = [directory.servers[owner][0].simulators for owner in live]
-        workers = {owner: directory.servers[owner][0].workers for owner in live}
-        able = self._reach.observe(workers, self._watched_s)
+        presences = [directory.servers[owner][0] for owner in live]
+        self.live_urls = [presence.url for presence in presences]
+        self._context.versions.live = [presence.simulators for presence in presences]
+        able = self._reach.observe(presences, self._watched_s)
         if settings.owner not in able:
             return
         changes = self._takeovers(directory, able) + self._removals(directory)

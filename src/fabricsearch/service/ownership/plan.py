@@ -1,12 +1,14 @@
 """Who is alive, and who should own what. Every server works this out for itself."""
 
 import hashlib
+import heapq
+import zlib
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from fabricsearch.service.common.versions import is_older
-from fabricsearch.service.log.records import Assignment
+from fabricsearch.service.log.records import Assignment, Presence
 from fabricsearch.service.wire.protocol import Simulators
 
 SILENCE_S = 2.0
@@ -15,6 +17,7 @@ MOST_SILENCE_S = 8.0
 CALM_S = 60.0
 """A server that has kept its heartbeat up for this long is forgiven its late ones."""
 ALONE_S = 5.0
+SAMPLED_WORKERS = 8
 GONE_S = 15.0
 """A campaign waits this long for the last server of its simulator versions to come back."""
 FAILURES_TO_YIELD = 3
@@ -72,20 +75,41 @@ class Liveness:
 
 
 class Reach:
-    """Leaves out a server that has at most half as many workers as the one with the most.
+    """Leaves servers out until some worker reaches all the rest, and so can save any task.
 
-    So any two that own things have a worker in common, if one server has every worker.
+    The first to go are those with at most half as many workers as the one with the most.
     """
 
     def __init__(self) -> None:
         self._alone_since: dict[str, float] = {}
 
-    def observe(self, workers: Mapping[str, int], now: float) -> list[str]:
-        """Those that may own things, given how many workers each live server has."""
-        most = max(workers.values(), default=0)
-        alone = [owner for owner, count in workers.items() if 0 < most >= 2 * count]
+    def observe(self, live: Sequence[Presence], now: float) -> list[str]:
+        """Those that may own things."""
+        most = max((each.workers for each in live), default=0)
+        kept = _sharing_a_worker([each for each in live if not 0 < most >= 2 * each.workers])
+        owners = [each.owner for each in live]
+        alone = [owner for owner in owners if owner not in kept]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
-        return [owner for owner in workers if now - self._alone_since.get(owner, now) <= ALONE_S]
+        return [owner for owner in owners if now - self._alone_since.get(owner, now) <= ALONE_S]
+
+
+def sample_of(workers: Iterable[str]) -> list[int]:
+    """The lowest hashes of their names. So all servers sample the same workers."""
+    hashes = (zlib.crc32(name.encode(errors="replace")) for name in workers)
+    return heapq.nsmallest(SAMPLED_WORKERS, hashes)
+
+
+def _sharing_a_worker(servers: Sequence[Presence]) -> list[str]:
+    """The most that one sampled worker reaches. One that gives no sample counts as reached."""
+    samples = {each.owner: each.sampled_workers for each in servers}
+    full = [sample for sample in samples.values() if len(sample) >= SAMPLED_WORKERS]
+    known_to = min(map(max, full), default=2**32)
+    reached = [
+        [owner for owner, sample in samples.items() if worker in sample or not sample]
+        for worker in set().union(*samples.values())
+        if worker <= known_to
+    ]
+    return max(reached, key=lambda owners: (len(owners), owners), default=list(samples))
 
 
 class Failures:
