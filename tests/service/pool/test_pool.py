@@ -305,16 +305,17 @@ async def test_closing_leaves_not_even_a_zombie(start, tmp_path, monkeypatch):
     assert not any(process.is_running() for process in processes)
 
 
-async def test_the_pool_outlives_its_template(start, tmp_path):
+@pytest.mark.parametrize("idle_ones_end_late", [False, True])
+async def test_the_pool_outlives_its_template(start, tmp_path, idle_ones_end_late):
     driver = await start(2)
-    (await driver.hold(tmp_path)).parent().kill()
+    template = (await driver.hold(tmp_path)).parent()
+    for seat, evaluator in driver.pool._evaluators.items():
+        if idle_ones_end_late and not seat.sent:
+            evaluator._transport.pause_reading()
+    template.kill()
     assert isinstance(await driver.events.get(), Interrupted)
-    events = []
-    while not events or isinstance(events[-1], Interrupted):  # The idle evaluator died too.
-        driver.pool.key(2, b"{}", CableList(csv="fine"))
-        events.append(await driver.events.get())
-    assert isinstance(events[-1], Keyed)
-    assert len(events) <= 3
+    driver.pool.key(2, b"{}", CableList(csv="fine"))
+    assert isinstance(await driver.events.get(), Keyed)
 
 
 @pytest.mark.parametrize(("proof", "why"), [("wrong", "digest differs"), ("crash", "died")])

@@ -25,7 +25,9 @@ def _digest(data):
 
 
 def is_beaten(scores, rivals):
-    return any(c <= scores[0] and s <= scores[1] and r >= scores[2] for c, s, r in rivals)
+    """A tie does not beat it."""
+    others = (rival for rival in rivals if tuple(rival) != tuple(scores))
+    return any(c <= scores[0] and s <= scores[1] and r >= scores[2] for c, s, r in others)
 
 
 class Physics:
@@ -141,6 +143,9 @@ class _Evaluator:
             self._running.cancel()
 
     close = kill
+
+    def is_orphan(self):
+        return False
 
     async def verdict(self):
         return msgspec.structs.replace(self._verdict, cpu_s=self._cpu_s)

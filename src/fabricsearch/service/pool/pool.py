@@ -278,6 +278,9 @@ class EvaluatorPool:
         self._take_back(seat)
         self._send_soon()
         event = await evaluator.verdict()
+        for orphan in [each for each in self._free if self._evaluators[each].is_orphan()]:
+            self._free.remove(orphan)  # Or the next step would be lost to the same death.
+            self._evaluators[orphan].kill()
         if task is None or self._tasks.get(task.job.task) is not task:
             return
         if isinstance(event, Crashed):

@@ -116,6 +116,12 @@ class EvaluatorProcess(asyncio.Protocol):
                 self._deadlocked = self._watch.status == psutil.STATUS_SLEEPING
                 self.kill()
 
+    def is_orphan(self) -> bool:
+        """Whether its template has died, which ends it too."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return self._child.template.status() == psutil.STATUS_ZOMBIE
+        return True
+
     def kill(self) -> None:
         """End it at once, with a verdict to come."""
         self.ended.set()
