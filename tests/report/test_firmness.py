@@ -138,3 +138,14 @@ def test_wider_expert_groups_take_room_from_the_pipeline_only_if_they_must(resul
     overview = Overview(campaign(ep=ep), samples.status(), samples.front(front_of(results)), [])
     layouts = (t.varied.workloads[0].parallel for t in firmness.trials(overview))
     assert [(p.pp, p.dp, p.ep) for p in layouts if p.ep != ep] == widened
+
+
+@pytest.mark.parametrize("failover", ["port", "server"])
+def test_a_gpu_that_is_alone_in_its_server_has_no_relay_to_gain_or_lose(failover):
+    alone = campaign(cluster={"gpus_per_server": 1, "nic_failover": failover})
+    overview = Overview(
+        alone, samples.status(), samples.front([samples.result(1, 9, 1.0, 0.5)]), []
+    )
+    cases = [trial.case for trial in firmness.trials(overview)]
+    assert "A dead port always stops the job" in cases
+    assert not [case for case in cases if "relay" in case]

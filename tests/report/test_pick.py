@@ -1,12 +1,17 @@
 """The recommendation, against sums worked by hand and against trying every wiring."""
 
 import dataclasses
+import json
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from fabricsearch.campaign.failures import Failures
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.needs import Band, Needs, with_lifelines
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
@@ -225,3 +230,18 @@ def test_a_search_that_left_wirings_out_is_not_called_complete():
 
 def test_no_score_depends_on_the_price_or_the_rates():
     assert not changes_to_scores(samples.campaign(), overview([], [], RATES, gpu_price=9).campaign)
+
+
+@pytest.mark.parametrize(("dac_price", "optics"), [(100, 0), (5000, 2 * 64)])
+def test_a_short_link_has_optics_if_the_bill_buys_those(dac_price, optics):
+    file = json.loads(samples.campaign_text(switch_space_u=40))
+    file["failures"] = {"link_per_year": 0, "optic_per_year": 1, "switch_per_year": 0}
+    file["hardware"]["cables"] = [
+        {"name": "dac", "gbps": 400, "max_m": 7, "price": dac_price},
+        {"name": "optic", "gbps": 400, "max_m": 30, "price": 900},
+    ]
+    campaign = parse_campaign(json.dumps(file).encode())
+    candidate = assemble(Genome((Attached(gbps=400, group=8, stride=8),)), campaign)
+    assert 2 * sum(link.cable == "optic" for link in install(candidate, campaign).cables) == optics
+    lost = downtime(result(1, 100, 1.0, -1, needs=candidate.bill.needs), campaign)
+    assert lost.stops + lost.slowdowns == optics

@@ -1,12 +1,16 @@
 """The training time that a wiring loses to failures of links, optics and switches."""
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
 
+from fabricsearch.campaign.hardware import Cable
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
+from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.needs import Lifelines, Needs
 from fabricsearch.simulate.result import Result
@@ -38,6 +42,15 @@ class _Links(NamedTuple):
     in_all: int
     copper: int
     lifelines: Lifelines | None = None
+
+
+@dataclass(frozen=True)
+class _Quote:
+    """A campaign, compared by what decides its choice of cables."""
+
+    cables: tuple[Cable, ...]
+    price_per_watt: float
+    campaign: Campaign = field(compare=False)
 
 
 def downtime(result: Result, campaign: Campaign) -> Downtime:
@@ -89,14 +102,24 @@ def _links(result: Result, campaign: Campaign) -> _Links:
         return _Links(only, to_gpus, max(to_gpus, result.links or 0), 0)
     needs = _NEEDS.decode(result.needs)
     gpus_by_ports = [(sum(count for _, count in ports), gpus) for ports, gpus in needs.gpus]
-    cables = sorted(campaign.hardware.cables, key=lambda cable: cable.max_m)
-    copper = {c.gbps: c.max_m * STEPS_PER_M for c in cables if c.max_m <= COPPER_REACH_M}
+    copper = _copper(_Quote(campaign.hardware.cables, campaign.hardware.price_per_watt, campaign))
     return _Links(
         only=sum(gpus for ports, gpus in gpus_by_ports if ports == 1),
         to_gpus=sum(ports * gpus for ports, gpus in gpus_by_ports),
         in_all=sum(band.cables for band in needs.bands),
-        copper=sum(
-            b.cables for b in needs.bands if (b.reach or b.longest) <= copper.get(b.gbps, -1)
-        ),
+        copper=sum(b.cables for b in needs.bands if (b.gbps, b.reach or b.longest) in copper),
         lifelines=needs.lifelines,
     )
+
+
+@lru_cache(maxsize=64)
+def _copper(quote: _Quote) -> set[tuple[int, int]]:
+    """Each speed and length in half metres at which the cheapest cable is copper."""
+    catalogue = Catalogue(quote.campaign)
+    return {
+        (cable.gbps, steps)
+        for cable in quote.cables
+        if cable.max_m <= COPPER_REACH_M
+        for steps in range(int(cable.max_m * STEPS_PER_M) + 1)
+        if catalogue.cable_for(cable.gbps, steps).name == cable.name
+    }

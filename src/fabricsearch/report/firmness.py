@@ -22,6 +22,7 @@ from fabricsearch.report.ranking import Ranking, usable
 from fabricsearch.report.shortlist import shortlist
 from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Rivals
+from fabricsearch.simulate.survival import relays
 
 TITLE = "How firm is it?"
 MOST_WIRINGS = 24
@@ -205,16 +206,14 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
     capped = nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
     gbps = 2 * cluster.host_gbps if capped else -(-cluster.host_gbps // 2)
     yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)
-    if cluster.nic_failover == "port":
-        yield "A GPU can relay around a dead NIC", with_cluster(nic_failover="server")
-        if campaign.failures.port_failover:
-            failures = campaign.failures.model_copy(update={"port_failover": False})
-            yield (
-                "A dead port always stops the job",
-                campaign.model_copy(update={"failures": failures}),
-            )
-    else:
+    if relays(campaign):
         yield "A GPU cannot relay around a dead NIC", with_cluster(nic_failover="port")
+        return
+    if relays(relaying := with_cluster(nic_failover="server")):
+        yield "A GPU can relay around a dead NIC", relaying
+    if campaign.failures.port_failover:
+        failures = campaign.failures.model_copy(update={"port_failover": False})
+        yield "A dead port always stops the job", campaign.model_copy(update={"failures": failures})
 
 
 def _overlapping(workload: Workload, fully: bool) -> Workload:

@@ -1,0 +1,11 @@
+# Time lost to failures counts copper where the bill buys optics
+
+Kind: wrong answer. Status: fixed.
+
+Found by the tester of the commands and pages, by adding up the failures of exported cable lists. A quote gained an active copper cable that was dearer than its optic.
+The pick's bill of 576 optical links stayed the same, but its stops fell from 8.0 a year to 3.9.
+
+Cause: a link was copper if any copper cable reached, and the bill takes the cheapest that does. Fix: the catalogue says which that is.
+Where `max_watts` makes a bill take other cables than the cheapest, they are still counted as the cheapest. No score changes.
+
+The test is in `tests/report/test_pick.py`. Cost: the cables of the catalogue are hashed once for each wiring that is weighed.
