@@ -13,6 +13,6 @@ The tester of that change found the same fault on open connections: 2,000 that s
 requests begin in a turn on connections that have shown no valid token. The team's longest wait was then 0.45 s, and 1 s beside 4,000. The cost is one
 more turn for a connection's first request.
 
-A flood still takes the server's spare time, slows new callers, and adds about 0.5 MB a second to its log.
+A flood still takes the server's spare time, and slows new callers. It also [filled the log](refused-callers-flood-the-log.md).
 
 The tests are in `tests/service/core/test_doorway.py` and `tests/service/api/test_exhaustion.py`.

@@ -37,6 +37,7 @@ class Server(NamedTuple):
     hub: Hub
     counters: Counters
     homes: Homes
+    versions: Versions = Versions(SIMULATOR)
 
 
 def new_context(store: Store, settings: Settings) -> Context:
@@ -70,8 +71,7 @@ async def running(
                 for upkeep in (add_stand_ins, clear_old_leaks, clear_old_imports, seal_old_tokens):
                     tasks.append(group.create_task(until_answered(partial(upkeep, store))))
                 homes = Homes(settings.url, lambda: (ownership.routes, ownership.live_urls))
-                yield Server(
-                    campaigns, Hub(context, ownership, evaluations), context.counters, homes
-                )
+                hub = Hub(context, ownership, evaluations)
+                yield Server(campaigns, hub, context.counters, homes, context.versions)
                 for task in tasks:
                     task.cancel()

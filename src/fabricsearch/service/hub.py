@@ -21,6 +21,7 @@ from fabricsearch.service.log.blobs import read_part
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import decode
 from fabricsearch.service.ownership.manager import OwnershipManager
+from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.service.wire.channel import Channel
 from fabricsearch.service.wire.outbox import Outbox
 from fabricsearch.service.wire.packing import packed, unpacked
@@ -72,6 +73,7 @@ class Hub:
         self._ownership = ownership
         self._evaluations = evaluations
         self.turnstile = Turnstile()
+        self.refusals = RationedLog(log, "workers that were refused")
         self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
         self._refused: dict[tuple[str, str], float] = {}
 
@@ -211,7 +213,7 @@ class _Conversation:
             try:
                 await self._channel.run()
             except msgspec.MsgspecError as error:
-                log.warning("closed a worker's connection: %s", error)
+                self._hub.refusals.warning("closed a worker's connection: %s", error)
 
     def _take(self, data: bytes) -> None:
         if self._connection is None:

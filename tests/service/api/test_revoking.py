@@ -116,6 +116,16 @@ async def test_a_worker_is_not_trusted_once_revoking_returns_though_its_server_i
         assert not is_trusted(time.monotonic())
 
 
+async def test_a_worker_is_refused_as_soon_as_an_older_release_has_revoked_its_token(store):
+    older = {"screen": "screen-3", "fine": "fine-3"}
+    async with serving(store, None, others=[older]) as url, as_admin(url) as session:
+        for _ in range(3):
+            token = await create(session, "worker")
+            assert (await session.get("/v1/whoami", headers=bearer(token["secret"]))).status == 403
+            assert await Tokens(store, {}).revoke(token["id"])
+            assert (await session.get("/v1/whoami", headers=bearer(token["secret"]))).status == 401
+
+
 @pytest.fixture
 def converse(monkeypatch):
     """Gives a way to send messages, and the list of those that the server has taken."""

@@ -86,8 +86,8 @@ async def wait_for_the_check(request: web.Request, response: web.StreamResponse)
 
 async def _admit(request: web.Request, roles: tuple[Role, ...]) -> Valid:
     tokens, secret = request.app[BACKEND].tokens, secret_of(request)
-    valid = tokens.last_seen(secret)
-    if secret and not (valid and valid.grant.role == "worker" and valid.is_recent):
+    valid = tokens.trusted(secret)
+    if secret and not valid:
         try:
             valid = await tokens.look_up(secret)
         except Unavailable:

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import logging
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import cache, partial
+from typing import cast
 
 import msgspec
 from aiohttp import web
@@ -15,7 +17,7 @@ from fabricsearch.service.api.allowance import Allowance
 from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
 from fabricsearch.service.api.fronts import FRONTS, Fronts
 from fabricsearch.service.api.metrics import Metrics
-from fabricsearch.service.api.middleware import Connection, json_errors
+from fabricsearch.service.api.middleware import ERRORS, Connection, json_errors
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
@@ -28,6 +30,7 @@ from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
+from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.service.web import front_pages
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.service.wire.protocol import PATH
@@ -39,6 +42,8 @@ _OFFLOAD_PROCESSES = 4
 _ANSWERS_BYTES = 192 * 2**20
 _UPLOADS_BYTES = 128 * 2**20
 _METRICS = web.AppKey("metrics", Metrics)
+
+_log = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
@@ -64,12 +69,12 @@ async def serve_api(
         middlewares=[metrics.observe, json_errors, relay.pass_on, check_token, deliver]
     )
     store = ForCallers(store)
-    tokens = Tokens(store, first)
+    tokens = Tokens(store, first, server.versions.are_mixed)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
     app[ANSWERS] = Allowance(_ANSWERS_BYTES, owner_of)
     app[UPLOADS] = Allowance(_UPLOADS_BYTES, owner_of)
-    app[CALLERS] = Callers()
+    app[CALLERS], app[ERRORS] = Callers(), RationedLog(_log, "the server's failures")
     app.on_response_prepare.extend([wait_for_the_check, _add_headers])
     for operation in OPERATIONS:
         app.router.add_route(operation.method, operation.path, operation.handle)
@@ -85,7 +90,8 @@ async def serve_api(
             _in_turn, app[CALLERS], runner.server.request_handler
         )
         loop = asyncio.get_running_loop()
-        connect = partial(Connection, runner.server, loop=loop, auto_decompress=False)
+        log = cast(logging.Logger, RationedLog(_log, "malformed requests"))
+        connect = partial(Connection, runner.server, loop=loop, auto_decompress=False, logger=log)
         async with doorway(listener, connect, context, app[CALLERS]):
             yield
     finally:

@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Iterator
+from http import HTTPStatus
 
 import msgspec
 from aiohttp import hdrs, web
@@ -14,9 +15,11 @@ from prometheus_client.registry import Collector
 from fabricsearch.service.api.call import GRANT
 from fabricsearch.service.api.middleware import route_of
 from fabricsearch.service.common.settings import Counters
+from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.store.base import Usage
 
 _PRESENT_VALUES = ("partitions_owned", "campaigns_owned", "workers_connected")
+_LONGEST_PATH = 200
 
 _log = logging.getLogger(__name__)
 
@@ -27,6 +30,8 @@ class Metrics(Collector):
     def __init__(self, counters: Counters) -> None:
         self._counters = counters
         self._usage: Usage | None = None
+        self._refusals: dict[str | None, RationedLog] = {}
+        """By team, so that one's flood hides no other's lines."""
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -45,16 +50,22 @@ class Metrics(Collector):
         taken_s, route = time.monotonic() - started_s, route_of(request)
         method = request.method if request.method in hdrs.METH_ALL else "other"
         self._durations.labels(method, route, response.status).observe(taken_s)
-        routine = method == "GET" and response.status < 400
+        team = request[GRANT].team if GRANT in request else None
         fields = {
             "method": method,
-            "path": request.path,
+            "path": request.path[:_LONGEST_PATH],
             "status": response.status,
             "ms": round(taken_s * 1000, 1),
-            "team": request[GRANT].team if GRANT in request else None,
+            "team": team,
             "peer": request.remote,
         }
-        _log.log(logging.DEBUG if routine else logging.INFO, "request", extra=fields)
+        if response.status < HTTPStatus.BAD_REQUEST:
+            level = logging.DEBUG if method in ("GET", "HEAD") else logging.INFO
+            _log.log(level, "request", extra=fields)
+        else:
+            if team not in self._refusals:
+                self._refusals[team] = RationedLog(_log, f"failed requests of {team or 'no team'}")
+            self._refusals[team].info("request", extra=fields)
         return response
 
     def render(self, usage: Usage | None) -> bytes:

@@ -1,6 +1,5 @@
 """Errors as JSON, whatever the request."""
 
-import logging
 from http import HTTPStatus
 
 from aiohttp import hdrs, web
@@ -12,6 +11,7 @@ from fabricsearch.service.api.call import reply
 from fabricsearch.service.api.patience import has_left
 from fabricsearch.service.api.shapes import Error
 from fabricsearch.service.common.errors import Conflict, Damaged, InUse, NotFound, Revoked
+from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.store.base import StoreFull, Unavailable
 
 _STATUSES = {
@@ -26,8 +26,7 @@ _STATUSES = {
 _CALLER_LEFT = 499
 """Only the log and the metrics see it."""
 _KEPT_HEADERS = (hdrs.ALLOW, hdrs.WWW_AUTHENTICATE)
-
-_log = logging.getLogger(__name__)
+ERRORS = web.AppKey("errors", RationedLog)
 
 
 def route_of(request: web.BaseRequest) -> str:
@@ -69,7 +68,8 @@ class Connection(web.RequestHandler):
         """The parser's message quotes the request, so it is not logged."""
         if not isinstance(exc, HttpProcessingError):
             return super().handle_error(request, status, exc, message)
-        _log.info("malformed request", extra={"kind": type(exc).__name__, "peer": request.remote})
+        fields = {"kind": type(exc).__name__, "peer": request.remote}
+        self.logger.info("malformed request", extra=fields)
         response = reply(Error(f"This is not valid HTTP: {message}"), status)
         response.force_close()
         return response
@@ -88,7 +88,7 @@ def _failure(request: web.Request, error: Exception) -> web.Response:
     if isinstance(error, ConnectionError) and has_left(request):
         return web.Response(status=_CALLER_LEFT)
     if status in (None, 500):
-        _log.error("request failed", exc_info=error, extra={"path": request.path})
+        request.app[ERRORS].error("request failed", exc_info=error, extra={"path": request.path})
     if request.writer.output_size and request.transport:
         request.transport.abort()  # The answer has begun. Without its last chunk, it can't pass.
     if status is None:

@@ -8,7 +8,7 @@ import hmac
 import math
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -65,10 +65,6 @@ class Valid(NamedTuple):
     """Holds until it is revoked."""
     asked_at_s: float
 
-    @property
-    def is_recent(self) -> bool:
-        return self.covers(time.monotonic())
-
     def covers(self, at_s: float) -> bool:
         """Whether a revocation that had been confirmed by then would have shown."""
         return at_s < self.asked_at_s + TRUSTED_S
@@ -77,7 +73,13 @@ class Valid(NamedTuple):
 class Tokens:
     """The tokens in the store, and the first ones: those of the configuration, by their hashes."""
 
-    def __init__(self, store: Store, first: Mapping[str, Grant]) -> None:
+    def __init__(
+        self,
+        store: Store,
+        first: Mapping[str, Grant],
+        is_upgrading: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._is_upgrading = is_upgrading
         self._store = store
         self._first = first
         self._creating = Ratchet(store, "tokens")
@@ -88,6 +90,16 @@ class Tokens:
         """A token's rights never change, but it may have been revoked since."""
         digest = token_hash(secret)
         return self._valid.get(digest) or self._assumed.get(digest)
+
+    def trusted(self, secret: str) -> Valid | None:
+        """A worker's token that needs no new look.
+
+        Older releases do not wait after revoking one, but cannot revoke the first.
+        """
+        valid = self.last_seen(secret)
+        if not (valid and valid.grant.role == "worker" and valid.covers(time.monotonic())):
+            return None
+        return None if self._is_upgrading() and token_hash(secret) not in self._first else valid
 
     async def look_up(self, secret: str) -> Valid | None:
         """The store is asked each time, so revoking takes effect at once."""

@@ -24,6 +24,10 @@ class Versions:
         self.own = own
         self.live: list[Simulators] = []
 
+    def are_mixed(self) -> bool:
+        """Whether a server of another release is running."""
+        return any(simulators != self.own for simulators in self.live)
+
     def can_search(self, simulators: Simulators) -> bool:
         """Whether some live server could breed a campaign that is pinned to them."""
         return simulators == self.own or simulators in self.live

@@ -16,6 +16,7 @@ from functools import partial
 from ssl import SSLContext
 
 from fabricsearch.service.system.callers import GRACE_S, Caller, Callers
+from fabricsearch.service.system.rationed_log import RationedLog
 
 BACKLOG = 4096
 CALLERS_A_TURN = 2
@@ -65,6 +66,7 @@ class _Door:
         self._waiting: list[Caller] = []
         self._greeting: dict[asyncio.Task[None], float] = {}
         self._knocked = asyncio.Event()
+        self._log = RationedLog(log, "callers that had to wait")
 
     async def admit(self) -> None:
         self._loop.add_reader(self._listener, self._knocked.set)
@@ -96,7 +98,7 @@ class _Door:
             except (BlockingIOError, ConnectionAbortedError):
                 break
             except OSError as error:
-                log.warning("a caller has to wait: %s", error)
+                self._log.warning("a caller has to wait: %s", error)
                 return False
             caller = Caller(connection, time.monotonic(), partial(self._turn_away, connection))
             self._callers.add(caller)
