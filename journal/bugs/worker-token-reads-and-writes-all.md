@@ -1,14 +1,19 @@
-# A worker's token can read every team's campaigns, and save invented scores in them
+# A worker's token can read every team's running campaigns, and save invented scores in them
 
 Kind: security. Status: open.
 
-Found by reading the project's own docs and journal. Neither `need` nor `submit` asks for a lease.
+Found by reading the project's own docs and journal. Neither `need` nor `submit` asked for a lease, in any campaign that was not archived.
 
-Reading is narrowed: a server gives out a campaign only while it is running or has a user's evaluation there. Refusing at once would end a user's task
-whenever routes are stale, and silence would leave stale tasks on a worker for ever, so it is silent for 10 s and then says that the campaign is gone.
+Campaigns that have stopped are closed:
 
-Saving is open. Leases are kept by the breeder's server, and results are saved by a partition's, so a lease would have to be signed, which changes the
-documented protocol that the fault harness and outside workers use. It would also gain little: any worker may ask for any running campaign's tasks,
-and may lie about their scores. `docs/api.md` says what is trusted.
+- A server gives out a campaign only while it is running or has a user's evaluation there. Refusing at once would end a user's task whenever routes
+  are stale, and silence would leave stale tasks on a worker for ever, so it is silent for 10 s and then says that the campaign is gone.
+- An evaluation first notes its design and stage in the store, and a partition looks for that note before it saves a result in a campaign that has stopped.
+  The worker protocol is unchanged. It costs a commit and about 100 bytes for each design that is evaluated. The note stays, so a worker that knows such a
+  design can still save results under it. While a server of an older release runs, which writes no notes, none is needed.
 
-The tests are in `tests/service/core/test_workers_rights.py`.
+Running campaigns are open. Leases are kept by the breeder's server, and results are saved by a partition's, so a lease would have to be signed, which breaks the
+documented protocol that the fault harness and outside workers use. It would not stop a worker that means harm: any worker may ask for any running campaign's tasks,
+and only a worker can tell a design's key and scores. `docs/api.md` says what is trusted.
+
+The tests are in `tests/service/core/test_workers_rights.py`. The one for running campaigns is expected to fail.

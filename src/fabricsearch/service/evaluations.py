@@ -13,6 +13,7 @@ from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Ter
 from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.asked import note_asked
 from fabricsearch.service.log.records import Control, Header, decode
 from fabricsearch.service.wire.protocol import CLOSED, USER_LEASE, Renew, Report, Revoke, Tasks
 from fabricsearch.store.base import Span, Unavailable
@@ -40,6 +41,8 @@ class UserEvaluations:
         tries = Tries()
         while True:
             worker = await self._choose(campaign, header, tries)
+            if not tries.count:
+                await note_asked(self._context.store, campaign, header, task.stage, task.design)
             lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
             self._load[worker] += 1
             try:

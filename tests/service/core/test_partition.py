@@ -56,6 +56,8 @@ class Bench:
     def answers(self, now=0):
         while self.partition.to_read:
             self.partition.control_read(self.partition.to_read.pop()[0], self.control, now)
+        while self.partition.to_check:
+            self.partition.checked(self.partition.to_check.pop(), True, now)
         answers, self.partition.answers = self.partition.answers, []
         return [answer for _, answer in answers]
 

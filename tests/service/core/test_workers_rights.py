@@ -2,14 +2,26 @@
 
 import asyncio
 import contextlib
+import json
 
 import msgspec
 import pytest
 
+from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log.layout import BREEDERS
-from fabricsearch.service.wire.protocol import VERSION, Hello, Need, ServerFrame, Submit, Text
+from fabricsearch.service.wire.protocol import (
+    VERSION,
+    Closed,
+    Hello,
+    Need,
+    ServerFrame,
+    Stored,
+    Submit,
+    Text,
+)
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import prefix
+from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -51,7 +63,6 @@ async def test_it_reads_a_campaign_only_while_that_has_work(world):
     assert await texts() == {False}
 
 
-@pytest.mark.xfail(strict=True, reason="a submission needs no lease, so a worker can invent one")
 @simulated(servers=1)
 async def test_it_saves_nothing_in_a_campaign_that_gave_it_no_task(world):
     campaign = await world.submit(campaign_named("ended", 5))
@@ -63,3 +74,32 @@ async def test_it_saves_nothing_in_a_campaign_that_gave_it_no_task(world):
         send(Submit(campaign, saved[0]["stage"], key, 99, msgspec.Raw(invented)))
         await asyncio.sleep(2)
     assert len(saved) == count
+
+
+async def answers_to(world, campaign, result):
+    with idle_worker(world) as (send, heard):
+        body = msgspec.Raw(msgspec.json.encode(result))
+        send(Submit(campaign, result["stage"], result["key"], 99, body))
+        await asyncio.sleep(2)
+    return [type(message) for message in heard if isinstance(message, Stored | Closed)]
+
+
+@simulated(servers=1)
+async def test_a_users_evaluation_opens_an_ended_campaign_to_no_other_design_or_stage(world):
+    campaign = await world.submit(campaign_named("ended", 5))
+    await ended(world, campaign)
+    own = json.loads(await api_of(world).evaluate(None, campaign, CableList("mine"), "screen"))
+    for change in (
+        {"design": own["design"] | {"csv": "another"}},
+        {"stage": "fine", "simulator": SIMULATOR["fine"]},
+    ):
+        assert await answers_to(world, campaign, own | change | {"key": "f" * 32}) == [Closed]
+
+
+@pytest.mark.xfail(strict=True, reason="a running campaign's results need no lease")
+@simulated(servers=1)
+async def test_it_saves_nothing_in_a_running_campaign_that_gave_it_no_task(world):
+    campaign = await world.submit(campaign_named("running", 10**6))
+    await world.until(lambda: world.store.results[campaign])
+    invented = world.store.results[campaign][0] | {"key": "f" * 32}
+    assert Stored not in await answers_to(world, campaign, invented)

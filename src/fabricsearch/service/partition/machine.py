@@ -8,6 +8,7 @@ import msgspec
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.asked import asked_key
 from fabricsearch.service.log.batch import identity, is_key, row_and_line
 from fabricsearch.service.log.lane import Landed
 from fabricsearch.service.log.records import Head, encode
@@ -16,6 +17,7 @@ from fabricsearch.service.partition.state import (
     ControlGuard,
     Holder,
     Pending,
+    Unchecked,
     stored,
 )
 from fabricsearch.service.wire.protocol import (
@@ -53,7 +55,7 @@ class Partition:
     """Answers claims, and gathers submissions into one fenced commit at a time.
 
     The shell sends `answers`, and reads the control record of each campaign in `to_read`,
-    followed by its lane until that has once been read.
+    followed by its lane until that has once been read. It looks up each key in `to_check`.
     """
 
     def __init__(
@@ -68,6 +70,7 @@ class Partition:
         self.lane_of = partial(layout.lane_in, partition=number, partitions=partitions)
         self.answers: list[tuple[str, Answer]] = []
         self.to_read: list[tuple[str, bool]] = []
+        self.to_check: list[Unchecked] = []
         self.has_backlog = False
         """Whether the last commit was too full to take all that was pending."""
         self.terms = Terms()
@@ -95,10 +98,7 @@ class Partition:
         if isinstance(message, Release):  # It must not overtake a claim that is still waiting.
             state.waiting.pop((Claim, message.attempt), None)
             self._early = [pair for pair in self._early if pair[1].attempt != message.attempt]
-        if state.stale:
-            state.waiting[type(message), message.attempt] = (worker, message)
-        else:
-            self._handle(state, worker, message, now)
+        self._take(state, worker, message, now)
 
     def lane_read(self, campaign: str, landed: list[Landed]) -> None:
         self._states[campaign].load(landed)
@@ -114,6 +114,13 @@ class Partition:
         waiting, state.waiting = list(state.waiting.values()), {}
         for worker, message in sorted(waiting, key=lambda pair: isinstance(pair[1], Claim)):
             self._handle(state, worker, message, now)
+
+    def checked(self, result: Unchecked, was_asked_for: bool, now: float) -> None:
+        if not was_asked_for:
+            self.answers.append((result.worker, Closed(result.submit.attempt)))
+        elif state := self._states.get(result.submit.campaign):
+            state.asked.add(result.key)
+            self._take(state, result.worker, result.submit, now)
 
     def tick(self, now: float) -> None:
         if self._early and now >= self._opens_at:
@@ -183,6 +190,12 @@ class Partition:
                 self._doubt(campaign)
         self._committing = {}
 
+    def _take(self, state: CampaignState, worker: str, message: ToPartition, now: float) -> None:
+        if state.stale:
+            state.waiting[type(message), message.attempt] = (worker, message)
+        else:
+            self._handle(state, worker, message, now)
+
     def _doubt(self, campaign: str) -> None:
         self._states[campaign].stale = True
         self.to_read.append((campaign, not self._states[campaign].has_lane))
@@ -190,10 +203,13 @@ class Partition:
     def _turn_away(self, state: CampaignState) -> None:
         """Drop what the control record no longer admits."""
         for key, result in list(state.pending.items()):
-            if not (state.control and state.control.admits(result.user, result.leased_at)):
+            if not (state.control and state.control.admits(bool(result.user), result.leased_at)):
                 del state.pending[key]
                 state.claims.pop(key, None)
                 self.answers += [(w, Closed(attempt)) for attempt, w in result.waiters.items()]
+            elif result.user and state.must_check(result.user):
+                del state.pending[key]
+                self.to_check.append(result.user)
         if not (state.control and state.control.admits(user=True)):
             state.repeated, state.disagreements = state.totals_saved
 
@@ -252,10 +268,17 @@ class Partition:
         if key in state.pending:
             state.compare(state.pending[key].row, row)
             state.pending[key].waiters[submit.attempt] = worker
-        elif state.control.admits(user := result.source == "user", submit.leased_at):
-            state.pending[key] = Pending(
-                row, line, user, {submit.attempt: worker}, submit.leased_at
+            return None
+        user = None
+        if result.source == "user":
+            user = Unchecked(
+                asked_key(submit.campaign, result.stage, result.design), worker, submit
             )
-        else:
+        if not state.control.admits(bool(user), submit.leased_at):
             return Closed(submit.attempt)
+        if user and state.must_check(user):
+            self.to_check.append(user)
+        else:
+            waiters = {submit.attempt: worker}
+            state.pending[key] = Pending(row, line, user, waiters, submit.leased_at)
         return None

@@ -1,6 +1,7 @@
 """The input and output of a partition."""
 
 import asyncio
+import contextlib
 
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged
@@ -11,9 +12,9 @@ from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, Header, Progress, decode
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.partition.machine import GRACE_S, Partition
-from fabricsearch.service.partition.state import ControlGuard
+from fabricsearch.service.partition.state import ControlGuard, Unchecked
 from fabricsearch.service.wire.protocol import Submit, ToPartition
-from fabricsearch.store.base import Guard, Span, Transaction
+from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 
 _READ_BYTES = 2 * 2**20
 """Nothing is saved in a lane until it is read, and on a busy server each read takes long."""
@@ -53,7 +54,7 @@ class PartitionShell:
         for worker, answer in machine.answers:
             self._context.workers.send(worker, answer)
         machine.answers.clear()
-        if machine.to_read:
+        if machine.to_read or machine.to_check:
             self._to_read.set()
 
     async def _keep_up(self) -> None:
@@ -63,6 +64,8 @@ class PartitionShell:
                 self._machine.tick(self._context.clock.now())
                 while self._machine.to_read:
                     group.create_task(self._read(*self._machine.to_read.pop()))
+                while self._machine.to_check:
+                    group.create_task(self._check(self._machine.to_check.pop()))
                 self._flush()
 
     async def _read(self, campaign: str, with_lane: bool) -> None:
@@ -79,6 +82,15 @@ class PartitionShell:
         self._machine.control_read(campaign, control, self._context.clock.now())
         self._submitted.set()
         self._flush()
+
+    async def _check(self, result: Unchecked) -> None:
+        """If the store does not answer, the worker repeats. Older releases note no requests."""
+        with contextlib.suppress(Unavailable):
+            [found] = (await self._context.store.read(Span(result.key))).spans
+            was_asked_for = bool(found) or self._context.versions.are_mixed()
+            self._machine.checked(result, was_asked_for, self._context.clock.now())
+            self._submitted.set()
+            self._flush()
 
     async def _read_control(self, campaign: str) -> ControlGuard | None:
         kinds = layout.CONTROLS, layout.HEADERS, layout.PROGRESS

@@ -10,7 +10,7 @@ from msgspec import Struct
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Batch, compressed
 from fabricsearch.service.log.lane import Landed, rows_of
 from fabricsearch.service.log.records import Control
-from fabricsearch.service.wire.protocol import Simulators, Stored, ToPartition
+from fabricsearch.service.wire.protocol import Simulators, Stored, Submit, ToPartition
 from fabricsearch.store.base import Guard
 
 log = logging.getLogger(__name__)
@@ -46,12 +46,20 @@ class Holder(Struct, frozen=True, gc=False):
     renewed_at: float
 
 
+class Unchecked(NamedTuple):
+    """A user's result. Once the campaign has stopped, it is saved only if the store has `key`."""
+
+    key: bytes
+    worker: str
+    submit: Submit
+
+
 class Pending(Struct, frozen=True, gc=False):
     """A result that is not yet saved, and the attempts that will be told when it is."""
 
     row: bytes
     line: bytes
-    user: bool
+    user: Unchecked | None
     waiters: dict[int, str]
     leased_at: int | None
 
@@ -72,6 +80,8 @@ class CampaignState:
     saved: dict[bytes, bytes] = field(default_factory=dict)
     claims: dict[bytes, Holder] = field(default_factory=dict)
     pending: dict[bytes, Pending] = field(default_factory=dict)
+    asked: set[bytes] = field(default_factory=set)
+    """The keys that the store has shown, of what users have asked for."""
     next_sequence: int = 1
     repeated: int = 0
     disagreements: int = 0
@@ -92,6 +102,9 @@ class CampaignState:
 
     def totals(self) -> tuple[int, int]:
         return self.repeated, self.disagreements
+
+    def must_check(self, result: Unchecked) -> bool:
+        return not self.is_running and result.key not in self.asked
 
     def has_news(self) -> bool:
         return bool(self.pending) or self.totals() != self.totals_saved
