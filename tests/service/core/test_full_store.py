@@ -122,7 +122,8 @@ async def test_nothing_that_lands_late_reopens_a_campaign_archived_in_a_full_sto
     late, apply = [], world.store.apply
 
     def hold_back(transaction):
-        if any(campaign.encode() in key for key, _ in transaction.puts):
+        keys = [key for key, _ in transaction.puts if b"/u/asked/" not in key]
+        if any(campaign.encode() in key for key in keys):
             late.append(transaction)
             raise StoreFull("the store is full")
         return apply(transaction)

@@ -20,7 +20,11 @@ from fabricsearch.service.reader.tally import StageTally
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.store.base import Span
+from tests.service.core.test_campaigns import put_away
+from tests.service.core.test_reuse import quote
+from tests.service.core.worlds import simulated
 from tests.service.simulation.promises import Broken
+from tests.service.simulation.reusing import check_reused
 from tests.service.simulation.scenario import simulate
 from tests.service.simulation.store import MemoryStore
 from tests.service.simulation.writes import every_write_is_made
@@ -145,7 +149,6 @@ def keep_old_summaries(patch):
         (never_reissue, "resumes"),
         (read_lanes_at_different_revisions, "exact_fronts"),
         (create_without_a_ratchet, "lands_once"),
-        (skip_lost_repricings, "reuses"),
         (list_a_member_twice, "exact_fronts"),
         (forget_the_idempotency_key, "one_campaign"),
         (keep_old_summaries, "no_leaks"),
@@ -155,6 +158,24 @@ def test_a_planted_bug_breaks_the_promise_that_it_should(plant, promise, monkeyp
     """It may break others too, or crash, but that does not count."""
     plant(monkeypatch)
     assert promise in map(promise_broken_by, range(1, 100))
+
+
+def test_skipping_lost_repricings_breaks_the_promise_of_reuse(monkeypatch):
+    """Few seeds lose a worker in a first phase, so this one does on purpose."""
+
+    @simulated()
+    async def lose_a_worker(world):
+        campaign = await quote(world, await put_away(world, 40))
+        worker = world.workers[0]
+        worker.pool.on_step = lambda job: job.earlier and worker.kill()
+        await world.finished(campaign)
+        await check_reused(world, campaign)
+
+    lose_a_worker()
+    skip_lost_repricings(monkeypatch)
+    with pytest.raises(ExceptionGroup) as raised:
+        lose_a_worker()
+    assert [error.promise for error in raised.value.exceptions] == ["reuses"]
 
 
 def promise_broken_by(seed):
