@@ -18,5 +18,6 @@ Wrong guess: that an existing cluster needs a new authority. The only old certif
 What it does not cover has [a file of its own](removed-folder-keeps-some-access.md).
 
 Cost: Each new connection to etcd reads a small file, and a supervisor takes 0.1 s longer to start.
+A removed node that still runs 0.4.0 can learn of that only from a store. Once all others are upgraded it stays up and answers 503, until its operator stops it.
 
 Test: `tests/service/node/test_withdrawn_keys.py` and `tests/cli/test_node_keys.py`.

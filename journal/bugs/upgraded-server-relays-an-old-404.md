@@ -1,0 +1,12 @@
+# During an upgrade, an upgraded server says that a campaign's contenders do not exist
+
+Kind: broken promise. Status: fixed.
+
+Found by the tester of upgrades, in unreleased code. With one node of three upgraded, it answered `GET …/contenders` with 404 for two campaigns of three.
+The client then reads every result, or for an archived campaign picks from the front alone.
+
+Cause: the read was passed to the campaign's home, which ran 0.4.0 and has no such route.
+
+Fix: after a 404 for that route, the server answers by itself.
+
+Test: `tests/service/api/test_relay.py`.
