@@ -245,3 +245,14 @@ def test_a_short_link_has_optics_if_the_bill_buys_those(dac_price, optics):
     assert 2 * sum(link.cable == "optic" for link in install(candidate, campaign).cables) == optics
     lost = downtime(result(1, 100, 1.0, -1, needs=candidate.bill.needs), campaign)
     assert lost.stops + lost.slowdowns == optics
+
+
+@pytest.mark.parametrize(("job_gpus", "share"), [(64, 1), (32, 1), (16, 0.5)])
+def test_spares_with_no_cable_take_no_share_of_the_failures(job_gpus, share):
+    campaign = overview([], rates=RATES).campaign
+    jobs = [workload.model_copy(update={"gpus": job_gpus}) for workload in campaign.workloads]
+    gpus, bands = (((), 32), (((400, 1),), 32)), (Band(400, 5, 60, 32, 0),)
+    half = result(1, 100, 1.0, -0.5, needs=msgspec.msgpack.encode(Needs(1, gpus, (), bands)))
+    stops = (32 * 5 + 2 * 3) * share
+    expected = stops, 0, pytest.approx(stops * 25 / YEAR_MINUTES)
+    assert downtime(half, campaign.model_copy(update={"workloads": jobs})) == expected

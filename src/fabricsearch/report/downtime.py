@@ -36,6 +36,8 @@ class Downtime(NamedTuple):
 
 
 class _Links(NamedTuple):
+    gpus: int
+    """Those that have any, and so a share of the failures."""
     only: int
     """Those that are a GPU's only one. They stand in for `lifelines`, if none were saved."""
     to_gpus: int
@@ -83,27 +85,27 @@ def downtime(result: Result, campaign: Campaign) -> Downtime:
         count * min(rates.restart_minutes, rates.repair_minutes * max(0, slower) / (1 + slower))
         for count, slower in slowing
     )
-    in_use = _mean_share(campaign, lambda workload: workload.gpus)
-    one_job = _mean_share(campaign, lambda workload: workload.gpus / workload.copies)
+    in_use = _mean(campaign, lambda job: min(1, job.gpus / links.gpus))
+    one_job = _mean(campaign, lambda job: min(1, job.gpus / links.gpus) / job.copies)
     slowdowns = sum(count for count, _ in slowing)
     return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * one_job)
 
 
-def _mean_share(campaign: Campaign, gpus_of: Callable[[Workload], float]) -> float:
-    """As a share of the cluster, over the workloads."""
-    gpus = sum(each.weight * gpus_of(each) for each in campaign.workloads)
-    return gpus / sum(each.weight for each in campaign.workloads) / campaign.cluster.gpus
+def _mean(campaign: Campaign, share_of: Callable[[Workload], float]) -> float:
+    shares = sum(each.weight * share_of(each) for each in campaign.workloads)
+    return shares / sum(each.weight for each in campaign.workloads)
 
 
 def _links(result: Result, campaign: Campaign) -> _Links:
     if not result.needs:  # Then all are taken to be optical, and as few as could survive.
         gpus = campaign.cluster.gpus
         only, to_gpus = (gpus, gpus) if result.gpus_cut_off else (0, 2 * gpus)
-        return _Links(only, to_gpus, max(to_gpus, result.links or 0), 0)
+        return _Links(gpus, only, to_gpus, max(to_gpus, result.links or 0), 0)
     needs = _NEEDS.decode(result.needs)
     gpus_by_ports = [(sum(count for _, count in ports), gpus) for ports, gpus in needs.gpus]
     copper = _copper(_Quote(campaign.hardware.cables, campaign.hardware.price_per_watt, campaign))
     return _Links(
+        gpus=max(1, sum(gpus for ports, gpus in gpus_by_ports if ports)),
         only=sum(gpus for ports, gpus in gpus_by_ports if ports == 1),
         to_gpus=sum(ports * gpus for ports, gpus in gpus_by_ports),
         in_all=sum(band.cables for band in needs.bands),
