@@ -1,9 +1,15 @@
-"""The YAML parser has errors besides its own kinds, and those are mistakes in the file too."""
+"""What the YAML parser and an editor make of a file."""
 
+import json
+
+import jsonschema
 import pytest
+from ruamel.yaml import YAML
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.template import starter_campaign
 
 
 @pytest.mark.parametrize(
@@ -18,3 +24,8 @@ from fabricsearch.campaign.load import parse_campaign
 def test_it_is_refused_with_its_line(text, line):
     with pytest.raises(InputError, match=f"^quote.yaml:{line}: not valid YAML"):
         parse_campaign(text, "quote.yaml")
+
+
+def test_an_editor_finds_no_mistake_in_the_starter():
+    values = json.loads(json.dumps(YAML(typ="safe").load(starter_campaign())))
+    jsonschema.validate(values, Campaign.model_json_schema())

@@ -10,6 +10,7 @@ import pytest
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.needs import Band, Needs, with_lifelines
@@ -256,3 +257,10 @@ def test_spares_with_no_cable_take_no_share_of_the_failures(job_gpus, share):
     stops = (32 * 5 + 2 * 3) * share
     expected = stops, 0, pytest.approx(stops * 25 / YEAR_MINUTES)
     assert downtime(half, campaign.model_copy(update={"workloads": jobs})) == expected
+
+
+def test_a_finalists_card_says_how_many_gpus_have_no_cable():
+    needs = Needs(1, (((), 8), (((400, 1),), 56)), (), (Band(400, 5, 60, 56, 0),))
+    own = result(1, 100, 1.0, -0.5, needs=msgspec.msgpack.encode(needs))
+    own = msgspec.structs.replace(own, source="user", design=CableList("a,b,gbps\n"))
+    assert "(yours; 8 GPUs with no cable)" in front_page(overview([own])).parts["shortlist"]

@@ -75,7 +75,7 @@ failures: # the recommendation counts the training time that these lose
   # link_per_year: 0.0068 # for one link
   # optic_per_year: 0.004 # and for each transceiver
   # switch_per_year: 0.0061
-  # restart_minutes: 25 # lost when a failure stops a job
+  restart_minutes: 25 # lost when a failure stops a job
   # repair_minutes: 60 # how long a job runs slower after one that it survives
   # port_failover: true # false if a dead port stops a job although its GPU has another
 

@@ -51,10 +51,15 @@ class Point(Struct, frozen=True):
 
     @property
     def name(self) -> str:
+        return self.key[:KEY_DIGITS] + self.notes
+
+    @property
+    def notes(self) -> str:
+        """What follows its key, in brackets after a space, if anything does."""
         uncabled = self.gpus_without_cable
         warning = f"{text.count(uncabled, 'GPU')} with no cable" if uncabled else None
         notes = "; ".join(filter(None, [self.origin, warning]))
-        return self.key[:KEY_DIGITS] + (f" ({notes})" if notes else "")
+        return f" ({notes})" if notes else ""
 
     @property
     def error(self) -> float:
