@@ -1,6 +1,6 @@
-"""Three real nodes lose power, and one bit changes in the store of the one with the newest log.
+"""Three real nodes lose power, and one bit changes on the disk of the one with the newest log.
 
-    python -m validation.damage_in_an_outage count|key|place|none [PORT]
+    python -m validation.damage_in_an_outage count|key|place|kind|none [PORT]
 
 It exits with 1 if a finished campaign's results do not read back the same, or nothing is saved.
 """
@@ -12,9 +12,10 @@ import tempfile
 import time
 from argparse import Namespace
 from http.client import IncompleteRead
+from itertools import pairwise
 from pathlib import Path
 
-from fabricsearch.service.node import bolt
+from fabricsearch.service.node import bolt, etcd_log
 from validation.history.load.inputs import make_spec
 from validation.history.rig.cluster import Cluster
 from validation.history.rig.programs import Unclear, until
@@ -38,9 +39,19 @@ def bit_to_change(tree, harm, campaign):
     raise Unclear("no such record ends a page")
 
 
+def kind_of_a_state(file):
+    """That of a record in the log. Each follows its size and a tag."""
+    found = pairwise(etcd_log.records(file.read()))
+    return [before[3] + 9 for before, each in found if each[0] == etcd_log.STATE][-20], 4
+
+
 def change_a_bit(node, harm, campaign):
-    with node.store_file.open("r+b", buffering=0) as file:
-        offset, mask = bit_to_change(bolt.tree_in(file), harm, campaign)
+    path = etcd_log.segments(node.data / "etcd")[-1] if harm == "kind" else node.store_file
+    with path.open("r+b", buffering=0) as file:
+        if harm == "kind":
+            offset, mask = kind_of_a_state(file)
+        else:
+            offset, mask = bit_to_change(bolt.tree_in(file), harm, campaign)
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ mask]), offset)
 
 

@@ -1,10 +1,12 @@
-"""All lose power, and the store that goes with the newest log has damage that no checksum shows."""
+"""All lose power, and the disk with the newest log has damage that no checksum shows."""
 
 import os
+from itertools import pairwise
 
 import pytest
 
-from fabricsearch.service.node import bolt
+from fabricsearch.service.node import bolt, etcd_log
+from fabricsearch.service.node.raft_log import read_log
 from tests.service.node.test_fetching import (
     PRICE,
     change_the_price,
@@ -19,6 +21,8 @@ from tests.service.node.test_fetching_faults import odd as odd
 
 _COUNT_AT = 10
 """In a page's header."""
+_KIND_AT = 9
+"""In a record of the log, after its size and a tag."""
 
 
 def change_a_bit(nodes, name, where):
@@ -66,3 +70,38 @@ async def test_the_others_keep_their_stores_and_take_only_its_log(cluster, odd, 
     await nodes.check()
     for name in others:
         await holds_itself(nodes, name, b"fill/0", [PRICE])
+
+
+async def test_a_log_ends_before_a_record_whose_kind_has_changed(cluster):
+    nodes = await cluster(1)
+    await put(nodes, 50, PRICE)
+    nodes.cut_power()
+    folder = nodes.data("n1") / "etcd"
+    [path] = etcd_log.segments(folder)
+    sound, start = list(etcd_log.records(path.read_bytes())), 0
+    assert len({kind for kind, *_ in sound}) == 5
+    content = path.read_bytes()[: sound[-1][3]]
+    for number, (kind, _, _, end) in enumerate(sound):
+        for bit in range(8):
+            changed = bytearray(content)
+            changed[start + _KIND_AT] = kind ^ 1 << bit
+            assert list(etcd_log.records(bytes(changed))) == sound[:number]
+        start = end
+    path.write_bytes(changed)
+    assert not ((found := read_log(folder)) and found.tail)
+
+
+async def test_a_changed_kind_in_the_newest_log_reaches_no_other_node(cluster, odd):
+    odd("quiet")
+    nodes = await cluster()
+    leader, *_ = await leader_first(nodes)
+    await strand_a_write(nodes, leader)
+    nodes.cut_power()
+    path = etcd_log.segments(nodes.data(leader) / "etcd")[-1]
+    content = bytearray(path.read_bytes())
+    found = pairwise(etcd_log.records(bytes(content)))
+    starts = [before[3] for before, each in found if each[0] == etcd_log.STATE]
+    content[starts[-5] + _KIND_AT] ^= 4
+    path.write_bytes(content)
+    nodes.start()
+    await nodes.check()

@@ -10,6 +10,10 @@ import google_crc32c
 from fabricsearch.service.system.files import sync, write_private
 
 IDENTITY, ENTRY, STATE, _CHECKSUM, SNAPSHOT = range(1, 6)
+CHANGE = 1
+"""The type of an entry that changes the members."""
+_HEAD_BYTES = 64
+"""More than a record's data has before its body."""
 _SEGMENT_BYTES = 64_000_000
 STRETCH_BYTES = 16 * 2**20
 """Half of it is more than any record."""
@@ -167,11 +171,13 @@ def record_size(segment: bytes, offset: int) -> int:
 
 def records(segment: bytes, running: int = 0) -> Iterator[tuple[int, bytes, int, int]]:
     """Each record's kind, data, checksum and end. A frame is its size, a record and padding."""
-    offset = 0
+    offset, before = 0, None
     while size := record_size(segment, offset):
         try:
             fields, data = leading_numbers(segment[offset + 8 : offset + 8 + size])
             kind, checksum = fields[1], fields[2]
+            if not _is_of_kind(data, kind, before):
+                return
         except LookupError:
             return
         running = checksum if kind == _CHECKSUM else google_crc32c.extend(running, data)
@@ -179,6 +185,21 @@ def records(segment: bytes, running: int = 0) -> Iterator[tuple[int, bytes, int,
             return
         offset += 8 + size + -size % 8
         yield kind, data, checksum, offset
+        before = kind
+
+
+def _is_of_kind(data: bytes, kind: int, before: int | None) -> bool:
+    """No checksum covers a record's kind, but one changed bit gives a kind that does not fit."""
+    if before is not None and (kind == IDENTITY) != (before == _CHECKSUM):
+        return False
+    fields, body = leading_numbers(data[:_HEAD_BYTES])
+    if kind == ENTRY:
+        return 3 in fields and (fields[1] == 0 or (fields[1] == CHANGE and bool(body)))
+    if kind == STATE:  # Its first number is a term.
+        return 3 in fields and fields[1] > 0 and not body
+    if kind in (IDENTITY, SNAPSHOT):
+        return fields.keys() == {1, 2}
+    return kind == _CHECKSUM and not data
 
 
 def leading_numbers(message: bytes) -> tuple[dict[int, int], bytes]:

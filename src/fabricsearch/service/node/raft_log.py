@@ -14,7 +14,6 @@ from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, segments
 from fabricsearch.service.node.report import Roster
 
-_CHANGE = 1
 _ADD, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
 _SECTOR_BYTES = 512
 _LARGEST_RECORD_BYTES = 10 * 2**20
@@ -108,7 +107,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
                 if position <= start.position + len(terms):
                     changes = {at: each for at, each in changes.items() if at < position}
                 terms[position - start.position - 1 :] = [numbers[2]]
-                if numbers[1] == _CHANGE:
+                if numbers[1] == etcd_log.CHANGE:
                     changes[position] = body
         tail = path, offset, running
         if not _ends_at(content, offset, may_be_torn=path == paths[-1]):
