@@ -11,6 +11,7 @@ Cause: [Counting lapsed leases](task-that-ends-its-worker-is-tried-for-ever.md) 
 Fix: The count now only makes a task a suspect, which keeps its place in the budget. When the search has nothing else to give, a suspect is tried alone, three times,
 on a worker that has lived without it: for 3 s, and then for twice as long as the last one had to, with the time that it lasted under the task. While workers are
 killed at any steady pace none lives long enough, and the campaign waits and says so. One that fails all three gets a fourth if anything is saved afterwards.
+Each wait is stretched by lot, up to twice, or a sound wiring would share every trial with another campaign's fatal one.
 The same holds for evaluators that are killed. The code is `service/breeder/suspects.py`.
 
 Wrong guess: Leaving it out as before, and offering it again just before `done`. By then the budget has no room for a screen.

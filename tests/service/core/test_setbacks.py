@@ -282,3 +282,22 @@ async def test_only_the_fatal_one_of_wirings_that_always_shared_a_worker_is_left
     status = await world.finished(await world.submit(campaign_named("mixed", 4)), within_s=900)
     replacing.cancel()
     assert (status.spent, [each.design for each in status.search.left_out]) == (4, met[:1])
+
+
+@simulated(workers=0, evaluators=4, screen_s=0.3)
+async def test_a_wiring_is_not_left_out_for_another_campaigns_fatal_one(world):
+    def end_soon_in_a_fatal_recheck(worker, job):
+        if job.step == "fine" and b"fatal" in job.campaign_json:
+            asyncio.get_running_loop().call_later(0.3, worker.kill)
+
+    async def replace_workers():
+        while True:
+            worker = world.start_worker()
+            worker.pool.on_step = partial(end_soon_in_a_fatal_recheck, worker)
+            await asyncio.wait([worker.task])
+
+    fatal, sound = [await world.submit(campaign_named(n, 1), n) for n in ("fatal", "sound")]
+    replacing = asyncio.create_task(replace_workers())
+    assert (await world.finished(fatal, within_s=900)).search.left_out
+    assert not (await world.finished(sound, within_s=900)).search.left_out
+    replacing.cancel()

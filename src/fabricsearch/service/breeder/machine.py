@@ -53,7 +53,7 @@ class Breeder:
         self._explorer = explorer
         self._seeds = Seeds(start.seeds, start.reuse)
         explorer.start_from(self._seeds.tasks)
-        self._setbacks = Setbacks(start.left_out)
+        self._setbacks = Setbacks(start.left_out, start.campaign)
         handover = start.bookmark and unpacked(start.bookmark.handover)
         if start.bookmark and handover:
             explorer.start_early(handover, start.bookmark.spent)

@@ -38,14 +38,14 @@ def _fits(task: Leased, fine: bool) -> bool:
 class Setbacks:
     """Such a task waits for another worker. If none can score it, it is left out, and named."""
 
-    def __init__(self, left_out: Iterable[LeftOut]) -> None:
+    def __init__(self, left_out: Iterable[LeftOut], seed: str = "") -> None:
         self._left_out = {_name(each): each for each in left_out}
         self.is_overrun = False
         self._tries: dict[_Name, Tries] = {}
         self._waiting: dict[_Name, Leased] = {}
         self._lapses: Counter[_Name] = Counter()
         self._heard_at: dict[str, float] = {}
-        self._suspects = Suspects[_Name, Leased]()
+        self._suspects = Suspects[_Name, Leased](seed)
 
     @property
     def left_out(self) -> list[LeftOut]:

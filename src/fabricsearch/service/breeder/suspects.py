@@ -7,6 +7,7 @@ worker that has lived for a while without it, and each time for longer than the 
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from itertools import islice
+from random import Random
 from typing import Generic, TypeVar
 
 Name = TypeVar("Name", bound=Hashable)
@@ -25,6 +26,8 @@ class _Suspect(Generic[Work]):
     problem: str
     trials_left: int = _TRIALS
     steady_s: float = _STEADY_S
+    stretch: float = 1
+    """Of `steady_s`, by lot. Otherwise two campaigns' trials would share each worker."""
     waits: bool = True
     has_appealed: bool = False
 
@@ -32,7 +35,8 @@ class _Suspect(Generic[Work]):
 class Suspects(Generic[Name, Work]):
     """One that fails all its trials gets another if anything is saved after them."""
 
-    def __init__(self) -> None:
+    def __init__(self, seed: str) -> None:
+        self._random = Random(seed)
         self._open: dict[Name, _Suspect[Work]] = {}
         self._convicted: dict[Name, _Suspect[Work]] = {}
         self._steady_since: dict[str, float] = {}
@@ -53,7 +57,7 @@ class Suspects(Generic[Name, Work]):
         self._steady_since.pop(worker, None)
 
     def add(self, name: Name, task: Work, problem: str) -> None:
-        self._open[name] = _Suspect(task, problem)
+        self._open[name] = _Suspect(task, problem, stretch=self._random.uniform(1, 2))
 
     def lost(self, name: Name, worker: str, problem: str | None, alive_at: float) -> None:
         """It waits again. Without a `problem`, this try says nothing of it."""
@@ -65,6 +69,7 @@ class Suspects(Generic[Name, Work]):
                 suspect.problem = problem
                 suspect.trials_left -= 1
                 suspect.steady_s = 2 * (suspect.steady_s + alive_at - began_at)
+                suspect.stretch = self._random.uniform(1, 2)
 
     def trial(self, worker: str, fits: Callable[[Work], bool], now: float) -> Work | None:
         """For a worker that has nothing else to do."""
@@ -72,8 +77,8 @@ class Suspects(Generic[Name, Work]):
         ready = [
             (name, suspect)
             for name, suspect in self._first()
-            if suspect.waits and suspect.trials_left and suspect.steady_s <= lived_s
-            if fits(suspect.task)
+            if suspect.waits and suspect.trials_left and fits(suspect.task)
+            if suspect.steady_s * suspect.stretch <= lived_s
         ]
         if not ready:
             return None
