@@ -7,6 +7,7 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.report.downtime import downtime
 from fabricsearch.report.point import points
 from fabricsearch.report.study import sketch, study
 from tests.report import samples
@@ -67,3 +68,14 @@ def test_the_worst_leaf_says_how_oversubscribed_a_tier_is():
     rows += [f"leaf{n},spine{s},400,{up}" for n, up in enumerate(uplinks) for s in (0, 1)]
     dossier = sketch(campaign(), CableList("\n".join(["a,b,gbps,quantity", *rows])))
     assert "oversubscribed by up to 4:1" in " ".join(dossier.description.sentences)
+
+
+@pytest.mark.parametrize("port_failover", [True, False])
+def test_no_failure_of_the_fabric_stops_a_cluster_of_one_server(port_failover):
+    one = campaign(
+        cluster={"gpus": 64, "gpus_per_server": 64}, failures={"port_failover": port_failover}
+    )
+    dossier = study(one, RAILS, stress=True)
+    assert downtime(dossier.result, one).stops == 0
+    times_s = {time_s for down in dossier.stress.links_down for time_s in down.step_times_s}
+    assert times_s == {dossier.stress.packed_s}

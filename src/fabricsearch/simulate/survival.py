@@ -10,14 +10,19 @@ def relays(campaign: Campaign) -> bool:
 
 def fails_over(campaign: Campaign) -> bool:
     """Whether a job can outlive any dead port at all."""
-    return relays(campaign) or campaign.failures.port_failover
+    return _needs_no_port(campaign) or campaign.failures.port_failover
 
 
 def survives_dead_port(ports_left: int, campaign: Campaign) -> bool:
     """Whether a job carries on when one of its GPUs loses a port, and has so many others."""
-    return relays(campaign) or (fails_over(campaign) and ports_left > 0)
+    return _needs_no_port(campaign) or (fails_over(campaign) and ports_left > 0)
 
 
 def survives_dead_switch(gpus_cut_off: int, campaign: Campaign) -> bool:
     """Whether a job carries on without a switch whose loss cuts so many GPUs off."""
     return fails_over(campaign) and not gpus_cut_off
+
+
+def _needs_no_port(campaign: Campaign) -> bool:
+    """A cluster of one server sends nothing over its fabric."""
+    return relays(campaign) or campaign.cluster.gpus == campaign.cluster.gpus_per_server
