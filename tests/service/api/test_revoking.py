@@ -163,3 +163,13 @@ async def test_results_are_taken_though_every_look_at_the_token_ends_too_late(co
     send([*MESSAGES[1:], Submit(*CLAIM, 2, b"{}")])
     await eventually(lambda: taken[1:])
     assert taken == MESSAGES
+
+
+async def test_no_first_token_is_revoked_while_an_older_release_would_go_on_taking_it(store):
+    older = {"screen": "screen-3", "fine": "fine-3"}
+    async with serving(store, None, others=[older]) as url, as_admin(url) as session:
+        heir = await create(session, "admin")
+        *first, _ = before = await (await session.get("/v1/tokens")).json()
+        assert [(await session.delete(f"/v1/tokens/{x['id']}")).status for x in first] == [409, 409]
+        assert await (await session.get("/v1/tokens")).json() == before
+        assert (await session.delete(f"/v1/tokens/{heir['id']}")).status == 204

@@ -156,6 +156,11 @@ class Tokens:
                 raise Conflict("This is the last admin token. Create another before revoking it.")
             guards = admins[:1] if token.role == "admin" else []
             if guard.value is None:
+                if self._is_upgrading():
+                    raise Conflict(
+                        "Nodes of an earlier release would go on accepting this token, since it is"
+                        " one of the first. Upgrade them all before revoking it."
+                    )
                 revoking = Transaction([*guards, guard], [(guard.key, encode(token_id))])
             else:
                 revoking = Transaction(guards, deletes=[Span(guard.key)])

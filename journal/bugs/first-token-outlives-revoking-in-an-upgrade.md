@@ -1,0 +1,12 @@
+# A first token that is revoked during an upgrade still works on nodes of 0.4.0
+
+Kind: security. Status: fixed.
+
+Found by the tester of upgrades, in unreleased code. The upgraded node of three answered 204 to revoking the first admin token. The other two went on taking it for an admin's.
+
+Cause: 0.4.0 reads the first tokens from its configuration, and knows no record of their revocation.
+
+Fix: revoking one gets 409 while a server of another release is live. An old node that is down just then, and is started again without being upgraded,
+still takes the token until it is.
+
+Test: `tests/service/api/test_revoking.py`.
