@@ -11,6 +11,9 @@ Fix, of the first: on a sprayed non-blocking fabric the stages are within 2%, wh
 
 Open: on thin uplinks or under ECMP it is 0.82 to 1.17 times. Counting the other collectives' time in a pass was rejected on paper, since it lets a step beat a shared link.
 
+The tester of the commands and pages saw it in the usual order too, where stages share servers. A fat tree of 40 GPUs with `tp` 2, `pp` 4, two virtual
+stages, experts and one micro-batch took 0.58 s in the fine stage and 0.85 s in the screen. The cause was not traced.
+
 Test: `tests/attack/test_interleaved_stages.py`, with an expected failure for the rest.
 
 Cost: none.
