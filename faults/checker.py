@@ -346,7 +346,7 @@ def nothing_left_out(history: History) -> Iterator[str]:
 
 
 def baselines(history: History) -> Iterator[str]:
-    """At `done`, each textbook build is screened, or beaten and named as that.
+    """At `done`, on any budget, each textbook build is screened, or beaten and named as that.
 
     Users' designs and each textbook family's own front are re-checked. The builds are those that
     any campaign saved, since all are of the same hardware.
@@ -371,7 +371,7 @@ def baselines(history: History) -> Iterator[str]:
         for row in leading + [row for row in rows if row.source == "user"]:
             if row.scores and ("fine", row.key) not in saved:
                 yield f"{status.campaign} is done, but {row} was not re-checked"
-        if status.campaign not in asked or status.budget < len(builds):
+        if status.campaign not in asked:
             continue
         screens = _final_screens(history, status)
         missing = [build for build in builds.values() if build.key not in screens]

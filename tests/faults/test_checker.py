@@ -173,8 +173,10 @@ def test_the_recording_worker_gives_up_no_tie_but_hands_back_what_it_may(cost, m
         (True, [{"known_as": "zcube"}], 9, ["baselines"]),
     ],
 )
-def test_a_textbook_build_must_not_be_forgotten(asked, named, cost, broken):
+@pytest.mark.parametrize("budget", [0, 3])
+def test_a_textbook_build_must_not_be_forgotten(asked, named, cost, broken, budget):
     record = good_record()
+    record["status"].budget = budget
     record["created"].start_from_known, record["status"].search = asked, r.Search(named)
     build = r.Row("screen", "d", 5, (3.0, 0.4, cost), "textbook", "4", "zcube")
     events = [*record.values(), r.FinalLog(*at(31)[:3], "other", [build])]
