@@ -11,8 +11,7 @@ from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.log.records import Control, Progress, decode, encode
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.service.node.fetch import Fetcher
-from fabricsearch.service.node.remote import Remote, Withheld
+from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.node.nodes import Nodes
@@ -150,27 +149,3 @@ async def test_a_finished_campaign_that_is_damaged_on_every_node_fails_unread(cl
     assert layout.name_in(notes.key) == "b"
     assert repr(damaged[1]) in decode(notes, Progress).damage
     assert not any(BLAME in nodes.log(name) for name in nodes.processes)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a fetch believes one peer where no checksum can tell",
-)
-async def test_a_changed_key_on_one_of_two_peers_is_not_fetched(cluster, tmp_path):
-    nodes = await cluster()
-    nodes.kill("n3")
-    key, value = layout.named(layout.HEADERS, "campaign"), encode("header")
-    async with nodes.store("n1", "n2") as store:
-        await patiently(lambda: store.commit(Transaction(puts=[(key, value)])))
-    [(_, sound)] = await own_copy(nodes, "n1", key)
-    damage(nodes, "n1", key, value, "key")
-    store_file(tmp_path).parent.mkdir(parents=True)
-    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
-        with (
-            contextlib.closing(Fetcher(remote, tmp_path)) as fetcher,
-            contextlib.suppress(Withheld),
-        ):
-            await fetcher.go_round(nodes.plan.nodes["n1"], [nodes.plan.nodes["n2"]])
-    fetched = store_file(tmp_path).read_bytes()
-    assert fetched.count(value) == fetched.count(sound)

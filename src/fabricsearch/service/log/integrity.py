@@ -32,13 +32,17 @@ def is_whole(key: bytes, value: bytes) -> bool:
     return True
 
 
+def is_deletion(name: bytes) -> bool:
+    return name[17:] == _DELETION
+
+
 def is_whole_history(name: bytes, data: bytes) -> bool:
     """For an entry of the table `key` in etcd's file: a revision, and what it wrote."""
     try:
         pair = CLASSES["KeyValue"].FromString(data)
     except DecodeError:
         return False
-    if name[17:] == _DELETION:
+    if is_deletion(name):
         return bool(pair.key) and not pair.mod_revision
     is_in_place = revision_of(pair) == int.from_bytes(name[:8]) and pair.version > 0
     return is_in_place and is_whole(pair.key, pair.value)

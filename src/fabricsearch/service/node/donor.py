@@ -53,7 +53,10 @@ class Contents(msgspec.Struct, frozen=True):
     @property
     def position(self) -> int:
         """In the log, as the file has it. etcd 3.4 saves it only at a write or a snapshot."""
-        return int.from_bytes(dict(self.tables[b"meta"]).get(b"consistent_index", b""))
+        return self.noted(b"consistent_index")
+
+    def noted(self, name: bytes) -> int:
+        return int.from_bytes(dict(self.tables[b"meta"]).get(name, b"")[:8])
 
 
 class Donor:

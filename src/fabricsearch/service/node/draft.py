@@ -54,6 +54,9 @@ class Draft:
     def close(self) -> None:
         os.close(self._file)
 
+    def sizes(self) -> dict[bytes, int]:
+        return {key: entry.size for key, entry in self._held.items()}
+
     def lacking(self, sizes: Mapping[bytes, int]) -> list[bytes]:
         """Of the keys whose values have these sizes."""
         held = self._held

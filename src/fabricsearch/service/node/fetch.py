@@ -15,7 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fabricsearch.service.log.integrity import is_whole_history
-from fabricsearch.service.node import kept_values
+from fabricsearch.service.node import second_opinion
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bolt import Pair
 from fabricsearch.service.node.disk import read_ahead
@@ -24,6 +24,7 @@ from fabricsearch.service.node.draft import Draft
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.log_tail import LogTail
 from fabricsearch.service.node.remote import Remote, Withheld
+from fabricsearch.service.node.second_opinion import Disputed
 from fabricsearch.store.base import Unavailable
 
 ROUND_S = 6.0
@@ -58,7 +59,9 @@ class Fetcher:
         self._opened: Draft | None = None
         self._tail: LogTail | None = None
         self._shunned_until: dict[Address, float] = {}
-        self._uncompared = deque[list[bytes]]()
+        self._uncompared: deque[list[bytes]] | None = None
+        self._broken: dict[Address, set[bytes]] = {}
+        """The entries that fail their checksums, of the peers that have been in a dispute."""
         self._was_whole = False
         self._fresh_until = 0.0
 
@@ -78,16 +81,58 @@ class Fetcher:
         return time.monotonic() < self._fresh_until
 
     async def go_round(self, via: Address, others: Sequence[Address]) -> None:
+        """By the list of `via`, with `others` to help and to check it against."""
         if not self._opened:  # The tree is all over the file, and etcd will read all of it too.
             await asyncio.to_thread(read_ahead, store_file(self._folder))
+            self._opened = await asyncio.to_thread(Draft, store_file(self._folder))
         began, self._fresh_until = time.monotonic(), 0.0
-        contents = await self._remote.fetch(via, "contents", None, Contents, PATIENCE_S)
-        if not self._opened:
-            await asyncio.to_thread(self._open, contents)
-        contents = self._wanted(contents)
+        theirs = await self._remote.fetch(via, "contents", None, Contents, PATIENCE_S)
+        own = await asyncio.to_thread(self._own_if_enough, theirs)
+        rest = [] if own else [at for at in others if at != via]
+        witnesses = await self._witnesses(via, rest)
+        try:
+            contents = own or await asyncio.to_thread(
+                second_opinion.agreed_list, theirs, [*witnesses.values()], self._draft.sizes()
+            )
+            await self._compare_kept(contents, [via, *witnesses])
+            await self._fetch_lacking(contents, via, [*witnesses], began)
+        except Disputed:
+            await self._look_for_damage({via: theirs, **witnesses})
+            raise
+
+    async def _witnesses(self, via: Address, others: Sequence[Address]) -> dict[Address, Contents]:
+        """A peer whose checksums show it to be the damaged one has no say beside a sounder."""
+        found = await second_opinion.witnesses_among(self._remote, others)
+        unsound = second_opinion.least_sound(self._broken)
+        sound = {peer: held for peer, held in found.items() if peer not in unsound}
+        if via in unsound and sound:
+            raise Withheld(f"the node at {via} has damaged entries that another has not")
+        return sound
+
+    async def _look_for_damage(self, peers: Mapping[Address, Contents]) -> None:
+        """It takes all of their values, and so is done once."""
+        end = min(max(each.sizes, default=b"") for each in peers.values())
+        for peer in peers.keys() - self._broken.keys():
+            sizes, broken = peers[peer].sizes, set[bytes]()
+            for keys in _pieces([key for key in sizes if key <= end], sizes, PIECE_BYTES):
+                pairs = await self._remote.fetch(peer, "values", keys, list[Pair], PATIENCE_S)
+                broken.update(await asyncio.to_thread(_damaged_in, pairs))
+            self._broken[peer] = broken
+
+    async def _compare_kept(self, contents: Contents, peers: Sequence[Address]) -> None:
+        if self._uncompared is None:
+            await asyncio.to_thread(self._drop_dead, contents)
         while self._uncompared:
-            await kept_values.mend(self._remote, self._draft, self._uncompared[0], via, others)
+            kept = await asyncio.to_thread(self._draft.values, self._uncompared[0])
+            best = await second_opinion.agreed_values(self._remote, kept, peers, are_own=True)
+            if cures := [new for new, old in zip(best, kept, strict=True) if new != old]:
+                log.error("this node's data differs from the others' in %d values", len(cures))
+                await asyncio.to_thread(self._draft.add, cures)
             self._uncompared.popleft()
+
+    async def _fetch_lacking(
+        self, contents: Contents, via: Address, others: Sequence[Address], began: float
+    ) -> None:
         lacking = await asyncio.to_thread(self._draft.lacking, contents.sizes)
         lacking_bytes = sum(map(contents.sizes.__getitem__, lacking))
         self._follow(via, contents, is_near=lacking_bytes < NEAR_BYTES)
@@ -115,21 +160,19 @@ class Fetcher:
         tail, self._tail, self._fresh_until = self._tail, None, 0.0
         await tail.write(self._folder, member_id, cluster_id)
 
-    def _wanted(self, theirs: Contents) -> Contents:
+    def _own_if_enough(self, theirs: Contents) -> Contents | None:
         """Its own store, if the peer's log goes on from that. No checksum covers a peer's list."""
         begins = theirs.snapshot.end.position if theirs.snapshot else 0
         if self._own and (self._own.position < begins or self._draft.lacking(self._own.sizes)):
             self._own = None
-        return replace(self._own, snapshot=theirs.snapshot) if self._own else theirs
+        return replace(self._own, snapshot=theirs.snapshot) if self._own else None
 
-    def _open(self, theirs: Contents) -> None:
-        """Dead values are dropped at once, so that new ones take their place."""
-        self._opened = Draft(store_file(self._folder))
-        contents = self._wanted(theirs)
-        lacking = {*self._opened.lacking(contents.sizes)}
+    def _drop_dead(self, contents: Contents) -> None:
+        """At once, so that new values take their place."""
+        lacking = {*self._draft.lacking(contents.sizes)}
         kept = [key for key in contents.sizes if key not in lacking]
         self._uncompared = deque(_pieces(kept, contents.sizes, COMPARED_BYTES))
-        self._opened.save(contents.sizes, contents.tables)
+        self._draft.save(contents.sizes, contents.tables)
 
     def _follow(self, via: Address, contents: Contents, *, is_near: bool) -> None:
         """Keep to an earlier round's log, unless it is outdated or begins after this file ends."""
@@ -148,7 +191,7 @@ class Fetcher:
         """What another peer lacks or fails to give is left to `via`, which listed it."""
         now = time.monotonic()
         end_at, left_over = now + ROUND_S, deque[list[bytes]]()
-        helpers = [at for at in others if at != via and self._shunned_until.get(at, 0) < now]
+        helpers = [at for at in others if self._shunned_until.get(at, 0) < now]
         idle = [via, *helpers] * STREAMS
         asked: dict[asyncio.Task[list[Pair]], tuple[Address, list[bytes]]] = {}
         try:
@@ -157,7 +200,8 @@ class Fetcher:
                     if queue := (left_over or pieces) if peer == via else pieces:
                         idle.remove(peer)
                         keys, within_s = queue.popleft(), PATIENCE_S if peer == via else LATE_S
-                        call = self._remote.fetch(peer, "values", keys, list[Pair], within_s)
+                        rest = [at for at in (via, *others) if at != peer]
+                        call = self._piece(peer, keys, within_s, rest)
                         asked[asyncio.create_task(call)] = peer, keys
                 if not asked:
                     return
@@ -178,6 +222,12 @@ class Fetcher:
             for task in asked:
                 task.cancel()
             await asyncio.gather(*asked, return_exceptions=True)
+
+    async def _piece(
+        self, peer: Address, keys: list[bytes], within_s: float, others: Sequence[Address]
+    ) -> list[Pair]:
+        pairs = await self._remote.fetch(peer, "values", keys, list[Pair], within_s)
+        return await second_opinion.agreed_values(self._remote, pairs, others)
 
     async def _checked(self, pairs: list[Pair], giver: Address, others: set[Address]) -> list[Pair]:
         """A value that fails its checksum is kept only if no other peer gives it whole."""

@@ -334,7 +334,7 @@ class MemberKeeper:
                 await asyncio.to_thread(self.disk.vouch)
             case decide.Fetch(donor), _:
                 self._await("fetching what it lacks from the other nodes")
-                await self._recovery.fetch(agreement, donor)
+                await self._recovery.fetch(agreement, donor, view.peers)
             case decide.Inherit(member, floor), _:
                 was_outrun = self._refusals_left < COPIES_TO_REFUSE
                 await self._recovery.inherit(member, floor, agreement, view.peers, was_outrun)

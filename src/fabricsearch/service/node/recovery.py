@@ -12,11 +12,13 @@ from fabricsearch.service.node.address import Address, Member
 from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.donor import Contents, contents_of
+from fabricsearch.service.node.eras import era_of
 from fabricsearch.service.node.etcd_log import LogEnd, store_file
 from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.leadership import change_leader
 from fabricsearch.service.node.remote import Agreement, NotOffered, Remote, Withheld
 from fabricsearch.service.node.report import Report
+from fabricsearch.service.node.second_opinion import Disputed
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.whole_copy import copy_whole
 from fabricsearch.store.base import Unavailable
@@ -41,9 +43,11 @@ class Recovery:
     def is_fresh(self) -> bool:
         return bool(self._copy_from or (self._fetcher and self._fetcher.is_fresh()))
 
-    async def fetch(self, agreement: Agreement | None, donor: Address | None) -> None:
+    async def fetch(
+        self, agreement: Agreement | None, donor: Address | None, peers: Sequence[Report]
+    ) -> None:
         """One round, from the majority that has agreed, or else from `donor`."""
-        self.is_at_work, helpers = True, []
+        self.is_at_work, helpers = True, _of_one_history(donor, peers)
         if agreement:
             own = self._site.address
             helpers = [each.address for each in agreement.roster.voters if each.address != own]
@@ -64,6 +68,8 @@ class Recovery:
                     self._copy_from = donor
                     return
                 self._shunned_until[donor] = time.monotonic() + SHUNNED_S
+                if isinstance(error, Disputed):
+                    raise
                 advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
                 raise Withheld(f"{error}: {advice}") from error
 
@@ -137,3 +143,9 @@ class Recovery:
                 await asyncio.to_thread(self._disk.drop_draft)
                 await asyncio.to_thread(self._disk.examine, thoroughly=True)
             raise
+
+
+def _of_one_history(donor: Address | None, peers: Sequence[Report]) -> list[Address]:
+    """The stopped nodes whose stores can be compared with the donor's."""
+    eras = {x.address: era_of(x.log.term) for x in peers if x.address and x.log and x.whole}
+    return [at for at, era in eras.items() if donor and era == eras.get(donor)]
