@@ -6,7 +6,7 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node import decide, member
+from fabricsearch.service.node import decide, lone_keys, member
 from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
@@ -52,6 +52,11 @@ def outrun():
 def out_of_tries():
     """It has given up as many of the leader's copies as it may."""
     member.COPIES_TO_REFUSE = 0
+
+
+def watchful():
+    """If it is alone, it goes over its keys all the time."""
+    lone_keys.CHECK_S, lone_keys.CHECK_SHARE = 0, 1
 
 
 def asking_n1():

@@ -24,6 +24,7 @@ from fabricsearch.service.node.disk import Disk, read_ahead
 from fabricsearch.service.node.eras import Numbering
 from fabricsearch.service.node.etcd_log import segments, store_file
 from fabricsearch.service.node.ledger import Ledger
+from fabricsearch.service.node.lone_keys import LoneKeys
 from fabricsearch.service.node.presence import Presence
 from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.recovery import Recovery
@@ -67,6 +68,7 @@ class MemberKeeper:
         self.presence = Presence(site, remote)
         self._recovery = Recovery(site, remote, self.disk)
         self._standing = Standing(site, remote, self.disk)
+        self._lone_keys = LoneKeys(self.disk.etcd)
         self.withdrawn_keys = self._standing.keys
         self.numbering: Numbering | None = None
         """How the store's revisions count, once this node has served."""
@@ -176,10 +178,21 @@ class MemberKeeper:
                 tasks.create_task(self._watch_copies())
                 tasks.create_task(self.presence.run(self.others))
                 tasks.create_task(self._timer.run(self._loads_the_disk))
+                tasks.create_task(self._lone_keys.run(self._serves_alone, self._restart))
                 await self._keep()
         finally:
             await self._stop()
             self.disk.log = None  # Ends the reading ahead.
+
+    def _serves_alone(self) -> bool:
+        return self.serving and self._is_lone()
+
+    def _is_lone(self) -> bool:
+        return len(self.disk.roster.voters) == 1
+
+    async def _restart(self) -> None:
+        async with self._turn:
+            await self._stop()
 
     async def _keep(self) -> None:
         if not self.disk.proven:
@@ -404,6 +417,7 @@ class MemberKeeper:
             command += etcd_command.refusing(keys.path)
         self._recovery.close()
         await asyncio.to_thread(self.disk.drop_leftovers)
+        await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())
         await asyncio.to_thread(self.disk.vouch)
         self._has_served = False
         self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
@@ -413,6 +427,8 @@ class MemberKeeper:
         self.serving = False
         if self._etcd:
             await children.stop(self._etcd)
+            if self._is_lone():
+                await asyncio.to_thread(self._lone_keys.note_new)
             self._led, self._is_touched, self._copying_since = False, False, None
             await asyncio.to_thread(self.disk.examine, seal=True, thoroughly=self._failures > 0)
             self._etcd = None

@@ -1,0 +1,79 @@
+"""A lone node puts back the keys and positions that have changed on its disk."""
+
+import contextlib
+import random
+
+import pytest
+
+from fabricsearch.service.deploy.history import KeyValue, name_of, write_store
+from fabricsearch.service.node.etcd_log import store_file
+from fabricsearch.service.node.lone_keys import LoneKeys
+from fabricsearch.store.base import Span, Unavailable
+from tests.service.node.test_audit import damage, stock
+from tests.service.node.test_fetching_faults import odd as odd
+from tests.store.etcd_cluster import patiently
+from tests.waiting import eventually
+
+
+async def all_in(nodes):
+    async with nodes.store() as store:
+        [entries] = (await patiently(lambda: store.read(Span(b"\0", b"~")))).spans
+    return entries
+
+
+async def noted(nodes, keys):
+    path = nodes.data("n1") / "etcd/keys"
+    await eventually(lambda: path.exists() and all(key in path.read_bytes() for key in keys))
+
+
+@pytest.mark.parametrize("part", ["key", "revision"])
+async def test_before_it_serves_again(cluster, tmp_path, part):
+    nodes = await cluster(1)
+    values = await stock(nodes, tmp_path / "fixture")
+    saved = await all_in(nodes)
+    await noted(nodes, values)
+    nodes.cut_power()
+    for seed, (key, value) in enumerate(values.items()):
+        damage(nodes, "n1", key, value, part, seed)
+    nodes.start()
+    assert await all_in(nodes) == saved
+    assert nodes.log("n1").count("is put back") >= len(values)
+
+
+async def test_while_it_runs(cluster, tmp_path, odd):
+    odd("watchful")
+    nodes = await cluster(1)
+    values = await stock(nodes, tmp_path / "fixture")
+    saved = await all_in(nodes)
+    await noted(nodes, values)
+    damage(nodes, "n1", *min(values.items()), "key")
+
+    async def is_mended():
+        with contextlib.suppress(Unavailable):
+            return await all_in(nodes) == saved
+
+    await eventually(is_mended)
+
+
+def write(folder, key, value):
+    path, names = store_file(folder), [name_of(at) for at in range(2, 100)]
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.unlink(missing_ok=True)
+    stored = (KeyValue(key=key + name, version=1, value=value) for name in names)
+    write_store(path, zip(names, (x.SerializeToString() for x in stored), strict=True), names, {})
+    return path.read_bytes()
+
+
+def test_notes_that_are_damaged_or_of_another_history_change_nothing(tmp_path):
+    whole, dice = write(tmp_path, b"one", b"value"), random.Random(1)
+    LoneKeys(tmp_path).note_new()
+    notes = (tmp_path / "keys").read_bytes()
+    for _ in range(100):
+        garbled = bytearray(notes[: dice.randrange(1, len(notes))])
+        garbled[dice.randrange(len(garbled))] ^= 1 << dice.randrange(8)
+        (tmp_path / "keys").write_bytes(garbled)
+        LoneKeys(tmp_path).mend(is_lone=True)
+        assert store_file(tmp_path).read_bytes() == whole
+    other = write(tmp_path, b"two", b"other")
+    LoneKeys(tmp_path).mend(is_lone=True)
+    assert store_file(tmp_path).read_bytes() == other
