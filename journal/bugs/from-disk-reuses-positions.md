@@ -19,3 +19,6 @@ It is mended for a leader that lives long enough to step down, which takes about
 It is open for a leader that dies sooner, and for a follower of five that was cut off with its leader. The log's own commit mark cannot
 decide it: the mark is written with the next entry, so after a plain crash it lags results that were acknowledged, which must keep their positions.
 The two histories leave the same bytes on this disk. Any other node's disk of a later term tells them apart, and is what the docs say to restore.
+
+Two more ways fail. New positions for all that follows the commit mark would move acknowledged results after every plain crash. Acknowledging only once that mark is on disk
+doubles each commit's time, and still leaves a third node's disk with the entry and without the mark.

@@ -18,6 +18,6 @@ Fix: In an outage a node keeps its own store and takes only the log, if that log
 The damaged node is then the odd one, and fetches the store anew.
 
 Cost: Damage of those kinds in a node's own store is found only once it serves, as for a node whose log is the newest. A node that had fallen behind the other's last snapshot
-still [believes one peer](fetched-damage-outvotes-the-whole-copy.md).
+[checks that store against the third](fetched-damage-outvotes-the-whole-copy.md).
 
 Test: `tests/service/node/test_damage_in_outages.py`.

@@ -11,3 +11,6 @@ have to move before etcd confirms, which etcd has no hook for. Going by the log 
 which rewrites files, but not catch a volume's snapshot, so it was not done.
 
 Test: `tests/service/node/test_proof.py`, expected to fail.
+
+Taking an unsealed mark for no proof does not help either. The loss needs the write's other holder to be down. The two nodes in sight then see just what they see after a plain
+`kill -9` with one node away, from which they must resume by themselves. A new mount would give a volume's snapshot away, but every container and many systemd units start on new mounts.

@@ -153,6 +153,5 @@ async def test_a_lone_member_gives_no_changed_key(tmp_path):
         await cluster.stock({layout.named(layout.HEADERS, "campaign"): encode("header")})
         cluster.damage(1, cluster.entries, "key")
         async with cluster.through(1) as store:
-            with contextlib.suppress(Unavailable):
-                [found] = (await store.read(EVERYTHING)).spans
-                assert found == cluster.entries or not is_whole(*found[0][:2])
+            [found] = (await patiently(lambda: store.read(EVERYTHING))).spans
+        assert found == cluster.entries or not is_whole(*found[0][:2])

@@ -19,6 +19,7 @@ from tests.service.node.test_audit import BLAME, damage, is_mended, own_copy
 from tests.service.node.test_damage_in_outages import hide_a_record
 from tests.service.node.test_fetching import PAST_THE_LOG, flush, leader_first, put
 from tests.store.etcd_cluster import patiently
+from tests.waiting import eventually
 
 KEY, VALUE = layout.named(layout.HEADERS, "campaign"), encode("header")
 
@@ -69,7 +70,8 @@ async def test_an_empty_node_takes_no_side_and_its_old_disk_settles_it(cluster, 
     else:
         nodes.start("n3")
     await nodes.serving("n1", "n2")
-    await nodes.waits("n3", "takes neither")
+    await eventually(lambda: nodes.log("n3").count("takes neither") >= 5)
+    assert "step: Inherit" not in nodes.log("n3")
     nodes.cut_power("n3")
     nodes.swap_disk("n3")
     nodes.start("n3")

@@ -55,6 +55,10 @@ class Contents(msgspec.Struct, frozen=True):
         """In the log, as the file has it. etcd 3.4 saves it only at a write or a snapshot."""
         return self.noted(b"consistent_index")
 
+    @property
+    def last(self) -> bytes:
+        return next(reversed(self.sizes), b"")
+
     def noted(self, name: bytes) -> int:
         return int.from_bytes(dict(self.tables[b"meta"]).get(name, b"")[:8])
 

@@ -10,6 +10,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from itertools import combinations, starmap
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -62,6 +63,8 @@ class Fetcher:
         self._uncompared: deque[list[bytes]] | None = None
         self._broken: dict[Address, set[bytes]] = {}
         """The entries that fail their checksums, of the peers that have been in a dispute."""
+        self._ends: dict[Address, bytes] = {}
+        """The last entry that each peer has listed in this round."""
         self._was_whole = False
         self._fresh_until = 0.0
 
@@ -90,6 +93,7 @@ class Fetcher:
         own = await asyncio.to_thread(self._own_if_enough, theirs)
         rest = [] if own else [at for at in others if at != via]
         witnesses = await self._witnesses(via, rest)
+        self._ends = {peer: held.last for peer, held in {via: theirs, **witnesses}.items()}
         try:
             contents = own or await asyncio.to_thread(
                 second_opinion.agreed_list, theirs, [*witnesses.values()], self._draft.sizes()
@@ -110,14 +114,16 @@ class Fetcher:
         return sound
 
     async def _look_for_damage(self, peers: Mapping[Address, Contents]) -> None:
-        """It takes all of their values, and so is done once."""
-        end = min(max(each.sizes, default=b"") for each in peers.values())
+        """It takes all of their values, and so is done once. What is in dispute is no evidence."""
+        end = min(each.last for each in peers.values())
+        lists = combinations(peers.values(), 2)
+        disputed = set[bytes]().union(*starmap(second_opinion.contradictions, lists))
         for peer in peers.keys() - self._broken.keys():
             sizes, broken = peers[peer].sizes, set[bytes]()
             for keys in _pieces([key for key in sizes if key <= end], sizes, PIECE_BYTES):
                 pairs = await self._remote.fetch(peer, "values", keys, list[Pair], PATIENCE_S)
                 broken.update(await asyncio.to_thread(_damaged_in, pairs))
-            self._broken[peer] = broken
+            self._broken[peer] = broken - disputed
 
     async def _compare_kept(self, contents: Contents, peers: Sequence[Address]) -> None:
         if self._uncompared is None:
@@ -233,7 +239,7 @@ class Fetcher:
         """A value that fails its checksum is kept only if no other peer gives it whole."""
         if not (damaged := await asyncio.to_thread(_damaged_in, pairs)):
             return pairs
-        held, cures, is_answered = set[bytes](), dict[bytes, bytes](), False
+        held, cures, end = set[bytes](), dict[bytes, bytes](), b""
         for peer in [at for at in others if self._shunned_until.get(at, 0) < time.monotonic()]:
             try:
                 found = await self._remote.fetch(peer, "values", damaged, list[Pair], LATE_S)
@@ -241,10 +247,10 @@ class Fetcher:
                 self._shunned_until[peer] = time.monotonic() + SHUNNED_S
             else:
                 cures |= {key: value for key, value in found if is_whole_history(key, value)}
-                held, is_answered = held | {key for key, _ in found}, True
+                held, end = held | {key for key, _ in found}, max(end, self._ends[peer])
         if cures:
             log.error("the store at %s is damaged: %d values come from others", giver, len(cures))
-        if is_answered and not held >= {*damaged}:
+        if any(key <= end and key not in held for key in damaged):
             raise Withheld(f"the node at {giver} has a damaged entry that the others lack")
         return [(key, cures.get(key, value)) for key, value in pairs]
 

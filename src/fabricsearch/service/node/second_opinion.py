@@ -67,8 +67,8 @@ async def witnesses_among(remote: Remote, peers: Sequence[Address]) -> dict[Addr
 
 def agreed_list(given: Contents, witnesses: Sequence[Contents], own: _Sizes) -> Contents:
     """One peer's list, mended where another contradicts it and most copies side with that one."""
-    contradictions = [_contradictions(given, each) for each in witnesses]
-    if not (disputed := sorted(set[bytes]().union(*contradictions))):
+    found = [contradictions(given, each) for each in witnesses]
+    if not (disputed := sorted(set[bytes]().union(*found))):
         return given
     sizes = dict(given.sizes)
     ends = [(each, max(each, default=b"")) for each in (own, sizes, *(x.sizes for x in witnesses))]
@@ -115,9 +115,9 @@ def least_sound(broken: Mapping[Address, set[bytes]]) -> set[Address]:
     return {peer for peer, own in broken.items() if any(own > each for each in broken.values())}
 
 
-def _contradictions(one: Contents, other: Contents) -> set[bytes]:
+def contradictions(one: Contents, other: Contents) -> set[bytes]:
     """The entries on which they differ, other than by one's lagging or having compacted more."""
-    end = min(max(one.sizes, default=b""), max(other.sizes, default=b""))
+    end = min(one.last, other.last)
     found = set()
     for holder, rest in (one, other), (other, one):
         compacted = rest.noted(b"scheduledCompactRev")
