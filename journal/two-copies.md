@@ -39,8 +39,6 @@ With one node down and one other parted from the third, requests get 503 until t
 
 ## What is left
 
-- A changed bit in a key that no checksum covers, or in a revision, shows only by comparison. If a second node takes it over,
-  in a fetch or a leader's copy, before the first is found out, the two outvote the whole copy. That takes a second node that
-  loses its data or falls far behind within one pass of the comparison.
-- A lone node has nothing to compare with. A changed revision goes unseen there, and so does a lane's last batch that has
-  moved out of its lane, if it is newer than the breeder's last notes. The node's log names such a batch.
+- A changed bit in a key that no checksum covers shows only by comparison. A fetch [compares two peers](bugs/fetched-damage-outvotes-the-whole-copy.md).
+  [The leader's copy does not](bugs/leader-s-copy-spreads-its-damage.md), so a node that takes one can side with its damage.
+- A lone node compares its keys with [notes of its own](bugs/lone-node-misses-a-changed-position.md), but not at each read.
