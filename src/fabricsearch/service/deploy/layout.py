@@ -86,7 +86,7 @@ def create(
         write_private(seed, b"")
         if snapshot:
             sync(shutil.copyfile(snapshot, seed))
-    _publish(folder, plan)
+    _publish(folder, plan, plan.worker_token, ())
     return plan
 
 
@@ -118,7 +118,7 @@ def update(folder: Path, plan: Plan, added: str = "") -> None:
     for name in plan.nodes:
         if name == added or (folder / name).exists():
             _write_node(folder, plan, name, is_new=name == added)
-    _publish(folder, plan)
+    _publish(folder, plan, *_tokens_in_use(folder, plan))
 
 
 def check_authority(folder: Path, plan: Plan) -> None:
@@ -167,18 +167,30 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
     NodeBundle(format=kept, name=name, plan=plan).save(home)
 
 
-def _publish(folder: Path, plan: Plan) -> None:
+def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:
     """Write what workers and clients read, and last the plan itself."""
     urls = plan.server_urls()
     workers = folder / WORKER_FOLDER
     workers.mkdir(mode=0o700, exist_ok=True)
-    WorkerBundle(servers=tuple(urls), token=plan.worker_token, tls=plan.servers_use_tls).save(
-        workers
-    )
-    variables = {"SERVERS": ",".join(urls), "TOKEN": plan.admin_token}
+    WorkerBundle(servers=tuple(urls), token=worker_token, tls=plan.servers_use_tls).save(workers)
+    lines = [_export("SERVERS", ",".join(urls))]
+    lines += admin_lines or [_export("TOKEN", plan.admin_token)]
     if plan.servers_use_tls:
         shutil.copy(folder / "ca.pem", workers)
-        variables["CA"] = str(folder.resolve() / "ca.pem")
-    lines = [f"export FABRICSEARCH_{key}={shlex.quote(text)}\n" for key, text in variables.items()]
-    write_private(folder / CLIENT_FILE, "".join(lines).encode())
+        lines.append(_export("CA", str(folder.resolve() / "ca.pem")))
+    write_private(folder / CLIENT_FILE, b"".join(line + b"\n" for line in lines))
     plan.save(folder)
+
+
+def _export(name: str, value: str) -> bytes:
+    return f"export FABRICSEARCH_{name}={shlex.quote(value)}".encode()
+
+
+def _tokens_in_use(folder: Path, plan: Plan) -> tuple[str, list[bytes]]:
+    """The operator may have put others in place of the first, and have no other copy of them."""
+    worker_token, lines = plan.worker_token, []
+    with contextlib.suppress(InputError):
+        worker_token = WorkerBundle.load(folder / WORKER_FOLDER).token
+    with contextlib.suppress(FileNotFoundError):
+        lines = (folder / CLIENT_FILE).read_bytes().splitlines()
+    return worker_token, [line for line in lines if b"FABRICSEARCH_TOKEN" in line]
