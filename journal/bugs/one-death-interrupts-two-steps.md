@@ -1,6 +1,6 @@
 # One death of the evaluators' template interrupts two steps
 
-Kind: waste. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by the reviewer of changed tests: the pool's test had been loosened to allow it. A task that is interrupted three times is handed back.
 

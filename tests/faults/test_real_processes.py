@@ -1,5 +1,6 @@
 """Real clusters under load and faults. Only correctness is asserted, and never a time."""
 
+import itertools
 import os
 import shutil
 import subprocess
@@ -64,9 +65,19 @@ def test_promises_are_kept(arguments, tmp_path):
     ],
 )
 def test_a_planted_bug_is_caught(bug, promise, tmp_path):
+    """On starved machines, the cut may come while no deposed owner has a commit under way.
+
+    The bug then does nothing. The first run in which it does take effect must catch it.
+    """
     path = os.pathsep.join(filter(None, [str(HERE / "planted"), os.environ.get("PYTHONPATH")]))
-    outcome = run("split --endless=10", tmp_path, PLANTED_BUG=bug, PYTHONPATH=path)
-    assert_broken(promise, outcome, tmp_path)
+    for number in itertools.count():
+        folder, notes = tmp_path / f"run{number}", tmp_path / f"notes{number}"
+        notes.mkdir()
+        planting = {"PLANTED_BUG": bug, "PLANTED_NOTES": str(notes), "PYTHONPATH": path}
+        outcome = run("split --endless=10", folder, **planting)
+        if outcome.returncode or (notes / "struck").exists():
+            break
+    assert_broken(promise, outcome, folder)
 
 
 def test_a_store_that_syncs_only_as_it_starts_is_caught(tmp_path):

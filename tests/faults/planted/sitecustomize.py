@@ -1,8 +1,16 @@
-"""Plants the bug named by PLANTED_BUG in every server process that has this folder on its path."""
+"""Plants the bug named by PLANTED_BUG in every server process that has this folder on its path.
+
+Some bugs need the fault to meet a commit. The file `struck` in PLANTED_NOTES says that one has
+taken effect, so that the checker must find it.
+"""
 
 import asyncio
 import os
 import sys
+from pathlib import Path
+
+NOTES = Path(os.environ["PLANTED_NOTES"])
+STRUCK = NOTES / "struck"
 
 
 def saves_results(transaction):
@@ -26,16 +34,23 @@ def early_acknowledgement(store, commit, read):
         return self.latest + 1
 
     store.commit = hasty
+    STRUCK.touch()
 
 
 def missing_fence(store, commit, read):
     """Commits without the guards on the partition's head and on its batches' keys being free."""
 
     async def unfenced(self, transaction):
-        if saves_results(transaction):
-            controls = [guard for guard in transaction.guards[1:] if guard.value is not None]
-            transaction = transaction._replace(guards=controls)
-        return await commit(self, transaction)
+        if not saves_results(transaction):
+            return await commit(self, transaction)
+        controls = [guard for guard in transaction.guards[1:] if guard.value is not None]
+        revision = await commit(self, transaction._replace(guards=controls))
+        for key, value in transaction.puts:
+            if revision and b"/b/" in key:
+                if (earlier := NOTES / key.hex()).exists() and earlier.read_bytes() != value:
+                    STRUCK.touch()
+                earlier.write_bytes(value)
+        return revision
 
     store.commit = unfenced
 
@@ -48,6 +63,7 @@ def dropped_retry(store, commit, read):
             return await remembering(self, commit, transaction)
         except Unavailable:
             if saves_results(transaction):
+                STRUCK.touch()
                 return self.latest + 1
             raise
 
@@ -65,6 +81,7 @@ def two_revisions(store, commit, read):
         return second._replace(spans=first.spans + second.spans)
 
     store.read = store.glance = torn
+    STRUCK.touch()
 
 
 async def remembering(self, commit, transaction):
