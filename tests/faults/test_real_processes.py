@@ -23,11 +23,11 @@ pytestmark = [
 ]
 
 
-def run(arguments, folder, **environment):
+def run(arguments, folder, prefix=(), **environment):
     if need := lacking(step for word in arguments.split() for step in SCENARIOS.get(word, ())):
         pytest.skip(need)
     return subprocess.run(
-        [*HARNESS, "run", *arguments.split(), f"--out={folder}"],
+        [*prefix, *HARNESS, "run", *arguments.split(), f"--out={folder}"],
         cwd=HERE.parents[1],
         env=os.environ | environment,
         capture_output=True,
@@ -51,8 +51,13 @@ RUNS = {
 
 @pytest.mark.parametrize("arguments", RUNS.values(), ids=RUNS.keys())
 def test_promises_are_kept(arguments, tmp_path):
-    outcome = run(arguments, tmp_path)
-    assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {tmp_path}"
+    assert_kept(run(arguments, tmp_path), tmp_path)
+
+
+def test_promises_are_kept_on_one_core(tmp_path):
+    """The nodes, the workers and the clients share it, and want several."""
+    pinned = "taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))
+    assert_kept(run("kill_minority split --endless=10 --seed=11", tmp_path, pinned), tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -88,6 +93,10 @@ def test_a_store_that_syncs_only_as_it_starts_is_caught(tmp_path):
     careless.chmod(0o755)
     path = f"{tmp_path}{os.pathsep}{os.environ['PATH']}"
     assert_broken("durable", run("kill_all power_all --endless=10", folder, PATH=path), folder)
+
+
+def assert_kept(outcome, folder):
+    assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {folder}"
 
 
 def assert_broken(promise, outcome, folder):
