@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.service.node.donor import Contents
-from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, Stretch, newest_snapshot
+from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, Stretch, newest_snapshot, segments
 from fabricsearch.service.node.etcd_log import store_file as file_in
 from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.member import COPIES_TO_REFUSE
@@ -108,6 +108,20 @@ async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, o
         await holds_itself(nodes, name, b"fill/0", [PRICE])
     assert "data differs" not in nodes.log("n3")
     assert "given up" not in nodes.log("n3")
+
+
+async def test_the_log_comes_from_another_peer_if_the_quickest_has_a_damaged_one(cluster, odd):
+    nodes = await cluster()
+    await put(nodes, 1, PRICE)
+    await flush(nodes, "n1")
+    with segments(nodes.data("n1") / "etcd")[-1].open("r+b") as file:
+        file.seek(file.read().index(PRICE))
+        file.write(b"?")
+    nodes.cut_power("n3")
+    odd("asking_n1")
+    nodes.start("n3")
+    await nodes.check()
+    assert "ends too soon" in nodes.log("n3")
 
 
 @pytest.mark.parametrize(

@@ -59,6 +59,8 @@ class Fetcher:
         self._remote, self._folder, self._own = remote, folder, own
         self._opened: Draft | None = None
         self._tail: LogTail | None = None
+        self._log_tried: Address | None = None
+        """The peer whose log was fetched last. Any further round shows that it would not do."""
         self._shunned_until: dict[Address, float] = {}
         self._uncompared: deque[list[bytes]] | None = None
         self._broken: dict[Address, set[bytes]] = {}
@@ -99,7 +101,7 @@ class Fetcher:
                 second_opinion.agreed_list, theirs, [*witnesses.values()], self._draft.sizes()
             )
             await self._compare_kept(contents, [via, *witnesses])
-            await self._fetch_lacking(contents, via, [*witnesses], began)
+            await self._fetch_lacking(contents, via, witnesses, began)
         except Disputed:
             await self._look_for_damage({via: theirs, **witnesses})
             raise
@@ -137,14 +139,14 @@ class Fetcher:
             self._uncompared.popleft()
 
     async def _fetch_lacking(
-        self, contents: Contents, via: Address, others: Sequence[Address], began: float
+        self, contents: Contents, via: Address, others: Mapping[Address, Contents], began: float
     ) -> None:
         lacking = await asyncio.to_thread(self._draft.lacking, contents.sizes)
         lacking_bytes = sum(map(contents.sizes.__getitem__, lacking))
-        self._follow(via, contents, is_near=lacking_bytes < NEAR_BYTES)
+        self._follow(via, contents, others, is_near=lacking_bytes < NEAR_BYTES)
         listed = time.monotonic()
         async with self._syncing():
-            await self._gather(via, others, deque(_pieces(lacking, contents.sizes, PIECE_BYTES)))
+            await self._gather(via, [*others], deque(_pieces(lacking, contents.sizes, PIECE_BYTES)))
         gathered = time.monotonic()
         await asyncio.to_thread(self._draft.save, contents.sizes, contents.tables)
         left = await asyncio.to_thread(self._draft.lacking, contents.sizes)
@@ -164,11 +166,12 @@ class Fetcher:
         """The log that goes with the last round. After a failure, another round is due."""
         assert self._tail
         tail, self._tail, self._fresh_until = self._tail, None, 0.0
+        self._log_tried = tail.peer
         await tail.write(self._folder, member_id, cluster_id)
 
     def _own_if_enough(self, theirs: Contents) -> Contents | None:
         """Its own store, if the peer's log goes on from that. No checksum covers a peer's list."""
-        begins = theirs.snapshot.end.position if theirs.snapshot else 0
+        begins = _log_begins(theirs)
         if self._own and (self._own.position < begins or self._draft.lacking(self._own.sizes)):
             self._own = None
         return replace(self._own, snapshot=theirs.snapshot) if self._own else None
@@ -180,14 +183,17 @@ class Fetcher:
         self._uncompared = deque(_pieces(kept, contents.sizes, COMPARED_BYTES))
         self._draft.save(contents.sizes, contents.tables)
 
-    def _follow(self, via: Address, contents: Contents, *, is_near: bool) -> None:
+    def _follow(
+        self, via: Address, contents: Contents, others: Mapping[Address, Contents], *, is_near: bool
+    ) -> None:
         """Keep to an earlier round's log, unless it is outdated or begins after this file ends."""
-        snapshot = contents.snapshot
-        outdated = (snapshot.end.position if snapshot else 0) - _SNAPSHOTS_APART
+        outdated = _log_begins(contents) - _SNAPSHOTS_APART
         if self._tail and not outdated < self._tail.position <= contents.position:
             self._tail.close()
             self._tail = None
-        self._tail = self._tail or LogTail(self._remote, via, snapshot)
+        fitting = [each for each in others.items() if _log_begins(each[1]) <= contents.position]
+        peer, held = fitting[0] if fitting and via == self._log_tried else (via, contents)
+        self._tail = self._tail or LogTail(self._remote, peer, held.snapshot)
         if is_near:
             self._tail.read_ahead()
 
@@ -270,6 +276,10 @@ class Fetcher:
         finally:
             ended.set_result(None)
             await task
+
+
+def _log_begins(contents: Contents) -> int:
+    return contents.snapshot.end.position if contents.snapshot else 0
 
 
 def _damaged_in(pairs: Sequence[Pair]) -> list[bytes]:

@@ -20,7 +20,7 @@ class LogTail:
     """
 
     def __init__(self, remote: Remote, peer: Address, snapshot: Snapshot | None) -> None:
-        self._remote, self._peer, self._snapshot = remote, peer, snapshot
+        self._remote, self.peer, self._snapshot = remote, peer, snapshot
         self.position = snapshot.end.position if snapshot else 0
         self._place = LogPlace(self.position)
         self._records: list[Record] = []
@@ -54,7 +54,7 @@ class LogTail:
                     return
 
     async def _read_on(self) -> bool:
-        stretch = await self._remote.fetch(self._peer, "log", self._place, Stretch, PATIENCE_S)
+        stretch = await self._remote.fetch(self.peer, "log", self._place, Stretch, PATIENCE_S)
         self._records += stretch.records
         self._place = stretch.next
         return stretch.has_more
