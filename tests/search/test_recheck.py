@@ -1,5 +1,8 @@
+import lzma
+from pathlib import Path
 from random import Random
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -7,7 +10,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
-from fabricsearch.search.match import MATCH, matched_share
+from fabricsearch.search.match import MATCH, matched_share, near_fastest
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.waves import greedy_cover
 from tests.search.world import scored
@@ -52,10 +55,26 @@ def test_the_rechecked_front_matches_the_true_fine_front(noise, bias):
     screen, fine = two_stages(noise, bias)
     saved, _ = recheck(screen, fine)
     assert matched_share(points_of(front_of(saved)), points_of(front_of(fine.values()))) >= 0.99
-    assert len(saved) < COUNT / 8
+    assert len(saved) < COUNT / 7
     truth = points_of(front_of(fine.values()))
     near = truth[truth[:, 1] <= 1.1 * truth[:, 1].min()]
     assert matched_share(points_of(saved), near, MATCH.scaled(0.25)) >= 0.95
+
+
+def test_of_a_real_search_it_matches_the_front_of_rechecking_everything():
+    """The file has 3,000 wirings of the benchmark's `256-hashed`, with both stages' scores."""
+    text = lzma.decompress((Path(__file__).parent / "both_stages.json.xz").read_bytes())
+    rows = msgspec.json.decode(text, type=list[tuple[Genome, float, float, float, float, float]])
+    screen = [scored(n, *row[1:4], design=row[0]) for n, row in enumerate(rows)]
+    fine = {str(n): scored(n, row[1], *row[4:], "fine") for n, row in enumerate(rows)}
+    parts = [[r for r in screen if random.random() < 0.8] for random in map(Random, range(4))]
+    shares = []
+    for some in (screen, screen[:2500], screen[:2000], *parts):
+        saved = points_of(recheck(some, fine)[0])
+        truth = points_of(front_of(fine[result.key] for result in some))
+        near = matched_share(saved, truth[near_fastest(truth)], MATCH.scaled(0.25))
+        shares.append((matched_share(saved, truth), near))
+    assert (np.mean(shares, axis=0) >= (0.99, 0.97)).all()
 
 
 def test_rechecking_only_the_screens_front_would_not_do():

@@ -28,6 +28,8 @@ _SHARPNESS = 8
 """Errors are averaged over a neighbourhood so many times smaller."""
 _LEAST_DELAY, _FIRST_DOUBT = 0.03, 0.1
 """The second is added to every error, divided by the number of re-checks."""
+_ENOUGH, _MOST_WIDENING = 1000, 2
+"""Fewer re-checks are too much alike to show how far other wirings may be off."""
 _WINDOW, _BLOCK = 64, 128
 _TIME, _FRAGILITY = 1, 2
 
@@ -66,6 +68,7 @@ class Residuals:
         np.fill_diagonal(distances, np.inf)
         errors = np.abs(pulls) / inverse.diagonal()[:, None] / _novelty(distances.min(axis=1))
         self._pulls = pulls.astype(np.float32)
+        errors *= min(_MOST_WIDENING, max(1, _ENOUGH / len(checked)))
         self._errors = (errors + _FIRST_DOUBT / len(checked)).astype(np.float32)
 
     def best_case(self, wirings: Indices) -> Points:
