@@ -18,6 +18,8 @@ LARGE = (
 )
 """Unlike campaigns of 16,384 GPUs, on which the search may be tuned."""
 LARGE_HELD_OUT = ("unlike-nics", "triple-pipeline", "racks-72-quad", "radix-128-pairs")
+UNSEEN = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards")
+"""Smaller campaigns, for final figures only."""
 
 
 class Case(NamedTuple):
@@ -50,4 +52,5 @@ SUITE = {
         name: Case(f"{_OWN}/16k/{name}.yaml", held_out=name in LARGE_HELD_OUT, textbook=True)
         for name in LARGE + LARGE_HELD_OUT
     },
+    **{name: Case(f"{_OWN}/unseen/{name}.yaml", held_out=True, textbook=True) for name in UNSEEN},
 }

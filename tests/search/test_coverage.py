@@ -5,12 +5,14 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.mating import FREE_BULK
 from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.survey import Survey
 from fabricsearch.search.trust import SETTLED_EVALUATIONS
 from tests.search.world import scored, small_campaign, trust_of
 
@@ -49,6 +51,22 @@ def test_a_still_front_settles_only_after_the_list_and_its_neighbours():
         assert len(owed) > 15 and owed <= tried
 
 
+def test_of_a_long_list_it_owes_the_first_and_those_like_the_front(monkeypatch):
+    monkeypatch.setattr("fabricsearch.search.survey.MOST_LISTED", 20)
+    explorer, space = told(still_log("search"), 10**5), Space(CAMPAIGN)
+    tried = screen_until_settled(explorer)
+    plain = set(filter(None, map(space.snap, space.plain.wishes())))
+    alike = [
+        space.snap(wish)
+        for wish in space.plain.wishes()
+        if [len(tier.dimensions) for tier in wish.tiers] == [0, 0]
+        and not wish.bundles
+        and (wish.tiers[0].copies, 8 < wish.tiers[0].group <= 16) == (1, True)
+    ]
+    owed = {genome for genome in alike if genome and space.bulk(genome) <= FREE_BULK}
+    assert len(owed) > 10 and owed <= tried and len(plain - tried) > len(plain) / 3
+
+
 def test_a_new_member_that_no_centre_matches_keeps_its_family_open():
     explorer = told(still_log("search"), 10**5)
     screen_until_settled(explorer)
@@ -56,6 +74,13 @@ def test_a_new_member_that_no_centre_matches_keeps_its_family_open():
     explorer.tell(scored("other", 0.98, 1, 1, design=other))
     assert explorer.trust().verdict != "settled"
     assert "2x400G a GPU, rails, 2 tiers" in explorer.trust().open_families
+
+
+def test_the_list_of_a_long_catalogue_fits_in_the_default_budget():
+    campaign = SUITE["1152-racks"].load()
+    survey = Survey(Space(campaign), Random(1))
+    assert len(survey.listed) > 40_000
+    assert len(list(iter(survey.next_listed, None))) < 100_000 / 8 and not survey.listed
 
 
 def test_reused_results_are_no_evidence():

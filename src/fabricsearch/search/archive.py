@@ -4,6 +4,7 @@ import heapq
 import math
 from collections import defaultdict, deque
 from itertools import count
+from typing import NamedTuple
 
 import moocore
 import numpy as np
@@ -11,7 +12,7 @@ import numpy as np
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.front import Point, Points, as_points
-from fabricsearch.search.match import MATCH
+from fabricsearch.search.match import MATCH, NEAR_FASTEST
 from fabricsearch.search.niches import Niche, Parent, niche_of
 from fabricsearch.search.tuning import Tuning
 
@@ -25,6 +26,14 @@ _SLOW = 0.2
 """A step that is this share longer than the fastest is as slow as any."""
 _HALF_TUNED = 100
 """The children that half tune a niche."""
+
+
+class Find(NamedTuple):
+    """A genome that its niche has taken in, and how it then stood to the front."""
+
+    parent: Parent
+    gap: float
+    is_fast: bool
 
 
 class Archive:
@@ -48,14 +57,14 @@ class Archive:
         self._front = np.zeros((3, 0), dtype=np.float32)
         self._fastest_s = math.inf
 
-    def add(self, genome: Genome, scores: Point) -> None:
+    def add(self, genome: Genome, scores: Point) -> Find | None:
         """Take in a scored genome."""
         point, niche = self._in_tolerances(scores), self._niches[niche_of(genome)]
         if niche.beats(point):
-            return
+            return None
         gap, self._fastest_s = self.gap(point), min(self._fastest_s, scores[1])
         parent = Parent(genome, point, self._handicap(genome, scores[1], gap))
-        if niche.admit(parent, self._tuning.grain):
+        if is_admitted := niche.admit(parent, self._tuning.grain):
             entry = self._priority(parent, niche, gap), next(self._order), parent, niche
             heapq.heappush(self._queue, entry)
             if gap <= 0:
@@ -64,6 +73,8 @@ class Archive:
             self._newcomers.append(parent)
             if len(self._newcomers) > _NEWCOMERS_SHARE * len(self._population):
                 self._survive()
+        is_fast = scores[1] <= (1 + NEAR_FASTEST) * self._fastest_s
+        return Find(parent, gap, is_fast) if is_admitted else None
 
     def tournament(self) -> Parent:
         """The fitter of two members of the population."""

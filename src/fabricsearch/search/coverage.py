@@ -1,7 +1,6 @@
 """What a search must try before it can have settled, whatever chance has brought it."""
 
 from collections import deque
-from collections.abc import Callable
 from random import Random
 
 import numpy as np
@@ -12,15 +11,18 @@ from fabricsearch.search.dice import Dice
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import Point, as_points, points_of
 from fabricsearch.search.match import MATCH, matched, near_fastest, reaches, slackened
-from fabricsearch.search.mating import FREE_BULK, is_lean
+from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.proposer import Proposer
+from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import Result
 
 COVERED_SHARE = 0.99
 _EARNED, _REFUND = 0.5, 0.9
-"""A proposal of its own costs 1. It earns the first by each other one, and gets the second back
-for one that is not saved. So it has a third of the budget, and a successor soon catches up."""
+"""A proposal of its own costs 1. It earns the first by each other one, and gets the second share
+back for one that is not saved. So it has a third of the budget, and a successor soon catches up."""
+_STILL_SHARE, _MOVING_PRICE = 0.96, 4
+"""While less of the front has lasted, a neighbour costs so much, since the climber pays better."""
 _MOST_CREDIT, _LOOK_EVERY, _CENTRES_A_LOOK = 64, 200, 8
 _NAMED_FROM = 200
 """The families still to try are named from so many of the list's wishes."""
@@ -30,14 +32,18 @@ class Coverage:
     """Goes through the survey's list, and then through the neighbours of the front's members.
 
     A *centre* is a member all of whose neighbours are proposed. It stands for those that it
-    matches. A successor starts both again, and skips what is saved.
+    matches. Only members that have lasted become centres. A successor starts both again, and skips
+    what is saved.
     """
 
-    def __init__(self, proposer: Proposer, members: Callable[[], list[Result]]) -> None:
-        self._proposer, self._space, self._members = proposer, proposer.space, members
+    def __init__(self, proposer: Proposer, tracker: TrustTracker) -> None:
+        self._proposer, self._space, self._tracker = proposer, proposer.space, tracker
+        self._survey = proposer.survey
         self._neighbours = Neighbours(self._space, Dice(Random(0)))
         self._credit = 0.0
-        self._out: set[Genome] = set()
+        self._price = 1
+        self._out: dict[object, int] = {}
+        """What each proposal in flight has cost."""
         self._covered: list[Point] = []
         self._centres: deque[tuple[Genome, Point]] = deque()
         self._wishes: deque[Genome] = deque()
@@ -47,24 +53,22 @@ class Coverage:
     def propose(self) -> Genome | None:
         """None if it is the breeder's turn, or nothing is owed."""
         if self._credit >= 1 and (genome := self._next_listed() or self._next_neighbour()):
-            self._credit -= 1
-            self._out.add(genome)
+            self._credit -= self._price
+            self._out[genome] = self._price
             return genome
         self._credit = min(_MOST_CREDIT, self._credit + _EARNED)
         return None
 
     def ended(self, design: object, is_saved: bool) -> None:
         """Take in how anyone's proposal ended."""
-        if design in self._out:
-            self._out.remove(design)
-            self._credit += 0 if is_saved else _REFUND
+        self._credit += self._out.pop(design, 0) * (0 if is_saved else _REFUND)
 
     def open_families(self) -> list[str]:
         """Those with listed wirings still to try, or else with members that no centre matches."""
-        if listed := self._proposer.survey.listed:
+        if listed := self._survey.listed:
             some = (listed[index] for index in range(min(len(listed), _NAMED_FROM)))
             return sorted(set(map(family_of, some)))
-        members, is_open = self._open_members()
+        members, is_open = self._open(self._tracker.members())
         near = near_fastest(points_of(members))
         if all(
             (is_open & among).sum() <= (1 - COVERED_SHARE) * among.sum()
@@ -74,12 +78,7 @@ class Coverage:
         return list(dict.fromkeys(family_of(members[i].design) for i in np.flatnonzero(is_open)))
 
     def _next_listed(self) -> Genome | None:
-        listed, space = self._proposer.survey.listed, self._space
-        while listed:
-            genome = space.snap(listed.popleft())
-            if genome and space.bulk(genome) <= FREE_BULK and self._proposer.claim(genome):
-                return genome
-        return None
+        return next(filter(self._proposer.claim, iter(self._survey.next_listed, None)), None)
 
     def _next_neighbour(self) -> Genome | None:
         if not self._centres:
@@ -97,14 +96,18 @@ class Coverage:
 
     def _begin_centre(self) -> None:
         if self._centres:
-            self._wishes = deque(self._neighbours.of(self._centres[0][0]))
+            centre, _ = self._centres[0]
+            self._wishes = deque([*self._neighbours.of(centre), *self._survey.rest_like(centre)])
 
     def _look(self) -> None:
         """Choose a few centres: for the fastest open member, its match that matches most others."""
         self._until_look -= 1
         if self._until_look > 0:
             return
-        members, is_open = self._open_members()
+        lasting = self._tracker.lasting_members()
+        is_still = len(lasting) >= _STILL_SHARE * len(self._tracker.members())
+        self._price = 1 if is_still else _MOVING_PRICE
+        members, is_open = self._open(lasting)
         points = points_of(members)
         targets = slackened(points, MATCH)
         while is_open.any() and len(self._centres) < _CENTRES_A_LOOK:
@@ -120,6 +123,6 @@ class Coverage:
         self._begin_centre()
         self._until_look = 0 if self._centres else _LOOK_EVERY
 
-    def _open_members(self) -> tuple[list[Result], NDArray[np.bool_]]:
-        members = [each for each in self._members() if self._proposer.can_breed_from(each.design)]
+    def _open(self, members: list[Result]) -> tuple[list[Result], NDArray[np.bool_]]:
+        members = [each for each in members if self._proposer.can_breed_from(each.design)]
         return members, ~matched(as_points(self._covered), points_of(members))

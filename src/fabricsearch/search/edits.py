@@ -5,6 +5,7 @@ from math import gcd
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice, Wheel
 from fabricsearch.search.genes import refilled
@@ -33,6 +34,14 @@ class Editor:
 
     def _follow(self, before: Genome, wish: Genome, index: int, keep: str = "") -> Genome:
         """Often, resize the tiers above `index` so that they keep their proportions."""
+        wish = self._resized(before, wish, index, keep)
+        for place, (old, tier) in enumerate(zip(before.tiers, wish.tiers, strict=False)):
+            if old.dimensions and isinstance(old, Upper) and isinstance(tier, Upper):
+                sizes = self._sizes(before)[place], self._sizes(wish)[place]
+                wish = swapped(wish, place, _realigned(tier, old, *sizes))
+        return wish
+
+    def _resized(self, before: Genome, wish: Genome, index: int, keep: str) -> Genome:
         if isinstance(wish.tiers[-1], Attached) or index + 1 == len(wish.tiers):
             return wish
         if (keep := keep or self._dice.spin(_FOLLOWING)) == "none":
@@ -48,6 +57,20 @@ class Editor:
                 tier = replace(old, pod_size=old.pod_size * size // old_size, uplinks=uplinks)
                 tiers[place] = refilled(tier, replace(old, planes=planes), size, old_size)
         return Genome(tuple(tiers), wish.bundles)
+
+
+def _realigned(tier: Upper, old: Upper, old_size: int, size: int) -> Upper:
+    """Its side links still join like switches of each pod, or of each plane, and as far."""
+    if tier.dimensions != old.dimensions:
+        return tier
+    units = (old.switches * old.planes, tier.switches * tier.planes), (old.planes, tier.planes)
+    dimensions = []
+    for each in old.dimensions:
+        old_unit, unit = next((pair for pair in units if each.stride % pair[0] == 0), (1, 1))
+        stride = each.stride // old_unit * unit
+        members = ceil_div(each.size * ceil_div(size, stride), ceil_div(old_size, each.stride))
+        dimensions.append(replace(each, stride=stride, size=members))
+    return replace(tier, dimensions=tuple(dimensions))
 
 
 def swapped(genome: Genome, index: int, tier: Tier) -> Genome:

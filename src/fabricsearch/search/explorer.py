@@ -53,7 +53,7 @@ class Explorer:
         self.proposer = proposer or Proposer(Space(campaign), campaign.search.seed, budget=budget)
         self._rechecks = Rechecks()
         self._trust = TrustTracker()
-        self._coverage = Coverage(self.proposer, self._trust.members)
+        self._coverage = Coverage(self.proposer, self._trust)
         self._screening: dict[Design, Task] = {}
         self._waiting = deque(_textbook_tasks(campaign))
         self._first_tasks = len(self._waiting)

@@ -1,20 +1,23 @@
 """Regular wirings: a list of plain ones to go through, and draws from all the rest."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import accumulate
 from random import Random
 
-from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.regular import Outline
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.mating import FREE_BULK
 
 _WEIGHTS = {1: 0.05, 2: 1.5, 3: 1, 4: 0.15}
 """Of an outline, by its parts. Its ways of attaching the GPUs share that by their bandwidth."""
 _UNJOINED = 0.15
 _LISTED_PARTS, _ROUNDS = 3, 4
+MOST_LISTED = 12_000
+"""Of a longer list, the rest is owed only where it is like a member of the front."""
 
 
 class Survey:
@@ -26,6 +29,8 @@ class Survey:
         self._list_seed = random.random()
         self._families = [(o, networks) for o in space.outlines for networks in o.ways]
         self._edges = list(accumulate(w for outline in space.outlines for w in _weights(outline)))
+        self._taken: set[Genome] = set()
+        self._rest: dict[object, list[Genome]] = defaultdict(list)
 
     def draw(self) -> Genome | None:
         """None after a dead end."""
@@ -42,10 +47,34 @@ class Survey:
         random.shuffle(wishes)
         return deque(wishes)
 
+    def next_listed(self) -> Genome | None:
+        """Each genome of the list once, up to `MOST_LISTED`."""
+        listed, space = self.listed, self._space
+        while listed and len(self._taken) < MOST_LISTED:
+            genome = space.snap(listed.popleft())
+            if genome and genome not in self._taken and space.bulk(genome) <= FREE_BULK:
+                self._taken.add(genome)
+                return genome
+        while listed:
+            wish = listed.popleft()
+            self._rest[_kind(wish)].append(wish)
+        return None
+
+    def rest_like(self, genome: Genome) -> list[Genome]:
+        """The wishes beyond those, of the genome's kind. Each is given once."""
+        return self._rest.pop(_kind(genome), [])
+
     def _turns(self, random: Random) -> Iterator[Genome]:
         for outline, networks in self._families * _ROUNDS:
             if outline.parts + (not outline.is_joined) <= _LISTED_PARTS:
                 yield self._space.regular.wish(outline, networks, random)
+
+
+def _kind(genome: Genome) -> object:
+    """Its ports, the octave of its leaves' GPUs, and the side links of each tier."""
+    leaves = [t for t in genome.tiers if isinstance(t, Attached)]
+    ports = sorted([(t.gbps, t.copies, (t.group - 1).bit_length()) for t in leaves])
+    return *ports, *[len(tier.dimensions) for tier in genome.tiers]
 
 
 def _weights(outline: Outline) -> list[float]:

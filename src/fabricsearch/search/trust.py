@@ -4,6 +4,7 @@ import math
 from array import array
 from collections import Counter
 from collections.abc import Sequence
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +16,7 @@ from fabricsearch.search.match import CLOSE_MATCH, MATCH, Tolerance, matched, ne
 from fabricsearch.simulate.result import Result
 
 SETTLED_SHARE, EARLY_SHARE = 0.99, 0.98
-"""Of today's front, what the first half's must match, and the first quarter's."""
+"""Of today's front, what the first half's must match. Near the fastest, the first quarter's too."""
 SETTLED_OVERPAY = 0.03
 SETTLED_EVALUATIONS = 10_000
 """With fewer, a front that stands still has more likely stalled than settled."""
@@ -96,11 +97,17 @@ class TrustTracker:
         """The same front's results."""
         return self._front.members()
 
+    def lasting_members(self) -> list[Result]:
+        """Those that the front of the first three quarters matched already."""
+        self._catch_up()
+        is_new = self._earlier[-1].misses(self._front.points(), self._places())
+        return list(compress(self._front.members(), ~is_new))
+
     def trust(self, untried: Sequence[str] = ()) -> Trust:
         """The evidence so far, given the families in which something must still be tried."""
         self._catch_up()
         now, three_quarters = self._front.points(), self._earlier[-1]
-        places = np.array([self._place[m.key] for m in self._front.members()], dtype=np.int64)
+        places = self._places()
         share, close_share = (
             1 - int(three_quarters.misses(now, places, tolerance).sum()) / max(1, len(now))
             for tolerance in (MATCH, CLOSE_MATCH)
@@ -125,6 +132,9 @@ class TrustTracker:
             families=sorted(families, key=lambda f: (-f.on_front, -f.tried, f.name)),
         )
 
+    def _places(self) -> NDArray[np.int64]:
+        return np.array([self._place[m.key] for m in self._front.members()], dtype=np.int64)
+
     def _catch_up(self) -> None:
         for front in self._earlier:
             front.catch_up(self._reused)
@@ -137,10 +147,13 @@ class TrustTracker:
         """
         quarter, half, _ = self._earlier
         near, late = near_fastest(now), np.zeros(len(now), dtype=np.bool_)
-        for earlier, share in ((half, SETTLED_SHARE), (quarter, EARLY_SHARE)):
-            missed = earlier.misses(now, places)
-            for among in (near, np.ones_like(near)):
-                if (missed & among).sum() > (1 - share) * among.sum():
-                    late |= missed & among
+        by_half, by_quarter = half.misses(now, places), quarter.misses(now, places)
+        for missed, among, share in (
+            (by_half, np.ones_like(near), SETTLED_SHARE),
+            (by_half, near, SETTLED_SHARE),
+            (by_quarter, near, EARLY_SHARE),
+        ):
+            if (missed & among).sum() > (1 - share) * among.sum():
+                late |= missed & among
         late[near] |= quarter.misses(now[near], places[near], Tolerance(cost=SETTLED_OVERPAY))
         return places[late]

@@ -12,6 +12,8 @@ class Tuning(NamedTuple):
     """Of later proposals, those that are drawn. It falls as results grow."""
     regular_share: float = 0.85
     """Of draws, those of regular wirings."""
+    climb_share: float = 0.6
+    """Of proposals that are not drawn, those that are untried neighbours of recent finds."""
     population_share: float = 0.15
     """Of mothers, those from the population rather than from the niches' fronts."""
     crossover_share: float = 0.5

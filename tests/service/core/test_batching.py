@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.climber import Climber
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.service.breeder import outsourcing
@@ -90,7 +91,10 @@ def test_workers_breed_for_a_busy_breeder_and_the_budget_stays_exact():
         assert len(set(screens)) == len(screens)
         assert len(offered.intersection(screens[-200:])) > 120
 
-    with mock.patch.multiple(outsourcing, BUSY_SCREENS_PER_S=10, LEAST_RESULTS=150):
+    with (
+        mock.patch.multiple(outsourcing, BUSY_SCREENS_PER_S=10, LEAST_RESULTS=150),
+        mock.patch.object(Climber, "propose", return_value=None),  # Its proposals are not bred.
+    ):
         test()
 
 

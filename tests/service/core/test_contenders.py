@@ -25,9 +25,11 @@ def results_differ_in_power_and_downtime(monkeypatch):
     plain = Physics.result
 
     def result(self, key, *arguments):
-        draw = random.Random(key)
-        more = {"watts": draw.randrange(1, 9), "switches": draw.randrange(1, 4) * 1000}
-        return msgspec.structs.replace(plain(self, key, *arguments), gpus_cut_off=0, **more)
+        """The cheap ones draw most power, so that some pick is always off the front."""
+        draw, scored = random.Random(key), plain(self, key, *arguments)
+        watts = draw.randrange(1, 5) + 4 * (scored.cost <= 4000)
+        more = {"watts": watts, "switches": draw.randrange(1, 4) * 1000}
+        return msgspec.structs.replace(scored, gpus_cut_off=0, **more)
 
     monkeypatch.setattr(Physics, "result", result)
 

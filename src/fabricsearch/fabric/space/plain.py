@@ -17,6 +17,8 @@ from fabricsearch.fabric.space.values import MOST, divisors, nearest
 
 _RATIOS = (1, 2, 3, 7)
 """Of a leaf's bandwidth down to its bandwidth up. Folded and crossed tiers take the first two."""
+_CROSSED_SHARES = ((1, 1), (1, 2), (2, 2))
+"""Crossed tiers' links carry the traffic of both, so their leaves may have half the GPUs."""
 
 
 class _Leaf(NamedTuple):
@@ -40,7 +42,8 @@ class Plain:
     def wishes(self) -> list[Genome]:
         """Many snap to the same genome, or to none."""
         found: list[Genome] = []
-        for count, listing in ((1, self._one_network), (2, self._two_networks)):
+        listings = (1, self._one_network), (2, self._two_networks), (2, self._side_by_side)
+        for count, listing in listings:
             for networks in self._regular.ways(count):
                 found += listing(networks)
         return list(dict.fromkeys(found))
@@ -65,6 +68,8 @@ class Plain:
             partial(self._clos, depth) for depth in (2, 3) if depth <= self._max_tiers
         ]
         tops = [*stacks, self._mesh, self._grid, self._dragonfly]
+        if stacks:
+            tops += (self._meshed_pods, self._ringed_halves)
         is_fullest = copies == self._legal.copies((), gbps)[-1]
         for leaf, rails in product(self._leaves(gbps), divisors(self._server)):
             if leaf.ratio == 1:
@@ -87,17 +92,36 @@ class Plain:
             for leaf in leaves:
                 yield Genome(square, (Bundle(0, 1, leaf.link_gbps, _links(leaf, square[0])),))
         for leaf, rails in product(leaves, divisors(self._server)):
-            if other_gbps not in leaf.model:
-                continue
-            first = self._attached(leaf, copies, rails, 1)
-            other = leaf._replace(gbps=other_gbps, group=max(2, leaf.group * gbps // other_gbps))
-            across = ceil_div(self._gpus, rails * first.group)
-            folds = {min(other.group // 2, fold) for fold in (across, 2 * across)}
-            for stride, fold in [(rails * first.group, 1), *((rails, f) for f in sorted(folds))]:
-                second = self._attached(other, other_copies, stride, fold)
-                planes = min(copies, other_copies) * rails
-                joined = Bundle(0, 1, leaf.link_gbps, _links(leaf, first), planes=planes)
-                yield Genome((first, second), (joined,))
+            if other_gbps in leaf.model:
+                for share, other_share in _CROSSED_SHARES if leaf.ratio == 1 else [(1, 1)]:
+                    group = max(2, leaf.group * gbps // other_gbps // other_share)
+                    other = leaf._replace(gbps=other_gbps, group=group)
+                    yield from self._crossed(leaf, share, other, networks, rails)
+
+    def _side_by_side(self, networks: Networks) -> Iterator[Genome]:
+        """Two tiers on each of two speeds, of the same switch and as oversubscribed."""
+        (gbps, _), (other_gbps, _) = networks
+        for leaf, rails in product(self._leaves(gbps), divisors(self._server)):
+            if other_gbps != gbps and other_gbps in leaf.model:
+                other = leaf._replace(gbps=other_gbps, group=leaf.group * gbps // other_gbps)
+                (first, above), (second, beside) = (
+                    self._clos(2, each, self._attached(each, n, rails, 1), n * rails).tiers
+                    for each, (_, n) in zip((leaf, other), networks, strict=True)
+                )
+                yield Genome((first, second, above, replace(beside, parent=1)))
+
+    def _crossed(
+        self, leaf: _Leaf, share: int, other: _Leaf, networks: Networks, rails: int
+    ) -> Iterator[Genome]:
+        """The first's leaves have one part in `share` of their GPUs, but all their links."""
+        (_, copies), (_, other_copies) = networks
+        first = self._attached(leaf._replace(group=max(2, leaf.group // share)), copies, rails, 1)
+        links, planes = share * _links(leaf, first), min(copies, other_copies) * rails
+        across = ceil_div(self._gpus, rails * first.group)
+        folds = {min(other.group // 2, fold) for fold in (across, 2 * across)}
+        for stride, fold in [(rails * first.group, 1), *((rails, f) for f in sorted(folds))]:
+            second = self._attached(other, other_copies, stride, fold)
+            yield Genome((first, second), (Bundle(0, 1, leaf.link_gbps, links, planes=planes),))
 
     def _attached(self, leaf: _Leaf, copies: int, stride: int, fold: int) -> Attached:
         """Its switches are about equally full."""
@@ -119,6 +143,22 @@ class Plain:
         middle = Upper(0, gbps, links, links, pod * planes, planes)
         switches = top_switches(ceil_div(block, pod), pod, radix)
         return Genome((tier, middle, Upper(1, gbps, pod, switches, planes=planes * links)))
+
+    def _meshed_pods(self, leaf: _Leaf, tier: Attached, planes: int) -> Genome:
+        """Two tiers in each pod, and a mesh over the like spines of all pods, as in Dragonfly+."""
+        gbps, links, members = leaf.link_gbps, _links(leaf, tier), self._members(tier, planes)
+        radix = self._legal.free_ports((), gbps)
+        pods = max(2, ceil_div(members, max(1, radix * 3 // 4)))
+        block = ceil_div(members, pods)
+        across = _mesh(leaf, pods, links * planes, min(block, radix - block))
+        spines = Upper(0, gbps, links, links, block * planes, planes, dimensions=(across,))
+        return Genome((tier, spines))
+
+    def _ringed_halves(self, leaf: _Leaf, tier: Attached, planes: int) -> Genome:
+        """Every other leaf of a plane shares spines, and rings of leaves join the two halves."""
+        ring = Dimension("ring", leaf.link_gbps, 16, planes, ceil_div(_links(leaf, tier), 8))
+        thinner = leaf._replace(ratio=2 * leaf.ratio)
+        return self._clos(2, thinner, replace(tier, dimensions=(ring,)), 2 * planes)
 
     def _mesh(self, leaf: _Leaf, tier: Attached, planes: int) -> Genome:
         members = self._members(tier, planes)

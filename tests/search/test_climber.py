@@ -1,0 +1,46 @@
+"""The neighbours of finds are proposed, mostly by the moves that have paid."""
+
+from random import Random
+
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.archive import Archive
+from fabricsearch.search.climber import Climber
+from fabricsearch.search.dice import Dice
+from fabricsearch.search.mating import is_lean
+from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.tuning import TUNED
+from tests.search.world import small_campaign
+
+SPACE = Space(small_campaign(gpus=1024, ports=128))
+FIRST = SPACE.snap(Genome((Attached(400, 32, stride=2), Upper(0, 400, 2, 2))))
+
+
+def climb(scores_of, most):
+    """Each proposal in turn, with its scores told before the next."""
+    dice = Dice(Random(1))
+    archive = Archive(TUNED, dice)
+    climber, seen, waiting = Climber(SPACE, dice, archive), {}, [FIRST]
+    for _ in range(most):
+        for genome in filter(None, waiting):
+            seen[genome] = None
+            climber.tell(genome, archive.add(genome, scores_of(genome)))
+        waiting = [climber.propose(lambda genome: genome not in seen)]
+    return list(seen)
+
+
+def test_each_neighbour_of_a_lone_find_is_proposed_and_nothing_else():
+    tried = climb(lambda genome: (1, 1, -1) if genome == FIRST else (9, 9, 0), 1000)
+    near = filter(None, map(SPACE.snap, Neighbours(SPACE, Dice(Random(0))).of(FIRST)))
+    assert set(tried) == {FIRST, *(genome for genome in near if is_lean(SPACE, genome, FIRST))}
+
+
+def test_it_follows_a_line_of_finds_in_few_tries():
+    def scores_of(genome):
+        leaves, *above = genome.tiers
+        if leaves != FIRST.tiers[0] or len(above) != 1 or not isinstance(above[0], Upper):
+            return 1e9, 9, 0
+        return above[0].uplinks, 1 + 1 / above[0].uplinks, -1
+
+    tried = climb(scores_of, 600)
+    assert {cost for cost, _, _ in map(scores_of, tried)} >= set(range(1, 13))
