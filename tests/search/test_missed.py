@@ -69,9 +69,15 @@ def test_two_tiers_on_each_of_two_speeds_are_listed():
     assert [(800, 8, 4)] * 2 in [[(t.gbps, t.uplinks, t.planes) for t in top] for top in tops]
 
 
+def test_a_mesh_on_each_of_two_speeds_is_listed():
+    fast = Attached(400, 32, stride=8, dimensions=(Dimension("mesh", 800, 8, 8, 2),))
+    slow = Attached(200, 64, stride=8, dimensions=(Dimension("mesh", 800, 4, 8, 5),))
+    assert Genome((fast, slow)) in listed("2048-two-cards")
+
+
 def test_more_planes_of_spines_than_of_leaves_are_listed():
     pairs = [g.tiers for g in listed("unlike-nics") if len(g.tiers) == 2 and g.tiers[0].dimensions]
-    assert any((leaf.group, leaf.stride, top.planes) == (64, 2, 4) for leaf, top in pairs)
+    assert (64, 2, 4) in [(a.group, a.stride, b.planes) for a, b in pairs if isinstance(b, Upper)]
 
 
 @pytest.mark.parametrize(

@@ -42,8 +42,8 @@ class Plain:
     def wishes(self) -> list[Genome]:
         """Many snap to the same genome, or to none."""
         found: list[Genome] = []
-        listings = (1, self._one_network), (2, self._two_networks), (2, self._side_by_side)
-        for count, listing in listings:
+        pairs = self._two_networks, self._side_by_side, self._two_meshes
+        for count, listing in ((1, self._one_network), *((2, each) for each in pairs)):
             for networks in self._regular.ways(count):
                 found += listing(networks)
         return list(dict.fromkeys(found))
@@ -109,6 +109,16 @@ class Plain:
                     for each, (_, n) in zip((leaf, other), networks, strict=True)
                 )
                 yield Genome((first, second, above, replace(beside, parent=1)))
+
+    def _two_meshes(self, networks: Networks) -> Iterator[Genome]:
+        """A mesh over each rail on each of two speeds."""
+        (gbps, copies), (other_gbps, other_copies) = networks
+        leaves = product(self._leaves(gbps), self._leaves(other_gbps)) if gbps != other_gbps else ()
+        for (leaf, other), rails in product(leaves, divisors(self._server)):
+            if leaf.link_gbps == other.link_gbps != gbps and leaf.model == other.model:
+                first = self._mesh(leaf, self._attached(leaf, copies, rails, 1), copies * rails)
+                tier = self._attached(other, other_copies, rails, 1)
+                yield Genome((*first.tiers, *self._mesh(other, tier, other_copies * rails).tiers))
 
     def _crossed(
         self, leaf: _Leaf, share: int, other: _Leaf, networks: Networks, rails: int
