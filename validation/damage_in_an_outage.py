@@ -1,10 +1,12 @@
 """Three real nodes lose power, and one bit changes on the disk of the one with the newest log.
 
-    python -m validation.damage_in_an_outage count|key|place|kind|none [PORT]
+    python -m validation.damage_in_an_outage count|key|place|kind|none [PORT [lagging]]
 
+With `lagging`, one node has lost power long before the others.
 It exits with 1 if a finished campaign's results do not read back the same, or nothing is saved.
 """
 
+import contextlib
 import json
 import os
 import sys
@@ -55,7 +57,17 @@ def change_a_bit(node, harm, campaign):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ mask]), offset)
 
 
-def survives(cluster, harm):
+def leave_behind(cluster, leader):
+    """One follower, until the leader has a newer snapshot. Each read adds an entry to the log."""
+    server = cluster.nodes.index(leader)
+    cluster.nodes[server - 1].power_off()
+    while not etcd_log.newest_snapshot(leader.data / "etcd"):
+        with contextlib.suppress(OSError):
+            cluster.call("/v1/tokens", server=server)
+    time.sleep(2)
+
+
+def survives(cluster, harm, lagging):
     def submit(name):
         campaign = json.loads(cluster.call("/v1/campaigns", make_spec(name, 600)))["id"]
         until("done", lambda: b'"done"' in cluster.call(f"/v1/campaigns/{campaign}"))
@@ -65,6 +77,8 @@ def survives(cluster, harm):
     results = cluster.call(f"/v1/campaigns/{campaign}/results")
     time.sleep(25)  # Until its loose batches have left the store's history.
     leader = cluster.leader()
+    if lagging:
+        leave_behind(cluster, leader)
     for node in sorted(cluster.nodes, key=lambda node: node is leader):
         time.sleep(0.3 * (node is leader))
         node.power_off()
@@ -83,7 +97,7 @@ def survives(cluster, harm):
         return False
 
 
-def main(harm, port="15000"):
+def main(harm, port="15000", lagging=""):
     options = Namespace(
         port=int(port), nodes=3, servers=1, partitions=3, quota_mib=None, upgrade_from=None
     )
@@ -91,7 +105,7 @@ def main(harm, port="15000"):
         tempfile.TemporaryDirectory() as folder,
         Cluster(Path(folder), options, False) as cluster,
     ):
-        return 0 if survives(cluster, harm) else 1
+        return 0 if survives(cluster, harm, lagging) else 1
 
 
 if __name__ == "__main__":

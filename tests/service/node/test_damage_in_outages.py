@@ -6,7 +6,9 @@ from itertools import pairwise
 import pytest
 
 from fabricsearch.service.node import bolt, etcd_log
+from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.second_opinion import agreed_list
 from tests.service.node.test_fetching import (
     PRICE,
     change_the_price,
@@ -40,15 +42,19 @@ def hide_a_record(nodes, name):
     change_a_bit(nodes, name, where)
 
 
-def move_its_place_in_the_log(nodes, name):
+def move_its_place_in_the_log(nodes, name, byte=4):
     def where(tree):
         entries = {each.key: each for node in tree.nodes(b"meta") for each in node.entries}
-        return entries[b"consistent_index"].offset + 5, 0x10
+        return entries[b"consistent_index"].offset + byte, 0x10
 
     change_a_bit(nodes, name, where)
 
 
-@pytest.mark.parametrize("harm", [hide_a_record, change_the_price, move_its_place_in_the_log])
+def move_its_place_a_little(nodes, name):
+    move_its_place_in_the_log(nodes, name, byte=6)
+
+
+@pytest.mark.parametrize("harm", [hide_a_record, change_the_price, move_its_place_a_little])
 async def test_the_others_keep_their_stores_and_take_only_its_log(cluster, odd, harm):
     odd("quiet")
     nodes = await cluster()
@@ -70,6 +76,20 @@ async def test_the_others_keep_their_stores_and_take_only_its_log(cluster, odd, 
     await nodes.check()
     for name in others:
         await holds_itself(nodes, name, b"fill/0", [PRICE])
+
+
+async def test_a_node_that_lags_takes_no_store_whose_place_has_changed(cluster):
+    nodes = await cluster()
+    _, lagging, _ = await leader_first(nodes)
+    nodes.cut_power(lagging)
+    await nodes.save(100)
+    leader, other = await leader_first(nodes)
+    await strand_a_write(nodes, leader)
+    nodes.cut_power()
+    move_its_place_in_the_log(nodes, leader)
+    nodes.start()
+    await nodes.check()
+    assert "far past" in nodes.log(leader) and "far past" not in nodes.log(other)
 
 
 async def test_a_log_ends_before_a_record_whose_kind_has_changed(cluster):
@@ -105,3 +125,25 @@ async def test_a_changed_kind_in_the_newest_log_reaches_no_other_node(cluster, o
     path.write_bytes(content)
     nodes.start()
     await nodes.check()
+
+
+@pytest.mark.parametrize(
+    "finished",
+    [
+        8,
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it may be an entry that was compacted"
+            ),
+        ),
+    ],
+)
+def test_an_entry_that_the_donor_hides_is_kept_however_far_its_witness_has_compacted(finished):
+    def listing(revisions, finished):
+        noted = [(b"scheduledCompactRev", 8), (b"finishedCompactRev", finished)]
+        sizes = {revision.to_bytes(8) + b"_" + bytes(8): 1 for revision in revisions}
+        return Contents(sizes, {b"meta": [(name, at.to_bytes(8)) for name, at in noted]}, None)
+
+    donor, witness = listing([2, 9], 8), listing([2, 3, 9], finished)
+    assert agreed_list(donor, [witness], listing([2, 3, 4], 0).sizes).sizes == witness.sizes

@@ -30,6 +30,8 @@ SHORT_BYTES = 256 * 2**20
 """With less free space than this, a disk counts as full. etcd ends if a write fails."""
 BALLAST_BYTES = 128 * 2**20
 _LAST_BEFORE_3_6 = (3, 5, 26)
+_MOST_AHEAD = 50_000
+"""A store can be some seconds ahead of its log. etcd applies no entry up to the place it notes."""
 _ARRIVING = "member/snap/tmp*"
 _READ_BYTES, _READERS = 8 * 2**20, 4
 log = logging.getLogger(__name__)
@@ -279,8 +281,10 @@ class Disk:
                 if received.exists():
                     sync(received.replace(path).parent)
             with path.open("rb", buffering=0) as file:
-                read = partial(os.pread, file.fileno())
-                tree = bolt.Tree(read, bolt.newest_meta(read))
+                tree = bolt.tree_in(file)
+                place = int.from_bytes(dict(tree.pairs(b"meta")).get(b"consistent_index", b""))
+                if place > self.log.end.position + _MOST_AHEAD:
+                    raise ValueError(f"it claims entry {place}, far past the end of its log")
                 for table in tree.tables if thoroughly else ():
                     all(tree.nodes(table))
         except (OSError, ValueError, LookupError, struct.error) as error:
