@@ -4,7 +4,7 @@ On eight unseen campaigns, 0.3.0's worst seed matched 93% of the pooled front an
 and all 24 runs said `settled`. The aims are 99% of the reference, 99% of its designs near the fastest and
 3% of overpay, for the worst of five seeds. No run that misses one should say `settled`, and four in five
 of the others should. **The aims are not met.** A first attempt only made the verdict stricter. [The second](#the-second-attempt) replaced
-the breeder's draws and its choice of parents, and closed most of the gap. [docs/search.md](../docs/search.md#at-16384-gpus) has the final figures.
+the breeder's draws and its choice of parents, and closed most of the gap. [earlier-searches.md](earlier-searches.md#at-16384-gpus) has the final figures.
 
 ## The measurement
 

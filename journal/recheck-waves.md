@@ -27,7 +27,7 @@ an outsider can check it from the log: that is the new `complete`.
 ## On real campaigns, 1,000 is not enough
 
 Ten campaigns of 100,000 on 1,000 cores made 583, 907, 1,505, 1,558, 1,999 and 2,229 re-checks. Team 06 had made 4,105 and team 09 2,098
-when the run was stopped, and two had not reached their waves. [search.md](../docs/search.md#the-re-check) has what they matched.
+when the run was stopped, and two had not reached their waves. [earlier-searches.md](earlier-searches.md#the-re-check) has what they matched.
 
 The wrong guess came from tuning on searches of 25,000 with sprayed fabrics. Under ECMP, the stages differ near the fastest by about a
 percent from one wiring to its neighbour, where a quarter of the tolerance is 0.125%. So a third to nine tenths of all re-checks go to the fast
@@ -94,7 +94,7 @@ common and every rule look bad, since real outliers are mostly slow.
 
 ### The result
 
-[search.md](../docs/search.md#the-re-check) has the table. This too is **fewer re-checks**, and no gain in speed.
+[earlier-searches.md](earlier-searches.md#the-re-check) has the table. This too is **fewer re-checks**, and no gain in speed.
 
 | On the same records | 01 | 02 | 03 | 05 | 06 | 07 |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,4 +1,4 @@
-"""Every run behind the figures in docs/search.md, shared out between machines.
+"""Every run behind the figures in journal/earlier-searches.md, in shares for machines.
 
 python -m benchmarks.search.protocol --cores 8     # lists the shares, of about 15 minutes each
 python -m benchmarks.search.protocol --cores 8 --shares 0 5 --out DIR

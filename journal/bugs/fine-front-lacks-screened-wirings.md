@@ -8,9 +8,15 @@ Cause: Any wiring that tied on the screen with a cheaper one was left out, howev
 
 Fix, for ties: A tie is left out only if the cheaper wiring has the same tiers, so that only idle side links tell them apart.
 
-Open: A lone wiring that the screen underrates by more than any of its like is never re-checked. Only re-checking every wiring rules that out. We began to
-score all 8,000 wirings of a 256-GPU search at both stages, to tune the band against the whole truth. At 0.3 s each, we stopped after 500, too few to tune on.
+Fix, for the band: We scored every wiring of two small searches at both stages. At 64 GPUs the band lost nothing. At 256 it matched 98.3% of the true front, and 91% near the
+fastest at a quarter of the tolerances. Errors that come from a few like re-checks were too small, so under 1,000 re-checks they are now widened, to at most twice. That gives
+[99.1% and 98%](../../docs/search.md#the-re-check) on the search that it was tuned on. Over seven parts of that search, the means rose from 98.6% and 94.8% to 99.4% and 99.0%.
 
-Test: `tests/search/test_recheck.py` has one for ties, and one that is expected to fail.
+Wrong guesses: that the price of a wave, the rule for ties or the quick first filter lost them. Dropping any of those gained at most 0.1 points of the front.
 
-Cost: A few more re-checks.
+Open: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
+Only re-checking every wiring rules that out, and on that search a re-check takes about 70 times as long as a screen.
+
+Test: `tests/search/test_recheck.py` has one for ties, one that replays that search, and one that is expected to fail.
+
+Cost: About a quarter more re-checks, on campaigns that make a few hundred.

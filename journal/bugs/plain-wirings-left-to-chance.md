@@ -8,14 +8,19 @@ Eight of 39 runs that missed an aim said `settled`.
 Cause: Regular wirings were drawn at random, with folds that were powers of two. The verdict read only the search's own history, which cannot show what was never tried.
 
 Fix, in part: Folds come from the cluster's divisors too. Plain wirings are [listed](../../docs/search.md#the-list), and then the neighbours of a cover of the front.
-They get a third of the budget, and no campaign is `settled` until both are done. Nothing was tuned: these are the first settings.
+No campaign is `settled` until both are done. A [second attempt](../climbing.md) recorded what was still missed, listed five more structures, and gave most proposals to the
+neighbours of recent finds. A long list is now owed only in part, so that large catalogues can settle.
 
-Test: `tests/search/test_survey.py` and `test_coverage.py`. The genomes that were missed were not recorded, so the tests ask for their kinds. One test is expected to
-fail: an irregular wiring that is far from the front is still left to chance.
+Open: The aims are [not met](../../docs/search.md#how-much-it-finds). On the campaign that it was tuned on most, the share matched rose from 62% to 96%. On five that were held out, no
+general gain over 0.4.0 is shown, and the worst seed is worse on three. One seed of `2048-two-cards` missed a plain fabric that 0.4.0's search found within 4,000 evaluations:
+`Attached(400, 48, copies=2, stride=2)` under `Upper(0, 800, 5, 7, planes=2, plane_stride=2)`. The list cuts planes by port, or by port and rail, and never by rail alone. No move changes
+planes and their stride at once. That is the next thing to add. No run that missed said `settled`, and three of the seven others did.
 
-Cost: A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
+Test: `tests/search/test_missed.py`, `test_climber.py`, `test_survey.py` and `test_coverage.py`. Two are expected to fail: that fabric, and an irregular wiring far from the front.
 
-## What was measured
+Cost: The breeder's own time is about a quarter more than 0.4.0's. A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
+
+## What the first attempt measured
 
 **The aims are not met, and the gain is not shown in general.** These are short runs by `benchmarks.search.run --methods outsourced --slow-s 1`, with the model of 0.4.0. No whole budget was
 run, and no re-checked front was measured. A reference pools only the runs in its campaign's rows, and one of 60,000 or 80,000 for `unlike-nics` and `1016-tenants`, so it is lenient.
@@ -37,4 +42,4 @@ Wrong guess: that the neighbours of the front would close the long tail. At 60,0
 
 The tester of the search's endings saw `settled` on real runs: 64 GPUs with one switch and one NIC at 30,000 evaluations, also after an extension by 1,000, and
 `examples/256.yaml` at 40,000 and a quote of 10,000 more. With twelve switches of four speeds and four NICs on racks of 72, the list has 186,000 wishes,
-so the default budget is unlikely to finish it.
+so the default budget was unlikely to finish it.

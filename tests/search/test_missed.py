@@ -80,6 +80,15 @@ def test_more_planes_of_spines_than_of_leaves_are_listed():
     assert (64, 2, 4) in [(a.group, a.stride, b.planes) for a, b in pairs if isinstance(b, Upper)]
 
 
+@pytest.mark.xfail(strict=True, reason="planes are never cut by rail alone, but by chance")
+def test_spines_that_join_the_ports_and_keep_the_rails_apart_are_not_left_to_chance():
+    leaves = Attached(400, 48, copies=2, stride=2)
+    found = Genome((leaves, Upper(0, 800, 5, 5, planes=4)))
+    tried = filter(None, listed("2048-two-cards") | neighbours("2048-two-cards", found))
+    tops = [genome.tiers[1] for genome in tried if genome.tiers[:-1] == (leaves,)]
+    assert (2, 2) in [(top.planes, top.plane_stride) for top in tops if isinstance(top, Upper)]
+
+
 @pytest.mark.parametrize(
     ("campaign", "found", "missed"),
     [
