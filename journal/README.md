@@ -2,14 +2,14 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-292 are fixed, and 35 are open.
+334 are fixed, and 23 are open.
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
-| Loss | [Damage that no checksum covers wins if a second node fetches it first](bugs/fetched-damage-outvotes-the-whole-copy.md) |
-| Loss | [A client of 0.4.0 archives a newer campaign without one of its fields](bugs/old-client-archives-without-a-field.md) |
+| Loss | [After a loss of power, a lagging node can still side with a damaged one](bugs/lagging-node-can-side-with-a-damaged-one.md) |
+| Loss | [Damage that no checksum covers wins if the leader sends its copy first](bugs/leader-s-copy-spreads-its-damage.md) |
 | Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
 | Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
 | Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
@@ -18,30 +18,18 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Wrong answer | [Faster GPUs make the screen's step longer where it mostly waits for pipeline sends](bugs/faster-gpus-lengthen-a-step-of-sends.md) |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
 | Wrong answer | [A backup of a deposed leader's disk gives positions again](bugs/from-disk-reuses-positions.md) |
-| Wrong answer | [A lone node gives a changed position or key as if it were right](bugs/lone-node-misses-a-changed-position.md) |
+| Wrong answer | [A lone node gives a key that changes as it runs, until it next looks](bugs/lone-node-gives-a-changed-key-for-a-while.md) |
 | Wrong answer | [A list that has lost rows is priced too low](bugs/lost-rows-are-not-missed.md) |
-| Wrong answer | [Spines that have one name in two planes are read as one](bugs/name-in-two-planes-is-one-switch.md) |
 | Wrong answer | [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md) |
-| Wrong answer | [A quantity in a cell's number format is ignored](bugs/number-format-not-read.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
 | Wrong answer | [Fine steps miss their tolerance of 0.5%, and the saved error leaves that out](bugs/short-cuts-miss-their-tolerance.md) |
-| Wrong answer | [Rows are bought though they are red among bands, or their text is struck out within the cell](bugs/some-marks-of-removed-rows-are-missed.md) |
 | Wrong answer | [With `pp` before `dp`, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
 | Wrong answer | [Fine resilience is too high where the screen ranks the worst failure too low](bugs/worst-failure-never-tried.md) |
-| Security | [A removed node's key still opens the store](bugs/node-key-never-withdrawn.md) |
-| Security | [A worker's token can read every team's campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
+| Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
+| Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
-| Hang | [A commit that has landed is not acknowledged while the machines stay starved](bugs/landed-commit-unconfirmed-on-starved-machines.md) |
-| Hang | [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
-| Hang | [Saving stops, instead of slowing, on machines that are starved](bugs/saving-stops-on-starved-machines.md) |
-| Hang | [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md) |
-| Crash | [`check` crashes if a switch has a speed for which there is no cable](bugs/speed-without-a-cable-crashes-check.md) |
-| Broken promise | [A sound wiring is given up for good because its workers were killed](bugs/killed-workers-cost-a-sound-wiring.md) |
-| Broken promise | [A worker's token that a node of 0.4.0 has revoked still passes on upgraded nodes for a moment](bugs/revoked-worker-token-lingers-in-an-upgrade.md) |
-| Broken promise | [Some sound files that 0.4.0 read are refused until a mapping answers a question](bugs/sound-files-need-a-mapping.md) |
-| Broken promise | [A quote of a quote does not say that a user's wiring without a name is missing](bugs/unnamed-wiring-lost-from-a-second-quote.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Fixed bugs
@@ -55,6 +43,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A backup replaces the last copy of what an old disk forgot](bugs/backup-replaces-what-an-old-disk-forgot.md)
 - [A node with one changed bit acknowledges results that no other has](bugs/damaged-assignment-loses-results.md)
 - [A damaged key on one node gets results overwritten on all](bugs/damaged-key-overwrites-results.md)
+- [Damage that no checksum covers wins if a second node fetches it first](bugs/fetched-damage-outvotes-the-whole-copy.md)
 - [An old disk could have forgotten a vote, so two leaders could share a term](bugs/forgotten-vote.md)
 - [`cluster backup --from-disk` left out acknowledged results that the same disk held](bugs/from-disk-drops-the-raft-log.md)
 - [`--from-disk` on a running node replaced a good backup with one that could not be restored](bugs/from-disk-of-running-node-destroys-backup.md)
@@ -63,12 +52,15 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A lone node served from an old copy of its data, and gave the lost positions again](bugs/lone-node-reuses-positions.md)
 - [With `/dev/shm` full, the proof of a disk stopped advancing, and would have passed an old one](bugs/mark-left-behind.md)
 - [`node --data DIR` deleted a folder named `etcd` that was not its own](bugs/node-deletes-foreign-etcd-folder.md)
+- [A client of 0.4.0 archives a newer campaign without one of its fields](bugs/old-client-archives-without-a-field.md)
 - [A client of 0.4.0 archived a new campaign without its results' new field](bugs/old-client-archives-without-new-fields.md)
 - [A node on an old disk voted by the members on that disk](bugs/old-disk-votes-by-its-old-members.md)
 - [After an ordinary rejoin, one old disk became the cluster's truth](bugs/old-disk-wins-after-a-rejoin.md)
 - [After growing from one node to three, one old disk became the cluster's truth](bugs/old-disk-wins-after-growing.md)
+- [During an upgrade, servers of 0.4.0 save a new campaign's results without one of their fields](bugs/old-server-saves-without-a-field.md)
 - [After `cluster replace` during a rejoin, one node of three acknowledged results alone](bugs/one-of-three-acknowledges.md)
 - [An export to standard output replaces the file behind it](bugs/out-to-stdout-replaces-the-file.md)
+- [After a loss of power, one changed bit on one disk reaches all three nodes](bugs/outage-spreads-one-disk-s-damage.md)
 - [Two `cluster replace` in a row left one voter](bugs/replace-twice-leaves-one-voter.md)
 - [A restored cluster relayed requests to the old cluster's servers](bugs/restored-cluster-relays-to-old.md)
 - [`run` resumed without saved results when one bit of SQLite's log was damaged](bugs/run-resumes-without-saved-results.md)
@@ -86,7 +78,9 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A blank field beside `<<` cancels the merged value](bugs/blank-field-cancels-a-merge.md)
 - [A cable listed from both ends counts twice if its ports are spelt in two ways](bugs/both-ends-count-twice.md)
 - [A sheet's first cable is taken for its header](bugs/cable-row-taken-as-header.md)
+- [Time lost to failures counts copper where the bill buys optics](bugs/cheap-optics-counted-as-copper.md)
 - [After `cluster trust` of an old disk, a client's front kept results that were not saved](bugs/client-keeps-lost-results.md)
+- [The Python client crashes on numpy's numbers, and reads a misspelt stage as empty](bugs/client-refuses-numpy-and-takes-any-stage.md)
 - [`Client.submit` turns NaN into a blank field](bugs/client-sends-nan-as-a-blank.md)
 - [Traffic within servers is booked as computation](bugs/compute-includes-tensor-traffic.md)
 - [With a tight `max_cost` a campaign ended `exhausted` and empty, though wirings fit](bugs/cost-cap-exhausted-and-empty.md)
@@ -139,6 +133,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The list does not count the results of a queued campaign](bugs/list-misses-a-queued-campaigns-results.md)
 - [A spine that is listed, but whose rows are lost, passes](bugs/listed-spine-without-rows-passes.md)
 - [Bonds and subinterfaces are bought as cables](bugs/logical-links-count-as-cables.md)
+- [A lone node gave a changed position or key as if it were right](bugs/lone-node-misses-a-changed-position.md)
 - [One step of over 60 s gets a sound wiring saved as failed](bugs/long-step-fails-sound-wiring.md)
 - [One missing cable makes resilience count all 256 GPUs as cut off, where 8 are](bugs/lost-servers-overcounted.md)
 - [A management host is scored as a GPU server](bugs/manager-becomes-rank-zero.md)
@@ -146,17 +141,21 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Further parallel cables are bought, though the file sets them apart](bugs/marked-parallel-cables-are-bought.md)
 - [A bundle's quantity is applied to each of its rows](bugs/merged-quantity-multiplies.md)
 - [The mapping that is offered for a missing tray shifts the racks](bugs/missing-tray-shifts-racks.md)
+- [Spines that had one name in two planes were read as one](bugs/name-in-two-planes-is-one-switch.md)
 - [Rows under a name that is shown once are dropped](bugs/name-shown-once-drops-rows.md)
+- [A campaign that is being deleted lists no proposals, with status 200](bugs/names-read-beside-a-delete-are-missing.md)
 - [The NetBox and DOT exports read back as another wiring](bugs/netbox-reads-back-as-another-wiring.md)
 - [A new quote drops results that no worker could price again, and says that they no longer fit](bugs/new-quote-drops-what-no-worker-could-price.md)
 - [`run --from` took a folder whose store lacked results, and said that all were reused](bugs/new-quote-from-stale-store-says-all-reused.md)
 - [A new quote of a campaign that was still moving said `settled`](bugs/new-quote-hides-late-finds.md)
 - [A new quote said `settled` after one screen of its own](bugs/new-quote-settled-without-survey.md)
 - [Lucky seeds clear a proposal with useless cables](bugs/nothing-beats-it-by-noise.md)
+- [A quantity in a cell's number format was ignored](bugs/number-format-not-read.md)
 - [The mapping that is offered for NICs named by bus address has the wrong order](bugs/offered-nics-in-the-wrong-order.md)
 - [A node of 0.4.0 serves in a later era, with no results or wrong positions](bugs/old-node-serves-in-a-later-era.md)
 - [Scores that are known to be wrong are shown with no warning](bugs/old-scores-are-not-marked.md)
 - [One changed bit shifts the position of every later result](bugs/one-flipped-bit-shifts-all-positions.md)
+- [Lost links stop a job in a cluster of one server](bugs/one-server-stops-under-stress.md)
 - [A summary or a change log adds cables](bugs/other-sheet-adds-cables.md)
 - [A tier with a 4:1 leaf is called not oversubscribed](bugs/oversubscription-is-a-mean.md)
 - [A page's filter leaves out the wiring whose exact figure was typed](bugs/page-filter-rounds-an-exact-figure.md)
@@ -166,6 +165,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A range of ports is one cable](bugs/port-range-read-as-one-cable.md)
 - [Of the port keys `400` and `400.00`, the last wins](bugs/port-speed-given-twice.md)
 - [A cheaper, hotter part on offer removed wirings that can keep `max_watts`](bugs/power-limit-refuses-buildable-wirings.md)
+- [A small `price_per_watt` is rounded without a word](bugs/price-of-power-is-rounded.md)
 - [Prices that are quoted in millions print as 1 and 0](bugs/prices-in-millions-lose-their-figures.md)
 - [A quantity under another name is ignored](bugs/quantity-column-ignored.md)
 - [A quantity in a note, a footnote or a comment is ignored](bugs/quantity-in-a-remark-ignored.md)
@@ -189,6 +189,8 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The SimAI file drops the campaign's GPU, host link and spraying](bugs/simai-file-describes-another-cluster.md)
 - [A proposal that is exported by its key has other names, in silence](bugs/site-names-lost-by-key.md)
 - [A worker with too little memory gets sound wirings saved as failed](bugs/small-worker-saves-failed.md)
+- [Rows were bought though they were red among bands, or their text was struck out within the cell](bugs/some-marks-of-removed-rows-are-missed.md)
+- [A list could lack cables of the job's GPUs, and had to have those of its spares](bugs/spares-are-taken-to-be-the-last-gpus.md)
 - [A speed in a footnote, a port or a column of units is overruled](bugs/speed-in-a-remark-overruled.md)
 - [A lane's or a bundle's speed is taken for the link's](bugs/speed-of-lane-or-bundle-taken-for-link.md)
 - [An export puts copper and optics in one split port](bugs/split-port-mixes-copper-and-optics.md)
@@ -200,10 +202,12 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The stress test never takes a GPU's only link](bugs/stress-spares-the-last-link.md)
 - [Rows that are struck out, hidden or red are bought](bugs/struck-out-rows-are-bought.md)
 - [Of two tables side by side, the second is ignored](bugs/table-beside-table-ignored.md)
+- [A point between thousands is still a decimal point in `--gpu-price` and in JSON text](bugs/thousands-point-in-an-option-or-json-text.md)
 - [A point between thousands is read as a decimal point](bugs/thousands-point-read-as-decimal.md)
 - [`To spend more` buys nothing](bugs/to-spend-more-is-slower.md)
 - [Trays that are named before their rack are dealt into wrong racks](bugs/tray-first-names-mix-racks.md)
 - [The ports `swp1s0-1` are read as one cable](bugs/two-lanes-read-as-one-cable.md)
+- [Spare GPUs with no cable take a share of the failures](bugs/uncabled-spares-lower-the-stops.md)
 - [An unknown field in a design is ignored](bugs/unknown-field-in-a-design-ignored.md)
 - [A filter that cannot be read is ignored](bugs/unreadable-filter-is-ignored.md)
 - [A formula with no saved value is read as empty](bugs/unsaved-formula-read-as-blank.md)
@@ -218,11 +222,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 
 - [After `cluster up`, any local user could read and change the store with no token](bugs/cluster-up-etcd-open.md)
 - [One changed bit makes a token another team's](bugs/damaged-token-opens-another-team.md)
+- [A first token that is revoked during an upgrade still works on nodes of 0.4.0](bugs/first-token-outlives-revoking-in-an-upgrade.md)
 - [The first admin and worker tokens are not listed, and cannot be revoked](bugs/first-tokens-not-revocable.md)
 - [Callers with no token can hold up a server's event loop](bugs/handshakes-hold-up-a-server.md)
+- [A removed node's key still opens the store](bugs/node-key-never-withdrawn.md)
 - [Admin and worker tokens from `token create` still worked after a restore](bugs/old-admin-tokens-survive-restore.md)
 - [One token can take all of a server's room for uploads](bugs/one-token-takes-all-upload-room.md)
 - [The reading of an upload has no limit on memory or time, and outlives its caller](bugs/parsing-has-no-limits.md)
+- [Callers with no token can fill a server's log](bugs/refused-callers-flood-the-log.md)
 - [A worker's token still works after a revocation that had to be repeated](bugs/repeated-revocation-returns-early.md)
 - [A revoked admin token can still make a new one, through a request whose body comes late](bugs/revoked-admin-token-makes-a-new-one.md)
 - [A revoked worker goes on for up to 10 s, or for as long as the store does not answer](bugs/revoked-worker-goes-on.md)
@@ -234,6 +241,8 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`cluster backup` waited for ever if the node that it copied from was lost](bugs/backup-hangs-on-lost-node.md)
 - [A log file that could not be read kept its node from ever starting](bugs/bad-sector-in-the-log.md)
 - [A node whose log nobody reads deletes its store and stays down](bugs/broken-log-pipe-keeps-etcd-down.md)
+- [After a loss of power, one changed bit in the newest log keeps all three nodes down](bugs/changed-kind-in-a-log-stops-all-nodes.md)
+- [After a loss of power, a lagging node takes a store whose place in the log has changed](bugs/changed-place-in-the-log-stops-all-nodes.md)
 - [`chmod -R` on one node's data stopped a cluster for as long as a third node was away](bugs/chmod-stops-the-cluster-for-ever.md)
 - [One damaged batch stops every team's campaigns](bugs/damaged-batch-stops-all-teams.md)
 - [A campaign with a damaged batch or input stays running for ever](bugs/damaged-campaign-runs-for-ever.md)
@@ -244,7 +253,9 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After a loss of power, four of five nodes waited for ever](bugs/four-of-five-not-enough.md)
 - [A store at its quota whose campaign was not yet repacked could be freed only by deleting it](bugs/full-store-only-delete.md)
 - [An evaluator that is killed again and again hangs the campaign](bugs/killed-for-memory-hangs-campaign.md)
+- [A commit that has landed is not acknowledged while the machines stay starved](bugs/landed-commit-unconfirmed-on-starved-machines.md)
 - [A number of 20 digits in a design stops other teams' campaigns](bugs/large-number-in-a-design-stops-workers.md)
+- [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md)
 - [`node --listen HOST` with a host's name never started](bugs/listen-on-a-name-never-starts.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
 - [A new quote of a campaign with over 12,500 users' results stays queued](bugs/new-quote-outgrows-a-transaction.md)
@@ -253,8 +264,10 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A loss of power just after a promotion left the nodes waiting for ever](bugs/outage-after-a-promotion.md)
 - [A loss of power just after `cluster remove` left the nodes waiting for ever](bugs/outage-during-a-removal.md)
 - [A link that is followed in an outage never loads](bugs/page-never-loads-after-an-outage.md)
+- [A rebooted node stays out while the peer that answers first has a damaged log](bugs/quickest-peer-s-damaged-log-keeps-a-node-out.md)
 - [An upgraded node that reboots cannot rejoin nodes of 0.3.0](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md)
 - [Replacing a successor that never ran leaves the old node a voter for ever](bugs/replacing-a-successor-keeps-the-old-node.md)
+- [Saving stops, instead of slowing, on machines that are starved](bugs/saving-stops-on-starved-machines.md)
 - [A slow disk cost its node the vote, so five nodes then survived only one more loss](bugs/slow-disk-costs-a-vote.md)
 - [One slow disk stopped all saving if its node was in the bare majority that started](bugs/slow-disk-in-a-bare-majority.md)
 - [No result is saved while reads of the store take 3 s](bugs/slow-reads-stop-all-saving.md)
@@ -265,6 +278,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A learner that could not start kept every other node from rejoining](bugs/stuck-learner-blocks-all-joins.md)
 - [A task that takes its whole worker down is tried for ever, and the status says nothing](bugs/task-that-ends-its-worker-is-tried-for-ever.md)
 - [Campaigns stall while no worker reaches both their breeder and every partition](bugs/two-cut-workers-stall-every-campaign.md)
+- [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md)
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
 
 ### Crashes
@@ -273,19 +287,24 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A changed bit in `member.json` could end a node with an unforeseen error](bugs/damaged-record-of-a-node.md)
 - [A result with only the documented fields breaks the page and the report](bugs/documented-result-breaks-the-page.md)
 - [A switch speed that has no cable crashed the textbook](bugs/hpn-without-a-cable.md)
+- [Two mistakes in YAML end in a traceback, or a 500](bugs/odd-yaml-crashes-the-reader.md)
 - [No worker starts where no kernel cache can be written](bugs/read-only-cache-stops-workers.md)
 - [The pages' exports of a stored cable list hold memory without limit](bugs/readers-of-a-cable-list-exhaust-memory.md)
 - [A small DOT file exhausts a node's memory](bugs/small-upload-exhausts-node-memory.md)
+- [`check` crashed if a switch had a speed for which there was no cable](bugs/speed-without-a-cable-crashes-check.md)
 - [A workbook with prefixed XML passes the limit on cells](bugs/workbook-passes-the-cell-limit.md)
 
 ### Other broken promises
 
 - [`cluster add` beside a `cluster remove` made a voter that the operator could not see](bugs/add-beside-remove-loses-a-node.md)
+- [`explain` and `export` refuse an archive whose name does not end in `.zip`](bugs/archive-known-only-by-its-ending.md)
 - [A backup fails on a sound cluster whose nodes have changed](bugs/backup-asks-the-folders-nodes.md)
 - [A paused worker takes a resumed campaign past its budget](bugs/budget-passed-after-a-cancel.md)
 - [A campaign that is cancelled and at once extended passes its new budget](bugs/budget-passed-when-an-extension-follows-a-cancel.md)
 - [A late copy of `cancel` or `extend` undoes a later command](bugs/cancel-and-extend-applied-twice.md)
 - [A cancelled campaign cannot be finished on a smaller budget](bugs/cancelled-campaign-cannot-be-finished.md)
+- [A finalist's card does not say that some GPUs have no cable](bugs/card-hides-uncabled-gpus.md)
+- [Changing the nodes writes revoked tokens over the ones that replaced them](bugs/changing-nodes-writes-over-new-tokens.md)
 - [A finished campaign that is damaged on every node is listed as done](bugs/damaged-campaign-listed-as-done.md)
 - [Ports that became dates pass in CSV](bugs/date-ports-pass-in-csv.md)
 - [In a store that refuses all writes and has no spare key left, a deletion's space comes free only with the next deletion](bugs/deletion-frees-nothing-without-spare-keys.md)
@@ -303,6 +322,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One far node makes the sound nodes as slow as itself](bugs/far-voter-slows-sound-nodes.md)
 - [A node that rejoins votes on values that nobody has compared](bugs/fetched-member-votes-on-unchecked-values.md)
 - [A filter that is typed as shown rejects its wiring in the terminal](bugs/filter-rejects-the-figure-shown.md)
+- ["How firm is it?" tries relaying where a server has one GPU](bugs/firmness-tries-relays-in-a-server-of-one.md)
 - [A valid cable list is saved as failed for a fixed limit of 8 GiB](bugs/fixed-memory-limit-fails-valid-list.md)
 - [A backup from a disk calls a sound log damaged](bugs/from-disk-calls-a-sound-log-damaged.md)
 - [`--from-disk` refuses a sound disk, or takes another cluster's, on the word of `member.json`](bugs/from-disk-trusts-member-json.md)
@@ -310,6 +330,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An interrupted new quote is given advice that cannot be followed](bugs/interrupted-new-quote-gets-wrong-advice.md)
 - [A killed backup leaves a hidden part of its zip for good](bugs/killed-backup-leaves-its-zip.md)
 - [A backup that was stopped left a copy of the store in the operator's folder](bugs/killed-backup-leaves-store-copy.md)
+- [A sound wiring is given up for good because its workers were killed](bugs/killed-workers-cost-a-sound-wiring.md)
 - [A wiring's score differs in its last bit with what its evaluator scored before](bugs/last-bit-depends-on-worker-history.md)
 - [A summary that 0.3.0 leaked stays until its campaign is deleted](bugs/leaked-summaries-stay.md)
 - [A long `score` gives up at once when its server fails](bugs/long-score-has-no-patience-left.md)
@@ -322,12 +343,16 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After a new simulator, `--from` builds each of users' wirings before it answers](bugs/new-simulator-quote-waits-for-every-own-wiring.md)
 - [A campaign whose limits nothing meets says only "0 of 600" for minutes](bugs/no-word-on-what-keeps-wirings-out.md)
 - [One damaged copy fails a campaign that two nodes hold whole](bugs/one-damaged-copy.md)
+- [One death of the evaluators' template interrupts two steps](bugs/one-death-interrupts-two-steps.md)
 - [Ordinary files are refused, or for the wrong cause](bugs/ordinary-files-refused.md)
 - [A page offers what cannot work](bugs/page-offers-what-cannot-work.md)
 - [The pages export with default options only](bugs/pages-export-without-options.md)
 - [One click on a page can make two tokens, or cancel twice](bugs/pages-repeat-requests.md)
+- [The test of a planted bug fails on starved machines](bugs/planted-bug-missed-on-starved-machines.md)
 - [A proposal that breaks a new quote's limit disappears without a word](bugs/proposal-vanishes-from-new-quote.md)
+- [A queued new quote lists none of the earlier campaign's names](bugs/queued-quote-shows-no-names.md)
 - [A quote of a quote says that all is reused, though it lacks users' named wirings](bugs/quote-of-a-quote-drops-named-wirings.md)
+- [A quote of a quote loses whatever that one had yet to reuse](bugs/quote-of-an-unfinished-quote-loses-wirings.md)
 - [A wrong or odd token gets a raw error](bugs/raw-error-for-a-wrong-token.md)
 - [A kernel cache that cannot be written is not read either](bugs/read-only-kernel-cache-is-not-read.md)
 - [A slow pick stands beside a dearer finalist called cheapest](bugs/recommended-is-not-usable.md)
@@ -338,6 +363,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A wiring that is scored again after a minute without workers is missing from `repeated`](bugs/repeat-after-a-long-pause-is-not-counted.md)
 - [A revision, a date, a kind of port or a switch called rail stops a sound file](bugs/revisions-and-plain-names-are-asked-about.md)
 - [A revoked token's secret is still shown](bugs/revoked-secret-stays-shown.md)
+- [A worker's token that a node of 0.4.0 has revoked still passes on upgraded nodes for a moment](bugs/revoked-worker-token-lingers-in-an-upgrade.md)
 - [From the safe copy of the operator's folder, `cluster replace` made a second n4](bugs/safe-copy-gives-a-name-twice.md)
 - [A list that was scored is refused after an upgrade](bugs/saved-list-refused-after-upgrade.md)
 - [A user's wiring that the search had screened gets no fine score](bugs/saved-proposal-never-rechecked.md)
@@ -346,12 +372,16 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A quote of a quote ignores `start_from_known: false`](bugs/second-quote-ignores-start-from-known.md)
 - [Commands refuse half of the roles that the shortlist shows](bugs/shown-role-is-refused.md)
 - [A small budget ended `done` without the textbook builds](bugs/small-budget-drops-textbook.md)
+- [Some sound files that 0.4.0 read were refused until a mapping answered a question](bugs/sound-files-need-a-mapping.md)
 - [Spines called backbone1 are refused](bugs/spines-by-another-name-refused.md)
 - [A copy of a node's folder, started elsewhere, evicted the live node again and again](bugs/stale-copy-evicts-live-node.md)
+- [An editor marks a mistake in the file that `init` writes](bugs/starter-fails-its-schema.md)
 - [A stored cable list with a speed such as `1_600` does not open after the upgrade](bugs/stored-list-with-an-odd-number-is-refused.md)
 - [In a full store, asking again for a saved cable list's score got 507](bugs/stored-score-refused-in-full-store.md)
 - [A stored list with a speed such as `+400` does not open](bugs/stored-speed-no-longer-opens.md)
 - [An uncabled spare server is refused with words about forwarding](bugs/uncabled-server-blamed-on-forwarding.md)
 - [An unfinished front has no warning in CSV or JSON](bugs/unfinished-front-without-a-warning.md)
 - [Routes without a query ignore any parameter](bugs/unknown-query-parameter-ignored.md)
+- [A quote of a quote does not say that a user's wiring without a name is missing](bugs/unnamed-wiring-lost-from-a-second-quote.md)
 - [After a container restarted, `cluster up` took one node's process for another's](bugs/up-takes-one-node-for-another.md)
+- [During an upgrade, an upgraded server says that a campaign's contenders do not exist](bugs/upgraded-server-relays-an-old-404.md)

@@ -49,7 +49,6 @@ async def is_overtaken(folder, read, number):
     return store.countdown < 0 and store.event
 
 
-@pytest.mark.xfail(strict=True, reason="the notes are read apart from the campaign")
 @pytest.mark.parametrize("read", [proposals_of, partial(marked_results, stage="screen")])
 async def test_no_note_is_missing(tmp_path, read):
     for number in itertools.count(1):

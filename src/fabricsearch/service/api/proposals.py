@@ -3,7 +3,6 @@
 A saved result never changes, so both are noted beside the log.
 """
 
-import asyncio
 import hashlib
 import time
 
@@ -34,8 +33,10 @@ async def note_proposal(call: Call, saved_json: bytes, name: str) -> None:
 
 async def proposals_of(backend: Backend, team: str | None, campaign: str) -> list[Proposal]:
     """Each wiring under each of its names, newest first."""
-    await backend.campaigns.campaign(team, campaign)  # It checks the team.
-    return await read_proposals(backend.store, campaign)
+    await backend.campaigns.header(team, campaign)
+    proposals = await read_proposals(backend.store, campaign)
+    await backend.campaigns.campaign(team, campaign)  # It may have been deleted meanwhile.
+    return proposals
 
 
 async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
@@ -54,10 +55,8 @@ async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
 
 async def marked_results(backend: Backend, team: str | None, campaign: str, stage: Stage) -> bytes:
     """The textbook designs and users' own wirings, as a JSON list of results."""
-    marked, (_, [notes]) = await asyncio.gather(
-        backend.campaigns.marked(team, campaign, stage),
-        backend.store.read(prefix(layout.proposals(campaign, stage))),
-    )
+    [notes] = (await backend.store.read(prefix(layout.proposals(campaign, stage)))).spans
+    marked = await backend.campaigns.marked(team, campaign, stage)  # Last, to notice a deletion.
     if not notes:
         return marked
     results = msgspec.json.decode(marked, type=list[Result])
