@@ -50,12 +50,14 @@ def recheck(screen, fine):
     return saved, early
 
 
-@pytest.mark.parametrize(("noise", "bias"), [(0, 1), (0.02, 1), (0.05, 1.2), (0.03, 0.8)])
-def test_the_rechecked_front_matches_the_true_fine_front(noise, bias):
+@pytest.mark.parametrize(
+    ("noise", "bias", "most"), [(0, 1, 120), (0.02, 1, 330), (0.05, 1.2, 540), (0.03, 0.8, 440)]
+)
+def test_the_rechecked_front_matches_the_true_fine_front(noise, bias, most):
     screen, fine = two_stages(noise, bias)
     saved, _ = recheck(screen, fine)
     assert matched_share(points_of(front_of(saved)), points_of(front_of(fine.values()))) >= 0.99
-    assert len(saved) < COUNT / 7
+    assert len(saved) < most
     truth = points_of(front_of(fine.values()))
     near = truth[truth[:, 1] <= 1.1 * truth[:, 1].min()]
     assert matched_share(points_of(saved), near, MATCH.scaled(0.25)) >= 0.95

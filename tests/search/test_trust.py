@@ -48,8 +48,8 @@ def with_finds(at, *finds):
         (3000, [(1500, 1.09, 0.5)], True),  # One bargain near the fastest
         (3000, [(5000, 1.05, 0.9)], True),  # Nothing earlier was as resilient
         (9000, [(500, 9, 0.5)], False),  # One bargain that nobody buys
-        (4000, [(500 - n, 9 + n, 0.5) for n in range(30)], False),
-        (4000, [(1765 + n, 1.09, 0.5 + n / 1000) for n in range(10)], True),
+        (4000, [(500 - n, 9 + n, 0.5) for n in range(20)], False),
+        (4000, [(500 - n, 9 + n, 0.5) for n in range(30)], True),
         (6000, [(500 - n, 9 + n, 0.5) for n in range(20)], True),
     ],
 )

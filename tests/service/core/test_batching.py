@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from unittest import mock
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -78,7 +79,15 @@ def test_frames_follow_the_exchanges_and_not_the_results():
     assert many["results"] > 3 * few["results"] and many["frames"] <= 3 * 41
 
 
-def test_workers_breed_for_a_busy_breeder_and_the_budget_stays_exact():
+@pytest.mark.parametrize(("climbs", "least_bred"), [(False, 120), (True, 40)])
+def test_workers_breed_for_a_busy_breeder_and_the_budget_stays_exact(climbs, least_bred):
+    """What the climber proposes is not bred, so the workers cannot supply it."""
+    climbed, propose = set(), Climber.propose
+
+    def climb(*arguments):
+        climbed.add(genome := propose(*arguments) if climbs else None)
+        return genome
+
     @simulated()
     async def test(world):
         frames = _watch(world)
@@ -89,11 +98,13 @@ def test_workers_breed_for_a_busy_breeder_and_the_budget_stays_exact():
         leased = [task for each in _sent(frames, Tasks) for task in each.tasks().values()]
         screens = [task.design for task in leased if task.stage == "screen"]
         assert len(set(screens)) == len(screens)
-        assert len(offered.intersection(screens[-200:])) > 120
+        bred = offered.intersection(screens[-200:]) - climbed
+        assert len(bred) > least_bred
+        assert len(bred | climbed.intersection(screens[-200:])) > 120
 
     with (
         mock.patch.multiple(outsourcing, BUSY_SCREENS_PER_S=10, LEAST_RESULTS=150),
-        mock.patch.object(Climber, "propose", return_value=None),  # Its proposals are not bred.
+        mock.patch.object(Climber, "propose", climb),
     ):
         test()
 
