@@ -52,11 +52,15 @@ On `two-nics` after 25,000, a version between the last two had 94.3%, 96.0% and 
 
 ## The verdict
 
-The list fills the first quarter of a small budget. Three runs that met the aims at 40,000 had matched only 70% to 89% of their own front by then. So the first quarter is now held only
-to the designs near the fastest. In 29 prefixes of tuning runs that missed an aim, the first half never matched more than 94.3%, so its 99% stops them all.
+The list fills the first quarter of a small budget. Three runs that met the aims at 40,000 had matched only 70% to 89% of their own front by then. For a while the first quarter was therefore held only
+to the designs near the fastest. That promised less than 0.4.0 did, so the rule is back: the first quarter must match 98% of the whole front too. In 29 prefixes of tuning runs that missed an aim, the first half never matched more than 94.3%, so its 99% stops them all.
 Judging by the first three quarters would not: one of those had 99.7% there.
 
-A catalogue of twelve switches on racks of 72 lists 122,000 wishes. Its run said `settled` at 40,000 and 50,000, `moving` at 60,000 and 70,000, and `settled` at 80,000.
+Under the relaxed rule, three of the seven held-out runs that met the aims said `settled`. Their logs were replayed under the full rule, which leaves one: `1152-racks` at 100,000.
+Both runs of `512-experts` become `moving`. No run that missed an aim says `settled` under either.
+
+A catalogue of twelve switches on racks of 72 lists 122,000 wishes. Under the relaxed rule its run said `settled` at 40,000, 50,000 and 80,000, and `moving` in between.
+Its log was not kept, so whether it settles under the full rule is not known.
 
 ## Wrong guesses
 

@@ -9,12 +9,23 @@ Cause: Regular wirings were drawn at random, with folds that were powers of two.
 
 Fix, in part: Folds come from the cluster's divisors too. Plain wirings are [listed](../../docs/search.md#the-list), and then the neighbours of a cover of the front.
 No campaign is `settled` until both are done. A [second attempt](../climbing.md) recorded what was still missed, listed five more structures, and gave most proposals to the
-neighbours of recent finds. A long list is now owed only in part, so that large catalogues can settle.
+neighbours of recent finds. A long list is now owed only in part, so that a large catalogue's can be finished.
 
-Open: The aims are [not met](../../docs/search.md#how-much-it-finds). On the campaign that it was tuned on most, the share matched rose from 62% to 96%. On five that were held out, no
-general gain over 0.4.0 is shown, and the worst seed is worse on three. One seed of `2048-two-cards` missed a plain fabric that 0.4.0's search found within 4,000 evaluations:
+Open: The aims are [not met](../../docs/search.md#how-much-it-finds). On the campaign that it was tuned on most, the share matched rose from 62% to 96%. **On three of the four small campaigns that were held out, the search is now
+worse than 0.4.0's.** These are the shares that the worst seed matched after 50,000 evaluations. The last column is the search before the second attempt, with one seed.
+
+| Campaign | Now | 0.4.0 | The first attempt |
+| --- | --- | --- | --- |
+| `384-pipelines` | 94.9% | 91.8% | 91.2% |
+| `512-experts` | **99.1%** | 99.9% | 99.9% |
+| `1152-racks` | **97.1%** | 99.0% | 99.2% |
+| `2048-two-cards` | **93.8%** | 96.4% | 98.5% |
+
+Two or three seeds cannot show how much of that is chance. On those three, the best seeds matched 99.7%, 99.5% and 98.7%. One seed of `2048-two-cards` missed a plain fabric that 0.4.0's search found within 4,000 evaluations:
 `Attached(400, 48, copies=2, stride=2)` under `Upper(0, 800, 5, 7, planes=2, plane_stride=2)`. The list cuts planes by port, or by port and rail, and never by rail alone. No move changes
-planes and their stride at once. That is the next thing to add. No run that missed said `settled`, and three of the seven others did.
+planes and their stride at once. That is the next thing to add.
+
+No run that missed said `settled`. Only one of the seven others does, though most should.
 
 Test: `tests/search/test_missed.py`, `test_climber.py`, `test_survey.py` and `test_coverage.py`. Two are expected to fail: that fabric, and an irregular wiring far from the front.
 

@@ -67,6 +67,14 @@ def test_of_a_long_list_it_owes_the_first_and_those_like_the_front(monkeypatch):
     assert len(owed) > 10 and owed <= tried and len(plain - tried) > len(plain) / 3
 
 
+def test_a_long_list_spares_no_family_its_draws(monkeypatch):
+    monkeypatch.setattr("fabricsearch.search.survey.MOST_LISTED", 20)
+    explorer, space = told(still_log("search"), 10**5), Space(CAMPAIGN)
+    draws = set(explorer.proposer.survey.listed) - set(space.plain.wishes())
+    owed = {g for g in map(space.snap, draws) if g and space.bulk(g) <= FREE_BULK}
+    assert len(owed) > 20 and owed <= screen_until_settled(explorer)
+
+
 def test_a_new_member_that_no_centre_matches_keeps_its_family_open():
     explorer = told(still_log("search"), 10**5)
     screen_until_settled(explorer)

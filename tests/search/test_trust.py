@@ -50,6 +50,7 @@ def with_finds(at, *finds):
         (9000, [(500, 9, 0.5)], False),  # One bargain that nobody buys
         (4000, [(500 - n, 9 + n, 0.5) for n in range(20)], False),
         (4000, [(500 - n, 9 + n, 0.5) for n in range(30)], True),
+        (4000, [(1765 + n, 1.09, 0.5 + n / 1000) for n in range(10)], True),
         (6000, [(500 - n, 9 + n, 0.5) for n in range(20)], True),
     ],
 )

@@ -17,7 +17,7 @@ _WEIGHTS = {1: 0.05, 2: 1.5, 3: 1, 4: 0.15}
 _UNJOINED = 0.15
 _LISTED_PARTS, _ROUNDS = 3, 4
 MOST_LISTED = 12_000
-"""Of a longer list, the rest is owed only where it is like a member of the front."""
+"""Further plain wirings are owed only where they are like a member of the front."""
 
 
 class Survey:
@@ -29,6 +29,7 @@ class Survey:
         self._list_seed = random.random()
         self._families = [(o, networks) for o in space.outlines for networks in o.ways]
         self._edges = list(accumulate(w for outline in space.outlines for w in _weights(outline)))
+        self._drawn: set[Genome] = set()
         self._taken: set[Genome] = set()
         self._rest: dict[object, list[Genome]] = defaultdict(list)
 
@@ -43,21 +44,23 @@ class Survey:
     def listed(self) -> deque[Genome]:
         """Wishes for every plain wiring and for a few of each family of few parts, shuffled."""
         random = Random(self._list_seed)
-        wishes = [*self._space.plain.wishes(), *self._turns(random)]
+        self._drawn.update(turns := list(self._turns(random)))
+        wishes = [*self._space.plain.wishes(), *turns]
         random.shuffle(wishes)
         return deque(wishes)
 
     def next_listed(self) -> Genome | None:
-        """Each genome of the list once, up to `MOST_LISTED`."""
+        """Each genome of the list once, up to `MOST_LISTED`, and then the families' draws."""
         listed, space = self.listed, self._space
-        while listed and len(self._taken) < MOST_LISTED:
-            genome = space.snap(listed.popleft())
+        while listed:
+            wish = listed.popleft()
+            if len(self._taken) >= MOST_LISTED and wish not in self._drawn:
+                self._rest[_kind(wish)].append(wish)
+                continue
+            genome = space.snap(wish)
             if genome and genome not in self._taken and space.bulk(genome) <= FREE_BULK:
                 self._taken.add(genome)
                 return genome
-        while listed:
-            wish = listed.popleft()
-            self._rest[_kind(wish)].append(wish)
         return None
 
     def rest_like(self, genome: Genome) -> list[Genome]:

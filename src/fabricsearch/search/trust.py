@@ -16,7 +16,7 @@ from fabricsearch.search.match import CLOSE_MATCH, MATCH, Tolerance, matched, ne
 from fabricsearch.simulate.result import Result
 
 SETTLED_SHARE, EARLY_SHARE = 0.99, 0.98
-"""Of today's front, what the first half's must match. Near the fastest, the first quarter's too."""
+"""Of today's front, what the first half's must match, and the first quarter's."""
 SETTLED_OVERPAY = 0.03
 SETTLED_EVALUATIONS = 10_000
 """With fewer, a front that stands still has more likely stalled than settled."""
@@ -147,13 +147,10 @@ class TrustTracker:
         """
         quarter, half, _ = self._earlier
         near, late = near_fastest(now), np.zeros(len(now), dtype=np.bool_)
-        by_half, by_quarter = half.misses(now, places), quarter.misses(now, places)
-        for missed, among, share in (
-            (by_half, np.ones_like(near), SETTLED_SHARE),
-            (by_half, near, SETTLED_SHARE),
-            (by_quarter, near, EARLY_SHARE),
-        ):
-            if (missed & among).sum() > (1 - share) * among.sum():
-                late |= missed & among
+        for earlier, share in ((half, SETTLED_SHARE), (quarter, EARLY_SHARE)):
+            missed = earlier.misses(now, places)
+            for among in (near, np.ones_like(near)):
+                if (missed & among).sum() > (1 - share) * among.sum():
+                    late |= missed & among
         late[near] |= quarter.misses(now[near], places[near], Tolerance(cost=SETTLED_OVERPAY))
         return places[late]
