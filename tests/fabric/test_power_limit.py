@@ -8,13 +8,17 @@ from itertools import combinations, combinations_with_replacement, product
 import numpy as np
 import pytest
 
+from fabricsearch.campaign.failures import Failures
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.knapsack import Amounts, Group, shares_within
+from fabricsearch.fabric.needs import with_lifelines
 from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.report.downtime import downtime
 from tests.fabric.campaigns import campaign
+from tests.report.samples import result
 
 LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 2)))
 KINDS = {
@@ -164,3 +168,27 @@ def test_a_sharing_among_many_models_is_found_if_there_is_one(seed):
         assert shares_within(groups, Amounts(least - 1, power)) is None
         cost, own = shares_within(groups, Amounts(least, power)) @ models
         assert cost == least and own <= power
+
+
+@pytest.mark.parametrize("dear", ["copper", "optic"])
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_failures_are_those_of_the_cooler_cables_that_are_bought(dear, is_mixed):
+    hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
+    hardware["cables"] = [
+        {"name": name, "gbps": 400, "max_m": reach}
+        | ({"price": 900, "watts": 1} if name == dear else {"price": 100, "watts": 9})
+        for name, reach in (("copper", 7), ("optic", 30))
+    ]
+    free = campaign(128, hardware=hardware)
+    hot = assemble(LEAF_SPINE, free).bill
+    limits = {
+        "max_watts": hot.watts - 8 * 20,
+        "max_cost": hot.cost + 800 * 20 if is_mixed else None,
+    }
+    rates = Failures(link_per_year=0, optic_per_year=1, switch_per_year=0)
+    question = campaign(128, hardware=hardware, **limits).model_copy(update={"failures": rates})
+    built = assemble(LEAF_SPINE, question)
+    optics = 2 * sum(link.cable == "optic" for link in install(built, question).cables)
+    lost = downtime(result(1, 1, 1.0, -1, needs=with_lifelines(built.bill.needs, (9, 0))), question)
+    assert lost.stops + lost.slowdowns == pytest.approx(optics)
+    assert Repricer(question, free).price(built.bill.needs) == hot

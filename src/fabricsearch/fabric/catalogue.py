@@ -23,6 +23,8 @@ from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
 MONEY_UNITS = 10**9
 POWER_UNITS = 10**3
 ANY_LENGTH = 2**31 - 1
+COPPER_REACH_M = 7
+"""A cable that reaches further has a transceiver at each end."""
 _KEPT_VARIANTS = 256
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
@@ -119,6 +121,7 @@ class Catalogue:
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
             part = self._part(cable, premiums.cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
+        self.copper = {cable.name for cable in hardware.cables if cable.max_m <= COPPER_REACH_M}
         self.speeds = np.array(sorted(self.cables), np.int32)
         self.switch_for = cache(self._switch_for)
         self.cages_for = cache(self._cages_for)

@@ -42,6 +42,16 @@ class Mix(NamedTuple):
             for link in links[in_trunk < self.bundled[trunk[links]]].tolist()
         }
 
+    def more_copper(self, catalogue: Catalogue) -> int:
+        """How many more links are copper than by the catalogue's own choices."""
+        return sum(
+            (part.name in catalogue.copper)
+            - (catalogue.cable_for(*job[1]).name in catalogue.copper)
+            for job, choices in self.choices.items()
+            if job[0] == "cable"
+            for part in chain(*choices)
+        )
+
 
 class _Jobs(NamedTuple):
     """Some like ones, the choice that the catalogue makes for them, and all that would do."""

@@ -4,12 +4,19 @@ from typing import NamedTuple
 
 import msgspec
 
-from fabricsearch.fabric.catalogue import Ports
+from fabricsearch.fabric.catalogue import Catalogue, Ports
 
 Devices = tuple[tuple[Ports, int], ...]
 """Each distinct set of ports, and how many devices have it."""
 Lifelines = tuple[int, int]
 """The links to GPUs, and those between switches, of which the loss of any one cuts GPUs off."""
+
+_LIFELINES, _COPPER = 0, -1
+"""The speeds of bands that have no cables, and hold counts in place of lengths.
+
+The servers and clients of 0.4.0 pass those on, where they would drop a new field of a result and
+refuse a new one here.
+"""
 
 
 class Band(NamedTuple):
@@ -36,23 +43,41 @@ class Needs(NamedTuple):
     @property
     def lifelines(self) -> Lifelines | None:
         """Only those of a result have them, and not if 0.4.0 or an earlier release scored it."""
-        return next(((band.shortest, band.longest) for band in self.bands if not band.gbps), None)
+        return self._counts(_LIFELINES)
+
+    def copper(self, catalogue: Catalogue) -> int:
+        """The links with no optics. Unless they were counted, each has the catalogue's choice."""
+        if counts := self._counts(_COPPER):
+            return counts[0]
+        return sum(
+            band.cables
+            for band in self.bands
+            if band.cables
+            and catalogue.cable_for(band.gbps, band.reach or band.longest).name in catalogue.copper
+        )
+
+    def with_copper(self, links: int) -> "Needs":
+        """For a bill whose cables are not the cheapest."""
+        return self._replace(bands=(*self.bands, Band(_COPPER, links, 0, 0, 0)))
+
+    def without_counts(self) -> "Needs":
+        """Only these can be priced."""
+        return self._replace(bands=tuple(band for band in self.bands if band.cables))
+
+    def _counts(self, kind: int) -> tuple[int, int] | None:
+        return next(((b.shortest, b.longest) for b in self.bands if b.gbps == kind), None)
 
 
 _NEEDS = msgspec.msgpack.Decoder(Needs)
 
 
 def with_lifelines(needs: bytes, lifelines: Lifelines | None) -> bytes:
-    """Packed needs with these in place of their own. Only those with none can be priced.
-
-    They are a band with no speed and no cables. The servers and clients of 0.4.0 pass that on,
-    where they would drop a new field of a result and refuse a new one here.
-    """
+    """Packed needs with these in place of their own."""
     if not needs:
         return needs
     summary = _NEEDS.decode(needs)
-    bands = [band for band in summary.bands if band.gbps]
-    bands += [Band(0, *lifelines, 0, 0)] if lifelines else []
+    bands = [band for band in summary.bands if band.gbps != _LIFELINES]
+    bands += [Band(_LIFELINES, *lifelines, 0, 0)] if lifelines else []
     return msgspec.msgpack.encode(summary._replace(bands=tuple(bands)))
 
 

@@ -60,7 +60,17 @@ def purchase(
             both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
             offers += [*_mixed(plan, offers, both)]
     cheapest = cheapest_bill((each.bill for each in offers), limits)
-    return next(each for each in offers if each.bill is cheapest)
+    at, chosen = next(each for each in enumerate(offers) if each[1].bill is cheapest)
+    return chosen if at < len(protocols) else _with_copper_counted(chosen, catalogue)
+
+
+def _with_copper_counted(cooler: Purchase, quote: Catalogue) -> Purchase:
+    """Failures depend on the cables, which the quote alone may then not tell."""
+    catalogue, needs, mix = cooler.catalogue, cooler.needs, cooler.mix
+    copper = needs.copper(catalogue) + (mix.more_copper(catalogue) if mix else 0)
+    if copper == needs.copper(quote):
+        return cooler
+    return cooler._replace(bill=bill_of(needs.with_copper(copper), cooler.amounts))
 
 
 def _mixed(plan: Plan, offers: list[Purchase], most: Amounts) -> Iterator[Purchase]:

@@ -35,7 +35,7 @@ class Repricer:
         """
         if not (needs and self._needs_tell):
             return None
-        summary = self._decoder.decode(needs)
+        summary = self._decoder.decode(needs).without_counts()
         switches = [ports for ports, _ in summary.switches]
         # The summary does not say which of the old protocols it was made for.
         olds, bills = self._old_catalogue.protocols_for(switches), []

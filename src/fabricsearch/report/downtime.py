@@ -11,13 +11,10 @@ from fabricsearch.campaign.hardware import Cable
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.catalogue import Catalogue
-from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.needs import Lifelines, Needs
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.survival import relays, survives_dead_port, survives_dead_switch
 
-COPPER_REACH_M = 7
-"""A cable that reaches further has a transceiver at each end."""
 GPU_LINK_HARM, TRUNK_HARM = 0.4, 0.05
 """The slowdown from one link, over that from the worst switch: see `validation.one_link`."""
 HPN_LINK_SLOWDOWN = 0.0625
@@ -103,25 +100,17 @@ def _links(result: Result, campaign: Campaign) -> _Links:
         return _Links(gpus, only, to_gpus, max(to_gpus, result.links or 0), 0)
     needs = _NEEDS.decode(result.needs)
     gpus_by_ports = [(sum(count for _, count in ports), gpus) for ports, gpus in needs.gpus]
-    copper = _copper(_Quote(campaign.hardware.cables, campaign.hardware.price_per_watt, campaign))
+    quote = _Quote(campaign.hardware.cables, campaign.hardware.price_per_watt, campaign)
     return _Links(
         gpus=max(1, sum(gpus for ports, gpus in gpus_by_ports if ports)),
         only=sum(gpus for ports, gpus in gpus_by_ports if ports == 1),
         to_gpus=sum(ports * gpus for ports, gpus in gpus_by_ports),
         in_all=sum(band.cables for band in needs.bands),
-        copper=sum(b.cables for b in needs.bands if (b.gbps, b.reach or b.longest) in copper),
+        copper=needs.copper(_catalogue(quote)),
         lifelines=needs.lifelines,
     )
 
 
 @lru_cache(maxsize=64)
-def _copper(quote: _Quote) -> set[tuple[int, int]]:
-    """Each speed and length in half metres at which the cheapest cable is copper."""
-    catalogue = Catalogue(quote.campaign)
-    return {
-        (cable.gbps, steps)
-        for cable in quote.cables
-        if cable.max_m <= COPPER_REACH_M
-        for steps in range(int(cable.max_m * STEPS_PER_M) + 1)
-        if catalogue.cable_for(cable.gbps, steps).name == cable.name
-    }
+def _catalogue(quote: _Quote) -> Catalogue:
+    return Catalogue(quote.campaign)

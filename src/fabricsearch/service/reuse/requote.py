@@ -65,7 +65,7 @@ class Requote:
             raise Unbuildable("stale", "it might score differently now")
         if result.gpus_cut_off and self._new.limits.survive_any_switch:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
-        bill = self._repricer.price(with_lifelines(result.needs, None))
+        bill = self._repricer.price(result.needs)
         if bill and self._same_textbook:
             known_as = result.known_as
         elif bill and isinstance(design, Genome):
