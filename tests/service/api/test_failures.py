@@ -14,6 +14,7 @@ from aiohttp import web
 from fabricsearch.client import InputError
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.records import Status
+from fabricsearch.service.api import patience
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.assembly import Server
@@ -105,6 +106,33 @@ async def test_without_a_majority_health_fails_and_metrics_say_so(session, store
     assert "fabricsearch_store_up 0" in await (await session.get("/metrics")).text()
     unknown = await session.get("/v1/whoami", headers={"Authorization": "Bearer cannot-tell"})
     assert unknown.status == 503
+
+
+@pytest.mark.parametrize("path", ["/healthz", "/v1/campaigns/any", "/v1/campaigns/any/results"])
+async def test_a_read_ends_when_its_caller_has_left(store, path, monkeypatch):
+    monkeypatch.setattr(patience, "LOOK_S", 0.02)
+    began, ended, read = asyncio.Event(), asyncio.Event(), store.read
+
+    async def hang(*_):
+        began.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            ended.set()
+
+    async def results(*_):
+        yield await hang()
+
+    monkeypatch.setattr(store, "read", lambda *s: hang() if s[0].start == b"health" else read(*s))
+    campaigns = SimpleNamespace(status=hang, results=results)
+    async with serving(store, campaigns) as url, as_admin(url) as session:
+        asking = asyncio.ensure_future(session.get(path))
+        await began.wait()
+        await asyncio.sleep(5 * patience.LOOK_S)
+        assert not ended.is_set()
+        asking.cancel()
+        await asyncio.wait_for(ended.wait(), 10)
+        assert 'status="499"' in await (await session.get("/metrics")).text()
 
 
 async def test_a_worker_is_cut_off_once_its_token_is_revoked(session):

@@ -21,6 +21,7 @@ from fabricsearch.service.api.middleware import ERRORS, Connection, json_errors
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.patience import end_unwanted_reads
 from fabricsearch.service.api.relay import RELAY, Relay
 from fabricsearch.service.api.sending import ANSWERS, deliver
 from fabricsearch.service.api.shapes import Health
@@ -65,9 +66,8 @@ async def serve_api(
     offload = Offload(_OFFLOAD_PROCESSES, campaign_routes.__name__, front_pages.__name__)
     cluster = token_hash(f"the cluster of {worker_token}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
-    app = web.Application(
-        middlewares=[metrics.observe, json_errors, relay.pass_on, check_token, deliver]
-    )
+    outermost = metrics.observe, json_errors, end_unwanted_reads
+    app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])
     store = ForCallers(store)
     tokens = Tokens(store, first, server.versions.are_mixed)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
