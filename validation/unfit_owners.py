@@ -1,25 +1,33 @@
 """Whether campaigns finish on three real nodes while a server is alive but unfit to own one.
 
     python -m validation.unfit_owners descriptors|kills|links|split|none [PORT]
+    python -m validation.unfit_owners evaluation [PORT]
+    python -m validation.unfit_owners upgrade PORT COMMAND_OF_0.4.0
 
-It exits with 1 if a campaign is still unfinished after a minute.
+It exits with 1 if a campaign or an evaluation is still unfinished after a minute, or if servers
+of two releases keep taking partitions from each other.
 """
 
 import contextlib
 import json
+import random
 import sys
 import tempfile
 import time
 from argparse import Namespace
 from pathlib import Path
+from urllib.error import HTTPError
 
 import psutil
 
-from validation.history.load.inputs import make_spec
+from validation.history.load.inputs import cable_list, make_spec
 from validation.history.rig.cluster import Cluster
 from validation.history.rig.network import enter_private_network
+from validation.history.rig.programs import until
 
 PATIENCE_S = 60
+SETTLING_S = 25
+"""For servers to notice a cut, and to move what they own."""
 
 
 def use_up_descriptors(cluster):
@@ -72,15 +80,55 @@ def all_finish(cluster, fault):
             return finished
 
 
-def main(fault, port="15000"):
+def evaluations_end(cluster):
+    """The first server has no worker that can save. It must refuse, and the others must answer."""
+    campaign = json.loads(cluster.call("/v1/campaigns", make_spec("small", 30)))["id"]
+    path, answered = f"/v1/campaigns/{campaign}", set()
+    until("its end", lambda: json.loads(cluster.call(path))["state"] == "done")
+    split_the_workers(cluster)
+    time.sleep(SETTLING_S)
+    for server in range(3):
+        design = {"kind": "cables", "csv": cable_list(random.Random(server), 64)[0]}
+        try:
+            cluster.call(f"{path}/evaluations", {"design": design}, server, PATIENCE_S)
+            answered.add(server)
+        except HTTPError as error:
+            print(server, error.code, error.read())
+        except TimeoutError:
+            print(server, "gave no answer")
+            return False
+    return answered >= {1, 2}
+
+
+def owners_settle(cluster):
+    """The first node is still of 0.4.0, and one of the two workers loses it."""
+
+    def takeovers():
+        time.sleep(SETTLING_S)
+        return sum(node.log.read_text().count(" over from ") for node in cluster.nodes)
+
+    for node in cluster.nodes[1:]:
+        node.kill()
+        node.release = None
+        node.start()
+        until("the node to serve", cluster.is_whole)
+    cluster.network.cut([cluster.workers[0].host], [cluster.nodes[0].host])
+    before, after = takeovers(), takeovers()
+    print(after - before, "takeovers in", SETTLING_S, "s")
+    return after - before < 5
+
+
+def main(fault, port="15000", earlier=None):
     private = enter_private_network()
     options = Namespace(
-        port=int(port), nodes=3, servers=1, partitions=3, quota_mib=None, upgrade_from=None
+        port=int(port), nodes=3, servers=1, partitions=3, quota_mib=None, upgrade_from=earlier
     )
     with (
         tempfile.TemporaryDirectory() as folder,
         Cluster(Path(folder), options, private) as cluster,
     ):
+        if check := {"evaluation": evaluations_end, "upgrade": owners_settle}.get(fault):
+            return 0 if check(cluster) else 1
         return 0 if all_finish(cluster, fault) else 1
 
 

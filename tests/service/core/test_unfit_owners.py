@@ -1,11 +1,15 @@
 """A server can be alive, and yet unfit to own a campaign. Another must then take it."""
 
+import asyncio
 import errno
 
 import pytest
 
+from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log.records import Presence
 from fabricsearch.service.ownership.plan import ALONE_S, Reach, sample_of
+from fabricsearch.store.base import Unavailable
+from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -42,13 +46,30 @@ async def test_campaigns_finish_while_each_worker_lacks_one_server(world):
     await _all_finish(world)
 
 
-@simulated(servers=3, partitions=3)
-async def test_campaigns_finish_while_the_workers_share_no_server(world):
+def _split_the_workers(world):
+    """One reaches only the first server, and the other only the rest."""
     first, *others = world.servers
     for worker, servers in zip(world.workers, [[first], others], strict=True):
         worker.cannot_reach.update(servers)
         worker.hang_up()
+
+
+@simulated(servers=3, partitions=3)
+async def test_campaigns_finish_while_the_workers_share_no_server(world):
+    _split_the_workers(world)
     await _all_finish(world)
+
+
+@pytest.mark.xfail(strict=True, reason="it leases it to the same worker again and again")
+@simulated(servers=3, partitions=3)
+async def test_a_server_whose_workers_can_save_nothing_leaves_an_evaluation_to_another(world):
+    campaign, design = await put_away(world), CableList(csv="own")
+    _split_the_workers(world)
+    await asyncio.sleep(3 * ALONE_S)
+    async with asyncio.timeout(20):
+        with pytest.raises(Unavailable, match="could not reach"):
+            await api_of(world, "server-0").evaluate(None, campaign, design, "screen")
+        assert await api_of(world, "server-1").evaluate(None, campaign, design, "screen")
 
 
 @simulated(servers=3, workers=3, partitions=3)
@@ -67,11 +88,16 @@ async def test_campaigns_finish_while_no_worker_reaches_every_server(world):
         ({"a": "x", "b": "y", "c": "y"}, "bc"),
         ({"a": "x", "b": "x", "c": "y", "d": "y", "e": "x"}, "abe"),
         ({"a": "x", "b": "y", "c": "y", "old": "x"}, ["b", "c", "old"]),
+        ({"a": "xy", "b": "xy", "old": "x"}, ["a", "b", "old"]),
+        ({"a": "x", "b": "x", "old": ""}, "ab"),
         ({"a": "", "b": ""}, "ab"),
     ],
 )
 def test_the_most_servers_that_share_a_worker_are_owners(teams, owners, size):
-    """Each letter stands for that many workers. The old server gives no sample."""
+    """Each letter stands for that many workers. The old server gives no sample.
+
+    While it has a worker, it would take back whatever was taken from it.
+    """
     live = []
     for server, letters in teams.items():
         workers = [f"{letter}{number}" for letter in letters for number in range(size)]

@@ -78,6 +78,7 @@ class Reach:
     """Leaves servers out until some worker reaches all the rest, and so can save any task.
 
     The first to go are those with at most half as many workers as the one with the most.
+    A server of 0.4.0 stays while it has a worker, since it would take back whatever it lost.
     """
 
     def __init__(self) -> None:
@@ -87,6 +88,7 @@ class Reach:
         """Those that may own things."""
         most = max((each.workers for each in live), default=0)
         kept = _sharing_a_worker([each for each in live if not 0 < most >= 2 * each.workers])
+        kept += [each.owner for each in live if each.workers and not each.sampled_workers]
         owners = [each.owner for each in live]
         alone = [owner for owner in owners if owner not in kept]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
