@@ -10,5 +10,6 @@ This is read from the code and the run's timing. That run did not record its com
 
 Fix: a planted bug now notes when it takes effect. For `missing_fence`, that is when one batch is written over another. A run is repeated only if it kept every promise
 and the bug never took effect. The first run in which it did must catch it, with the same faults, load and demands as before.
+There are at most five runs, and one is repeated only if the bug saw commits of results in it.
 
 Test: `test_a_planted_bug_is_caught` in `tests/faults/test_real_processes.py`.

@@ -1,6 +1,5 @@
 """Real clusters under load and faults. Only correctness is asserted, and never a time."""
 
-import itertools
 import os
 import shutil
 import subprocess
@@ -17,6 +16,7 @@ from faults.rig import HARNESS
 from faults.scenarios import SCENARIOS
 
 HERE = Path(__file__).parent
+MOST_RUNS = 5
 pytestmark = [
     pytest.mark.skipif(not can_isolate(), reason="needs ip, and user and network namespaces"),
     pytest.mark.timeout(1500),
@@ -75,13 +75,14 @@ def test_a_planted_bug_is_caught(bug, promise, tmp_path):
     The bug then does nothing. The first run in which it does take effect must catch it.
     """
     path = os.pathsep.join(filter(None, [str(HERE / "planted"), os.environ.get("PYTHONPATH")]))
-    for number in itertools.count():
+    for number in range(MOST_RUNS):
         folder, notes = tmp_path / f"run{number}", tmp_path / f"notes{number}"
         notes.mkdir()
         planting = {"PLANTED_BUG": bug, "PLANTED_NOTES": str(notes), "PYTHONPATH": path}
         outcome = run("split --endless=10", folder, **planting)
         if outcome.returncode or (notes / "struck").exists():
             break
+        assert any(notes.iterdir()), "the bug was not planted in any commit of results"
     assert_broken(promise, outcome, folder)
 
 

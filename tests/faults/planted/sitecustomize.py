@@ -1,7 +1,7 @@
 """Plants the bug named by PLANTED_BUG in every server process that has this folder on its path.
 
 Some bugs need the fault to meet a commit. The file `struck` in PLANTED_NOTES says that one has
-taken effect, so that the checker must find it.
+taken effect, so that the checker must find it. The other files there show that it was watching.
 """
 
 import asyncio
@@ -59,6 +59,8 @@ def dropped_retry(store, commit, read):
     """Takes a commit with an unknown outcome for landed, instead of sending it again."""
 
     async def once(self, transaction):
+        if saves_results(transaction):
+            (NOTES / "saving").touch()
         try:
             return await remembering(self, commit, transaction)
         except Unavailable:

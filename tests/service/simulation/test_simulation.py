@@ -116,6 +116,11 @@ def skip_lost_repricings(patch):
     patch.setattr(Backlog, "lost", lambda self, result: self.refused(result, "lost"))
 
 
+def skip_an_earlier_result(patch):
+    add = Backlog.add
+    patch.setattr(Backlog, "add", lambda self, results, whole: add(self, [*results][1:], whole))
+
+
 def list_a_member_twice(patch):
     after = StageTally.members_after
     patch.setattr(StageTally, "members_after", lambda self, position: after(self, position - 1))
@@ -149,6 +154,7 @@ def keep_old_summaries(patch):
         (never_reissue, "resumes"),
         (read_lanes_at_different_revisions, "exact_fronts"),
         (create_without_a_ratchet, "lands_once"),
+        (skip_an_earlier_result, "reuses"),
         (list_a_member_twice, "exact_fronts"),
         (forget_the_idempotency_key, "one_campaign"),
         (keep_old_summaries, "no_leaks"),
