@@ -32,9 +32,10 @@ that was asked answers alone. Testers changed single bits on one node of three a
 
 ## Cost
 
-A commit takes one more call, a glance two calls and a read three, one of them tiny. What is read crosses the network twice.
+A commit takes one more call, and a glance two calls. A read takes two rounds: the read beside a tiny call to another voter, and then a second copy.
+If that voter was further on, the second round fetches two copies of its revision at once. So what is read crosses the network two or three times.
 In the model of `tests/store/test_overload.py`, overloaded machines save 446 commits where they saved 668. A lone node pays nothing.
-With every sync held for 0.2 s, the median read took 2.1 s where it took 1.2 s, and the median commit 1.05 s where it took 0.9 s.
+With every sync held for 0.2 s, while those two copies were still read in turn, the median read took 2.1 s where it took 1.2 s, and the median commit 1.05 s where it took 0.9 s.
 With one node down and one other parted from the third, requests get 503 until the first is back.
 
 ## What is left
