@@ -67,3 +67,15 @@ async def test_each_certificate_that_it_can_have_had_is_refused(cluster, tmp_pat
     await nodes.admin(Admin.remove, name)
     for folder in copy, nodes.folder / name:
         await is_shut_out(nodes, folder, "n1")
+
+
+async def test_a_list_that_is_lost_under_a_running_node_is_written_again(cluster):
+    """etcd refuses every new caller meanwhile."""
+    nodes = await cluster(tls=True)
+    await nodes.admin(Admin.remove, "n3")
+    for name in nodes.plan.nodes:
+        await is_shut_out(nodes, nodes.folder / "n3", name)
+    (nodes.folder / "n1/withdrawn.crl").unlink()
+    (nodes.folder / "n2/withdrawn.crl").write_bytes(b"garbled")
+    for name in nodes.plan.nodes:
+        await is_shut_out(nodes, nodes.folder / "n3", name)

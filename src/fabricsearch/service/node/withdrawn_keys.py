@@ -4,8 +4,10 @@ They are a list of revoked certificates in the node's folder. etcd reads it at e
 by serial numbers alone, and refuses every caller while it is missing or garbled.
 """
 
+import asyncio
 import contextlib
 import datetime
+import threading
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from fabricsearch.service.system.files import write_private
 from fabricsearch.store.tls import Tls
 
+CHECK_S = 1.0
 _FILE = "withdrawn.crl"
 _ISSUER = x509.Name.from_rfc4514_string("CN=node")
 _EVER = datetime.datetime(2020, 1, 1), datetime.datetime(9999, 1, 1)
@@ -34,15 +37,31 @@ class WithdrawnKeys:
         self._key, self.path = key, Path(tls.key).with_name(_FILE)
         self.own = serial_of(Path(tls.certificate))
         self.serials = self._read() or frozenset()
+        self._turn = threading.Lock()
+
+    async def run(self) -> None:
+        """Write the file again whenever it is lost or garbled, until the process ends."""
+        while True:
+            await asyncio.sleep(CHECK_S)
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._mend)
 
     def save(self, serials: Iterable[int]) -> None:
         """Make the file list just these."""
-        if (serials := frozenset(serials)) != self._read():
+        with self._turn:
+            self._write(serials := frozenset(serials))
+            self.serials = serials
+
+    def _mend(self) -> None:
+        with self._turn:
+            self._write(self.serials)
+
+    def _write(self, serials: frozenset[int]) -> None:
+        if serials != self._read():
             entries = [x509.RevokedCertificateBuilder(each, _EVER[0]).build() for each in serials]
             draft = x509.CertificateRevocationListBuilder(_ISSUER, *_EVER, [], entries)
             signed = draft.sign(self._key, hashes.SHA256())
             write_private(self.path, signed.public_bytes(serialization.Encoding.DER))
-        self.serials = serials
 
     def _read(self) -> frozenset[int] | None:
         with contextlib.suppress(OSError, ValueError, x509.InvalidVersion):
