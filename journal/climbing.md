@@ -58,6 +58,7 @@ Judging by the first three quarters would not: one of those had 99.7% there.
 
 Under the relaxed rule, three of the seven held-out runs that met the aims said `settled`. Their logs were replayed under the full rule, which leaves one: `1152-racks` at 100,000.
 Both runs of `512-experts` become `moving`. No run that missed an aim says `settled` under either.
+The runs of `1152-racks` were not repeated after a long list [kept its families' draws](bugs/settled-on-less-than-was-promised.md), which adds some tens of screens.
 
 A catalogue of twelve switches on racks of 72 lists 122,000 wishes. Under the relaxed rule its run said `settled` at 40,000, 50,000 and 80,000, and `moving` in between.
 Its log was not kept, so whether it settles under the full rule is not known.
