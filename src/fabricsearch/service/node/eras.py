@@ -57,9 +57,14 @@ def jump_target() -> int:
 
 
 def in_order(jumps: Iterable[Jump]) -> tuple[Jump, ...]:
-    """Those of restores and of eras together. Each goes forward, whatever the clocks said."""
-    ordered: list[Jump] = []
+    """Those of restores and of eras together. Each goes forward, whatever the clocks said.
+
+    What makes up for a clock that went back is kept for later jumps, and not added again.
+    """
+    ordered, made_up = list[Jump](), 0
     for last_kept, to in sorted(jumps):
         reached = ordered[-1].to + last_kept - ordered[-1].last_kept if ordered else last_kept
-        ordered.append(Jump(last_kept, to if to > reached else to + reached))
+        if to + made_up <= reached:
+            made_up = reached
+        ordered.append(Jump(last_kept, to if to > reached else to + made_up))
     return tuple(ordered)
