@@ -6,9 +6,7 @@ from itertools import pairwise
 import pytest
 
 from fabricsearch.service.node import bolt, etcd_log
-from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.raft_log import read_log
-from fabricsearch.service.node.second_opinion import agreed_list
 from tests.service.node.test_fetching import (
     PRICE,
     change_the_price,
@@ -71,14 +69,18 @@ async def test_the_others_keep_their_stores_and_take_only_its_log(cluster, odd, 
         await nodes.waits(name, f"logs with {leader}.")
     nodes.start(leader)
     await nodes.serving(*others)
-    assert all("step: Inherit" in nodes.log(name) for name in others)
+    if harm is move_its_place_a_little:  # That shows against the logs, so nothing is taken.
+        assert "step: Hold(damaged=True)" in nodes.log(leader)
+    else:
+        assert all("step: Inherit" in nodes.log(name) for name in others)
     nodes.kill(leader)
     await nodes.check()
     for name in others:
         await holds_itself(nodes, name, b"fill/0", [PRICE])
 
 
-async def test_a_node_that_lags_takes_no_store_whose_place_has_changed(cluster):
+@pytest.mark.parametrize(("byte", "words"), [(4, "far past"), (6, "Hold(damaged=True)")])
+async def test_a_node_that_lags_takes_no_store_whose_place_has_changed(cluster, byte, words):
     nodes = await cluster()
     _, lagging, _ = await leader_first(nodes)
     nodes.cut_power(lagging)
@@ -86,10 +88,10 @@ async def test_a_node_that_lags_takes_no_store_whose_place_has_changed(cluster):
     leader, other = await leader_first(nodes)
     await strand_a_write(nodes, leader)
     nodes.cut_power()
-    move_its_place_in_the_log(nodes, leader)
+    move_its_place_in_the_log(nodes, leader, byte)
     nodes.start()
     await nodes.check()
-    assert "far past" in nodes.log(leader) and "far past" not in nodes.log(other)
+    assert words in nodes.log(leader) and words not in nodes.log(other)
 
 
 async def test_a_log_ends_before_a_record_whose_kind_has_changed(cluster):
@@ -125,25 +127,3 @@ async def test_a_changed_kind_in_the_newest_log_reaches_no_other_node(cluster, o
     path.write_bytes(content)
     nodes.start()
     await nodes.check()
-
-
-@pytest.mark.parametrize(
-    "finished",
-    [
-        8,
-        pytest.param(
-            5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it may be an entry that was compacted"
-            ),
-        ),
-    ],
-)
-def test_an_entry_that_the_donor_hides_is_kept_however_far_its_witness_has_compacted(finished):
-    def listing(revisions, finished):
-        noted = [(b"scheduledCompactRev", 8), (b"finishedCompactRev", finished)]
-        sizes = {revision.to_bytes(8) + b"_" + bytes(8): 1 for revision in revisions}
-        return Contents(sizes, {b"meta": [(name, at.to_bytes(8)) for name, at in noted]}, None)
-
-    donor, witness = listing([2, 9], 8), listing([2, 3, 9], finished)
-    assert agreed_list(donor, [witness], listing([2, 3, 4], 0).sizes).sizes == witness.sizes

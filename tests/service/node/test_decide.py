@@ -327,3 +327,25 @@ def test_a_copy_from_the_leader_ends_before_it_fills_the_store_however_many_came
     assert beside(THREE, me, *others, copying_s=COPY_S, **crowded) == Hold()
     assert isinstance(beside(THREE, me, *others, copying_s=COPY_S / 2, **crowded), Wait)
     assert isinstance(beside(THREE, me, others[0], copying_s=3600, **crowded), Wait)
+
+
+def test_a_store_past_the_newest_log_is_given_up_only_if_the_others_have_every_commit():
+    first, *rest = steps_of(held("a", 12, place=13), held("b", 11), held("c", 5))
+    assert first == Hold(damaged=True)
+    assert all("the store of a is damaged" in step.reason for step in rest)
+    for nodes in (
+        (held("a", 12, place=12), held("b", 11, place=12), held("c", 5)),
+        (held("a", 12, place=13), held("b", 11), empty("c")),
+        (held("a", 12, place=13, trusted=True), held("b", 11)),
+        (held("a", 12, roster("a"), place=13),),
+    ):
+        assert not any(isinstance(step, Hold) for step in steps_of(*nodes))
+
+
+def test_positions_stay_exact_in_javascript_however_many_eras_follow_a_clock_that_went_back():
+    now = 221 * 10**12
+    later = [Jump(20 + 10 * era, now + era * 10**6) for era in range(500)]
+    jumps = in_order([Jump(10, now + 10**9), *later])
+    positions = [jumped(jumps, revision) for revision in range(1, 5100)]
+    assert positions == sorted(set(positions)) and positions[-1] < 2**53
+    assert jumps[-1].to - jumps[-2].to == 10**6

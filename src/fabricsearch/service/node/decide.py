@@ -320,6 +320,9 @@ def _gather(view: View, sight: Sight) -> Step:
         return Wait(_lacking(sight, sight.ahead))
     if strangers := _strangers(view, sight):
         return Wait(_why_unproven(me, strangers))
+    if sight.is_newest_misplaced:  # A copy of it would skip the same entries.
+        reason = f"the store of {newest.name} is damaged: it claims an entry that no log has"
+        return Hold(damaged=True) if me == newest else Wait(reason)
     if sight.needs_era:
         term = next_era_term(sight.floor.term)
         logs = [each for each in sight.nodes.values() if each.log and each.whole]

@@ -69,6 +69,8 @@ class Disk:
         self.log: RaftLog | None = None
         """As last examined. It stays while the store is taken for a draft."""
         self.whole = self.proven = False
+        self.place = 0
+        """In the log, by the store as last examined. It is 0 for one that was just fetched."""
         self._examined: list[tuple[int, int]] = []
         self._etcd_version: tuple[int, ...] = ()
         self._take_over()
@@ -173,7 +175,7 @@ class Disk:
         path, offset, running = fetched.tail
         moved = self.etcd / path.relative_to(self._draft)
         self._note(fetched._replace(tail=(moved, offset, running)))
-        self.whole = True
+        self.whole, self.place = True, 0
         self.vouch()
 
     def clear(self) -> None:
@@ -283,6 +285,7 @@ class Disk:
             with path.open("rb", buffering=0) as file:
                 tree = bolt.tree_in(file)
                 place = int.from_bytes(dict(tree.pairs(b"meta")).get(b"consistent_index", b""))
+                self.place = place
                 if place > self.log.end.position + _MOST_AHEAD:
                     raise ValueError(f"it claims entry {place}, far past the end of its log")
                 for table in tree.tables if thoroughly else ():

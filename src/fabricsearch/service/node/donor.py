@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING
 import google_crc32c
 import msgspec
 from aiohttp import web
+from google.protobuf.message import DecodeError
 
 from fabricsearch.service.node import bolt, etcd_log
 from fabricsearch.service.node.address import ETCD
@@ -25,6 +26,7 @@ from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_grpc import snapshot_of
+from fabricsearch.store.etcd_messages import CLASSES
 
 if TYPE_CHECKING:
     from fabricsearch.service.node.member import MemberKeeper
@@ -83,6 +85,7 @@ class Donor:
             "contents": self._contents,
             "values": self._values,
             "sums": self._sums,
+            "keys": self._keys,
             "log": self._log,
         }
         return [
@@ -132,13 +135,16 @@ class Donor:
         keys = msgspec.msgpack.decode(body, type=list[bytes])
         async with self._turn:
             tree = self._tree if self._still is self._keeper.still_log() else None
-            found = await asyncio.to_thread(_values_in, tree, keys) if tree else []
+            found = await asyncio.to_thread(values_in, tree, keys) if tree else []
             if found and found[-1][0] == keys[-1]:
                 return found
-            return await asyncio.to_thread(_values_in, await self._hold_anew(), keys)
+            return await asyncio.to_thread(values_in, await self._hold_anew(), keys)
 
     async def _sums(self, body: bytes) -> list[Sum]:
         return await asyncio.to_thread(sums_of, await self._values(body))
+
+    async def _keys(self, body: bytes) -> list[Pair]:
+        return await asyncio.to_thread(keys_of, await self._values(body))
 
     async def _log(self, body: bytes) -> etcd_log.Stretch:
         place = msgspec.msgpack.decode(body, type=LogPlace)
@@ -181,13 +187,26 @@ def sums_of(pairs: Sequence[Pair]) -> list[Sum]:
     return [(key, google_crc32c.value(value)) for key, value in pairs]
 
 
+def keys_of(pairs: Sequence[Pair]) -> list[Pair]:
+    """The key that each entry wrote, of those that can be read."""
+    found = []
+    for name, data in pairs:
+        with contextlib.suppress(DecodeError):
+            found.append((name, CLASSES["KeyValue"].FromString(data).key))
+    return found
+
+
+def revision_in(name: bytes) -> int:
+    return int.from_bytes(name[:8])
+
+
 def contents_of(tree: Tree, snapshot: Snapshot | None) -> Contents:
     sizes = {key: size for node in tree.nodes(HISTORY) for key, _, size in node.entries}
     tables = {name: tree.pairs(name) for name in tree.tables if name != HISTORY}
     return Contents(sizes, tables, snapshot)
 
 
-def _values_in(tree: Tree, keys: Sequence[bytes]) -> list[Pair]:
+def values_in(tree: Tree, keys: Sequence[bytes]) -> list[Pair]:
     wanted = set(keys)
     entries = (each for node in tree.nodes(HISTORY, keys[0], keys[-1]) for each in node.entries)
     return [(each.key, tree.value(each)) for each in entries if each.key in wanted]

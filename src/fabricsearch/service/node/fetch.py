@@ -24,6 +24,7 @@ from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.draft import Draft
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.log_tail import LogTail
+from fabricsearch.service.node.own_store import OwnStore
 from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.service.node.second_opinion import Disputed
 from fabricsearch.store.base import Unavailable
@@ -52,11 +53,12 @@ log = logging.getLogger(__name__)
 class Fetcher:
     """Works on one folder, until it is closed.
 
-    `own` lists the store that the draft is a copy of, if that is to be kept wherever it can be.
+    `own` is the store that the draft is a copy of, if that is to be kept wherever it can be.
     """
 
-    def __init__(self, remote: Remote, folder: Path, own: Contents | None = None) -> None:
-        self._remote, self._folder, self._own = remote, folder, own
+    def __init__(self, remote: Remote, folder: Path, own: OwnStore | None = None) -> None:
+        self._remote, self._folder, self._original = remote, folder, own
+        self._own = own.contents if own else None
         self._opened: Draft | None = None
         self._tail: LogTail | None = None
         self._log_tried: Address | None = None
@@ -95,16 +97,24 @@ class Fetcher:
         own = await asyncio.to_thread(self._own_if_enough, theirs)
         rest = [] if own else [at for at in others if at != via]
         witnesses = await self._witnesses(via, rest)
-        self._ends = {peer: held.last for peer, held in {via: theirs, **witnesses}.items()}
+        lists = {via: theirs, **witnesses}
+        self._ends = {peer: held.last for peer, held in lists.items()}
         try:
-            contents = own or await asyncio.to_thread(
-                second_opinion.agreed_list, theirs, [*witnesses.values()], self._draft.sizes()
-            )
+            contents = own or await self._agreed_list(via, lists)
             await self._compare_kept(contents, [via, *witnesses])
             await self._fetch_lacking(contents, via, witnesses, began)
         except Disputed:
-            await self._look_for_damage({via: theirs, **witnesses})
+            await self._look_for_damage(lists)
             raise
+
+    async def _agreed_list(self, via: Address, lists: Mapping[Address, Contents]) -> Contents:
+        missed = await second_opinion.unexplained(self._remote, via, lists)
+        if self._original:  # It may be the only other store that is recent enough to tell.
+            missed |= await self._original.missed_by(lists[via])
+        witnesses = [held for peer, held in lists.items() if peer != via]
+        return await asyncio.to_thread(
+            second_opinion.agreed_list, lists[via], witnesses, self._draft.sizes(), missed
+        )
 
     async def _witnesses(self, via: Address, others: Sequence[Address]) -> dict[Address, Contents]:
         """A peer whose checksums show it to be the damaged one has no say beside a sounder."""

@@ -118,7 +118,7 @@ class MemberKeeper:
         if self.serving or not (own := disk.log):
             return report
         shown = {"term": own.term, "committed": own.committed, "rosters": own.rosters}
-        return replace(report, log=own.end, whole=disk.whole, **shown)
+        return replace(report, log=own.end, whole=disk.whole, place=disk.place, **shown)
 
     def others(self) -> list[Address]:
         """Every other node that this one has heard of."""

@@ -8,6 +8,8 @@ none looks so, since an old one need not. That is three nodes of three, or four 
 from collections.abc import Sequence
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.eras import has_forked
 from fabricsearch.service.node.etcd_log import LogEnd
@@ -82,6 +84,14 @@ class Sight:
             < roster.majority
             for roster in self.rosters
         )
+
+    @property
+    def is_newest_misplaced(self) -> bool:
+        """Whether its store claims an entry that no log has, and the others have every commit."""
+        if not self.newest or self.newest.place <= self.floor.position:
+            return False
+        without = self.nodes | {self.newest.name: replace(self.newest, log=None)}
+        return Sight([*without.values()]).is_conclusive
 
     @property
     def has_majority(self) -> bool:

@@ -9,13 +9,12 @@ import time
 from collections.abc import AsyncIterator, Sequence
 
 from fabricsearch.service.node.address import Address, Member
-from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.disk import Disk
-from fabricsearch.service.node.donor import Contents, contents_of
 from fabricsearch.service.node.eras import era_of
 from fabricsearch.service.node.etcd_log import LogEnd, store_file
 from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.leadership import change_leader
+from fabricsearch.service.node.own_store import OwnStore
 from fabricsearch.service.node.remote import Agreement, NotOffered, Remote, Withheld
 from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.second_opinion import Disputed
@@ -59,7 +58,7 @@ class Recovery:
                 if agreement:
                     await self._remote.note_place(agreement.via)
                 folder = await asyncio.to_thread(self._disk.draft, in_place=bool(agreement))
-                kept = None if agreement else await asyncio.to_thread(self._own_contents)
+                kept = None if agreement else await asyncio.to_thread(self._own_store)
                 self._fetcher = Fetcher(self._remote, folder, kept)
             try:
                 await self._fetcher.go_round(donor, helpers)
@@ -73,15 +72,12 @@ class Recovery:
                 advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
                 raise Withheld(f"{error}: {advice}") from error
 
-    def _own_contents(self) -> Contents | None:
+    def _own_store(self) -> OwnStore | None:
         """In an outage all fetch from one node, so its damage would leave no whole copy."""
         disk = self._disk
-        with (
-            contextlib.suppress(OSError, ValueError, LookupError, struct.error),
-            store_file(disk.etcd).open("rb", buffering=0) as file,
-        ):
-            own = contents_of(tree_in(file), None)
-            if disk.whole and disk.log and own.position <= disk.log.end.position:
+        with contextlib.suppress(OSError, ValueError, LookupError, struct.error):
+            own = OwnStore(store_file(disk.etcd))
+            if disk.whole and disk.log and own.contents.position <= disk.log.end.position:
                 return own
         return None
 

@@ -68,6 +68,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Neither the log nor the store that goes with it is known to be damaged or missing."""
     committed: int = 0
     """The position up to which this log is known to be committed."""
+    place: int = 0
+    """The position up to which its stopped store says that it has applied the log."""
     reached: int = 0
     """A position that this node has seen committed, whether or not its log still has it."""
     may_have_left: bool = False

@@ -9,15 +9,18 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
+from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from fabricsearch.service.log.integrity import is_deletion, is_whole_history
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bolt import Pair
-from fabricsearch.service.node.donor import Contents, Sum, sums_of
+from fabricsearch.service.node.donor import Contents, Sum, keys_of, revision_in, sums_of
 from fabricsearch.service.node.remote import NotOffered, Remote, Withheld
+from fabricsearch.service.node.uncompacted import unreplaced
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_witnesses import drop
 
@@ -25,6 +28,7 @@ PATIENCE_S = 20.0
 LATE_S = 2.0
 """The wait for a peer that another can stand in for."""
 _Sizes = Mapping[bytes, int]
+_Digests = TypeVar("_Digests")
 log = logging.getLogger(__name__)
 
 
@@ -33,7 +37,7 @@ class Disputed(Withheld):
 
     def __init__(self, name: bytes) -> None:
         super().__init__(
-            f"the other nodes' stores differ at revision {_revision(name)}, and nothing shows "
+            f"the other nodes' stores differ at revision {revision_in(name)}, and nothing shows "
             "which is right, so this node takes neither. If that lasts, run `fabricsearch cluster "
             "backup`, which names the records, and restore it"
         )
@@ -65,22 +69,40 @@ async def witnesses_among(remote: Remote, peers: Sequence[Address]) -> dict[Addr
     return found
 
 
-def agreed_list(given: Contents, witnesses: Sequence[Contents], own: _Sizes) -> Contents:
-    """One peer's list, mended where another contradicts it and most copies side with that one."""
+async def unexplained(
+    remote: Remote, via: Address, lists: Mapping[Address, Contents]
+) -> set[bytes]:
+    """The entries that `via` or a witness lacks, which the other shows that no compaction took."""
+    found = set[bytes]()
+    for peer in lists.keys() - {via}:
+        for holder, other in (peer, via), (via, peer):
+            keys = partial(_digests, remote, holder, PATIENCE_S, "keys", list[Pair], keys_of)
+            found |= await unreplaced(lists[holder], keys, lists[other])
+    return found
+
+
+def agreed_list(
+    given: Contents, witnesses: Sequence[Contents], own: _Sizes, missed: Set[bytes] = frozenset()
+) -> Contents:
+    """One peer's list, mended where another contradicts it and most copies side with that one.
+
+    `missed` are in dispute too, though the lists do not show it. A node that has one of those keeps
+    it in a tie, and so stays a witness.
+    """
     found = [contradictions(given, each) for each in witnesses]
-    if not (disputed := sorted(set[bytes]().union(*found))):
+    if not (disputed := sorted(set[bytes]().union(missed, *found))):
         return given
     sizes = dict(given.sizes)
     ends = [(each, max(each, default=b"")) for each in (own, sizes, *(x.sizes for x in witnesses))]
     for name in disputed:
         votes = Counter(each.get(name) for each, last in ends if name <= last)
         (size, most), (_, fewer), *_ = *votes.most_common(), (None, 0)
-        if most == fewer:
+        if most == fewer and not (name in missed and name in own and size == own[name]):
             raise Disputed(name)
         if size is None:
             sizes.pop(name, None)
         elif size != sizes.get(name) and (name in sizes or own.get(name) != size):
-            raise Withheld(f"the peer's store differs from the others' at {_revision(name)}")
+            raise Withheld(f"the peer's store differs from the others' at {revision_in(name)}")
         else:
             sizes[name] = size
     if sizes != given.sizes:
@@ -124,7 +146,7 @@ def contradictions(one: Contents, other: Contents) -> set[bytes]:
         is_as_far = holder.noted(b"finishedCompactRev") >= compacted
         for name, _ in holder.sizes.items() - rest.sizes.items():
             is_live = is_as_far and not is_deletion(name)
-            if name <= end and (name in rest.sizes or is_live or _revision(name) > compacted):
+            if name <= end and (name in rest.sizes or is_live or revision_in(name) > compacted):
                 found.add(name)
     return found
 
@@ -138,7 +160,7 @@ async def _doubted(remote: Remote, pairs: list[Pair], peers: Sequence[Address]) 
             return sorted(doubted)
         within_s = PATIENCE_S if peer == peers[-1] and not is_answered else LATE_S
         with contextlib.suppress(Unavailable):
-            theirs = await _sums(remote, peer, [*left], within_s)
+            theirs = await _digests(remote, peer, within_s, "sums", list[Sum], sums_of, [*left])
             doubted += [name for name, checksum in theirs if left.pop(name) != checksum]
             is_answered = True
     if not is_answered:
@@ -146,13 +168,21 @@ async def _doubted(remote: Remote, pairs: list[Pair], peers: Sequence[Address]) 
     return sorted(doubted)
 
 
-async def _sums(remote: Remote, peer: Address, names: list[bytes], within_s: float) -> list[Sum]:
+async def _digests(
+    remote: Remote,
+    peer: Address,
+    within_s: float,
+    path: str,
+    answer: type[_Digests],
+    of_values: Callable[[list[Pair]], _Digests],
+    names: list[bytes],
+) -> _Digests:
     """A node of 0.4.0 gives only the values themselves."""
     try:
-        return await remote.fetch(peer, "sums", names, list[Sum], within_s)
+        return await remote.fetch(peer, path, names, answer, within_s)
     except NotOffered:
         pairs = await remote.fetch(peer, "values", names, list[Pair], within_s)
-        return await asyncio.to_thread(sums_of, pairs)
+        return await asyncio.to_thread(of_values, pairs)
 
 
 def _best(name: bytes, values: list[bytes], is_first_own: bool) -> bytes:
@@ -162,7 +192,3 @@ def _best(name: bytes, values: list[bytes], is_first_own: bool) -> bytes:
     if tied and ranks[best][0] and not is_first_own:
         raise Disputed(name)
     return best
-
-
-def _revision(name: bytes) -> int:
-    return int.from_bytes(name[:8])

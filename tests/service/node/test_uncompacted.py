@@ -1,0 +1,186 @@
+"""An entry that one peer has lost is kept, however far each store has been compacted."""
+
+import contextlib
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from fabricsearch.service.deploy.history import (
+    KeyValue,
+    history_in,
+    name_of,
+    tables_in,
+    write_store,
+)
+from fabricsearch.service.log.integrity import is_deletion
+from fabricsearch.service.node.bolt import tree_in
+from fabricsearch.service.node.donor import contents_of, keys_of, revision_in, sums_of, values_in
+from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, store_file
+from fabricsearch.service.node.fetch import Fetcher
+from fabricsearch.service.node.own_store import OwnStore
+from fabricsearch.service.node.remote import NotOffered
+from fabricsearch.service.node.second_opinion import Disputed
+from fabricsearch.service.node.uncompacted import unreplaced
+from tests.service.node.test_audit import BLAME
+from tests.service.node.test_fetching import flush, holds_itself, leader_first, strand_a_write
+
+END, GOAL = 60, 50
+
+
+def history(dice):
+    """Writes and deletions of a few keys, among keys that are written once."""
+    pairs, live = [], set()
+    for revision in range(2, END + 1):
+        key = b"~%d" % (dice.randrange(6) if revision % 5 else 100 + revision)
+        deletes = key in live and dice.random() < 0.4
+        live = live - {key} if deletes else live | {key}
+        written = {} if deletes else {"mod_revision": revision, "version": 2}
+        data = KeyValue(key=key, **written).SerializeToString()
+        pairs.append((name_of(revision, deletes=deletes), data))
+    return pairs
+
+
+def dropped(pairs, goal):
+    """By a compaction, in its order."""
+    keys = [(name, key) for name, key in keys_of(pairs) if revision_in(name) <= goal]
+    newest = {key: name for name, key in keys}
+    return [name for name, key in keys if newest[key] != name or is_deletion(name)]
+
+
+def marks(scheduled, finished):
+    return {b"scheduledCompactRev": name_of(scheduled), b"finishedCompactRev": name_of(finished)}
+
+
+def store(folder, pairs, end=END, finished=0, scheduled=0, steps=0, hidden=(), place=0):
+    """It has taken so many steps of the compaction that is scheduled."""
+    gone = {*dropped(pairs, finished), *dropped(pairs, scheduled)[:steps], *hidden}
+    kept = {name: data for name, data in pairs if revision_in(name) <= end and name not in gone}
+    meta = marks(max(scheduled, finished), finished) | {
+        b"consistent_index": (place or end).to_bytes(8)
+    }
+    store_file(folder).parent.mkdir(parents=True)
+    write_store(store_file(folder), kept.items(), kept, {b"meta": sorted(meta.items())})
+    return store_file(folder)
+
+
+def peers(is_old=False):
+    """Their addresses are their files. No log reaches back to a store that is at all behind."""
+
+    async def fetch(path, part, names, *_):
+        if part == "log" or (is_old and part in ("keys", "sums")):
+            raise NotOffered(part)
+        with path.open("rb") as file:
+            if part == "contents":
+                return contents_of(tree_in(file), Snapshot(LogEnd(1, END), b""))
+            return {"values": list, "keys": keys_of, "sums": sums_of}[part](
+                values_in(tree_in(file), names)
+            )
+
+    return SimpleNamespace(fetch=fetch)
+
+
+async def fetched(folder, pairs, own, donor, witness, is_old=False):
+    original = OwnStore(store(folder / "own", pairs, **own))
+    draft = store(folder / "draft", pairs, **own)
+    given, other = (
+        store(folder / "donor", pairs, **donor),
+        store(folder / "other", pairs, **witness),
+    )
+    with contextlib.closing(Fetcher(peers(is_old), folder / "draft", original)) as fetcher:
+        for _ in range(2):
+            await fetcher.go_round(given, [other])
+    return OwnStore(draft).contents.sizes.keys()
+
+
+def left(pairs, goal=GOAL):
+    return {name for name, _ in pairs} - {*dropped(pairs, goal)}
+
+
+@pytest.mark.parametrize("seed", range(40))
+async def test_sound_stores_are_never_in_dispute(tmp_path, seed):
+    dice = random.Random(seed)
+    pairs = history(dice)
+
+    def shape(end):
+        finished, scheduled = sorted(dice.randrange(end) for _ in range(2))
+        return {
+            "end": end,
+            "finished": finished,
+            "scheduled": scheduled,
+            "steps": dice.randrange(30),
+        }
+
+    own, witness = (shape(dice.choice([END - 1, dice.randrange(5, END)])) for _ in range(2))
+    names = await fetched(tmp_path, pairs, own, shape(END), witness)
+    assert names == OwnStore(store_file(tmp_path / "donor")).contents.sizes.keys()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize(
+    "witness", [{"finished": GOAL}, {"finished": 20, "scheduled": GOAL, "steps": 20}, {}]
+)
+async def test_a_lagging_node_keeps_what_the_donor_hides(tmp_path, witness, is_old):
+    pairs, donor = history(random.Random(1)), {"finished": GOAL, "hidden": [name_of(10)]}
+    assert await fetched(tmp_path, pairs, {"end": 12}, donor, witness, is_old) == left(pairs)
+
+
+async def test_a_node_that_never_had_it_takes_no_side(tmp_path):
+    donor = {"finished": GOAL, "hidden": [name_of(10)]}
+    with pytest.raises(Disputed):
+        await fetched(tmp_path, history(random.Random(1)), {"end": 8}, donor, {})
+
+
+@pytest.mark.parametrize("revision", [10, 55])
+@pytest.mark.parametrize("witness_end", [8, 12])
+async def test_a_node_a_little_behind_is_its_own_witness(tmp_path, witness_end, revision):
+    pairs, donor = history(random.Random(1)), {"finished": GOAL, "hidden": [name_of(revision)]}
+    names = await fetched(tmp_path, pairs, {"end": END - 1}, donor, {"end": witness_end})
+    assert names == left(pairs)
+
+
+@pytest.mark.parametrize("steps", range(0, 40, 3))
+async def test_a_compaction_while_the_keys_are_read_is_no_loss(tmp_path, monkeypatch, steps):
+    monkeypatch.setattr("fabricsearch.service.node.uncompacted._AT_ONCE", 3)
+    pairs, gone = history(random.Random(1)), []
+    holder = OwnStore(store(tmp_path / "holder", pairs)).contents
+    other = OwnStore(store(tmp_path / "other", pairs, finished=GOAL)).contents
+
+    async def keys(names):
+        found = keys_of([pair for pair in pairs if pair[0] in names and pair[0] not in gone])
+        gone.extend(dropped(pairs, GOAL)[len(gone) :][:steps])
+        return found
+
+    assert not await unreplaced(holder, keys, other)
+
+
+async def test_power_fails_when_only_the_damaged_node_has_compacted(cluster):
+    nodes, key = await cluster(), b"t/00003"
+    _, lagging, _ = await leader_first(nodes)
+    await flush(nodes, lagging)
+    nodes.cut_power(lagging)
+    await nodes.save(100)
+    leader, other = await leader_first(nodes)
+    for name in leader, other:
+        await flush(nodes, name)
+    await strand_a_write(nodes, leader)
+    nodes.cut_power()
+    path, goal = store_file(nodes.data(leader) / "etcd"), max(nodes.saved.values()) - 1
+    with path.open("rb") as file:
+        pairs, tables = list(history_in(tree_in(file))), tables_in(tree_in(file))
+    tables[b"meta"] = sorted((dict(tables[b"meta"]) | marks(goal, goal)).items())
+    hidden = {name for name, written in keys_of(pairs) if written == key}
+    write_store(path, [], sorted(left(pairs, goal) - hidden), tables)
+    nodes.start()
+    await nodes.check()
+    for name in nodes.processes:
+        await holds_itself(nodes, name, key, [key])
+    assert BLAME not in nodes.log(lagging) + nodes.log(other)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second peer can confirm a place")
+async def test_a_place_that_has_moved_back_is_not_copied(tmp_path):
+    pairs, place = history(random.Random(1)), END ^ 16
+    with contextlib.suppress(Disputed):
+        await fetched(tmp_path, pairs, {"end": 12}, {"place": place}, {})
+    assert OwnStore(store_file(tmp_path / "draft")).contents.position != place
