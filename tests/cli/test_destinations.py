@@ -274,3 +274,12 @@ def test_a_backup_replaces_only_a_backup(here, command):
         assert command(*backup, out).status == 2
     assert command("report", "out", "--out", "monday.zip").status == 2
     assert contents(here) == before
+
+
+@pytest.mark.parametrize("command_line", ["export c.yaml fat-tree --format bom", "report out"])
+@pytest.mark.parametrize("out", ["-", "bom.xlsx", "BOM.XLS"])
+def test_a_name_that_promises_another_kind_of_output_is_refused(here, command, command_line, out):
+    outcome = command(*command_line.split(), "--out", out)
+    assert outcome.status == 2
+    assert "Name another" in outcome.err
+    assert not (here / out).exists()

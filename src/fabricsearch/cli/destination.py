@@ -12,9 +12,15 @@ from fabricsearch.cli.local.folder import REPORT, belongs_to_run
 from fabricsearch.fabric.resolve import mappings_of
 from fabricsearch.service.system.files import atomic_path, nameless
 
+_WORKBOOKS = (".xlsx", ".xlsm", ".xls", ".ods")
+
 
 def check_destination(path: Path, inputs: Iterable[str | Path] = ()) -> None:
     """Refuse one of the command's inputs or of a run's files, by whatever link it is named."""
+    if str(path) == "-":
+        raise InputError("- would be a file. Name another, or /dev/stdout for the standard output.")
+    if path.suffix.lower() in _WORKBOOKS:
+        raise InputError(f"{path} would be no workbook. Name another file, such as a .csv.")
     named = [Path(each) for each in inputs if Path(each).is_file()]
     read = [*named, *(mapping for each in named for mapping in mappings_of(each))]
     if path.is_file() and any(map(path.samefile, read)):

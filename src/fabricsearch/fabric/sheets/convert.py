@@ -179,7 +179,7 @@ def _converted(
     check_listed_switches(contents, found, upper, mapping)
     remarks = Remarks(contents, mapping)
     remarks.check_counts(cables, ends, known)
-    remarks.check_sizes(cables, ends, upper)
+    remarks.check_sizes(cables, sum(bool(each.a and each.b) for each in wanted), ends, upper)
 
     stated = _stated_rows(contents, found, cables, hosts, mapping)
     dropped = {name(end) for cable in found for end in (cable.a, cable.b)} - devices
@@ -196,7 +196,7 @@ def _converted(
         if id(row) in kept:
             speeds.check(cable, speed := next(chosen), is_inferred=not gbps and not mapping.gbps)
             final.append(row._replace(gbps=str(speed)))
-    check_totals(wanted, sum(link.quantity for link in kept.values()), mapping)
+    check_totals(contents, wanted, sum(link.quantity for link in kept.values()), mapping)
     if not (all(given) or mapping.gbps):
         remarks.check_speeds({int(row.gbps) for row in final})
     return _text(notes + links.notes + left_out.notes(), [*final, *stated])

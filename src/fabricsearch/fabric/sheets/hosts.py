@@ -27,7 +27,7 @@ from fabricsearch.fabric.textbook import host_sizes
 
 _SWITCH_NAME = re.compile(r"spine|leaf|switch|(?<![a-z])(lf|sp|tor|sw)(?![a-z])")
 _SWITCH_PORT = re.compile(r"swp\d|sw\d+p\d|ethernet\d|et-\d")
-_BUS_ADDRESS = re.compile(r"([0-9a-f]{1,4}:){1,2}[0-9a-f]{1,2}\.[0-7]")
+_BUS_ADDRESS = re.compile(r"(?:pcie?[\W_]*)?((?:[0-9a-f]{1,8}[:._-]){1,3}[0-9a-f]{1,2})")
 
 _Host = dict[str, tuple[str, float]]
 
@@ -288,10 +288,16 @@ def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[s
     plugs = {port: plug for host in hosts for port, plug in host.items()}
     usual = max(groups(ports, lambda port: (family(plugs[port][0]), plugs[port][1])), key=len)
     ports = ports if len(usual) % size else usual
-    if all(map(_BUS_ADDRESS.fullmatch, ports)):
-        ports = sorted(ports, key=lambda port: [int(each, 16) for each in re.split("[:.]", port)])
+    if all(map(_bus_address, ports)):
+        ports = sorted(ports, key=_bus_address)
     each = max(len(ports) // size, 1)
     return [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
+
+
+def _bus_address(port: str) -> list[int]:
+    """The numbers of a name such as `pci@0000:4b:00.0`, and none for any other."""
+    found = _BUS_ADDRESS.fullmatch(port)
+    return [int(each, 16) for each in re.split("[:._-]", found[1])] if found else []
 
 
 def _check_rails(hosts: dict[str, _Host], nics: list[list[str]]) -> None:

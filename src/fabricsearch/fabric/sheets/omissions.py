@@ -10,9 +10,9 @@ from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
 from fabricsearch.fabric.sheets.tables import Cable, Contents, Line
 
 _AND_SO_ON = re.compile(r"[.…⋮ ]*(\.\.\.|…|⋮|etc|usw|and so on)[.… ]*", re.I)
+_MANY = "([0-9]{1,7}|[0-9]{1,3},[0-9]{3})"
 _TOTAL = re.compile(
-    r"\W*total\W*(?:(?:number of )?(?:cables|links)\W*([0-9]{1,7})|([0-9]{1,7}) (?:cables|links))",
-    re.I,
+    rf"\W*total\W*(?:(?:number of )?(?:cables|links)\W*{_MANY}|{_MANY} (?:cables|links))", re.I
 )
 
 
@@ -23,13 +23,16 @@ def check_no_ellipsis(cables: list[Cable], mapping: Mapping) -> None:
             raise _ask(cable.row, "may stand for rows that are not written out", mapping)
 
 
-def check_totals(found: list[Cable], links: int, mapping: Mapping) -> None:
+def check_totals(contents: Contents, found: list[Cable], links: int, mapping: Mapping) -> None:
     """`found` are the rows that the mapping keeps, of which `links` are the fabric's."""
-    for cable in (cable for cable in found if cable.a[:5].lower() == "total"):
-        if total := _TOTAL.fullmatch(" ".join(cable.row.cells).strip()[:200]):
-            said = int(total[1] or total[2])
-            if said > max(links, len(found) - 1):
-                raise _ask(cable.row, f"counts {said:,} cables, but there are {links:,}", mapping)
+    own = [cable.row for cable in found if cable.a[:5].lower() == "total"]
+    is_whole = not (mapping.ignore or mapping.skip_rows or mapping.sheets or mapping.skip_remarks)
+    loose = [line for lines in contents.loose.values() for line in lines] if is_whole else []
+    for line in (*own, *loose):
+        if total := _TOTAL.fullmatch(" ".join(line.cells).strip()[:200]):
+            said = int((total[1] or total[2]).replace(",", ""))
+            if said > max(links, len(found) - bool(own)):
+                raise _ask(line, f"counts {said:,} cables, but there are {links:,}", mapping)
 
 
 def check_listed_switches(

@@ -66,13 +66,11 @@ class OtherColumns:
     def check_switches(self, upper: set[str]) -> None:
         """No mark may set apart some `upper` switches, which have no GPU, or their last links."""
         for table, cables in self._tables.items():
-            for column in table.header.having(*_MARKS, "harmless", "speed", "quantity"):
+            for column in table.header.having(
+                *_MARKS, "harmless", "speed", "quantity", "of a port"
+            ):
                 role, cells = table.header.roles[column], [c.row.cell(column) for c in cables]
-                if _INDEX.fullmatch(title := table.header.name(column)):
-                    continue
-                said = {cell: _mark(cell, role, title) for cell in set(cells)}
-                if role == "part" and "" not in said:  # Every row names its own.
-                    said = {cell: _mark(cell, "harmless") for cell in said}
+                said = _marks(set(cells), role, table.header.name(column))
                 odd = set_apart(cables, [said[cell] for cell in cells], upper)
                 if not (odd and said[odd.row.cell(column)]):
                     continue
@@ -229,6 +227,20 @@ def _ask(cable: Cable, column: int, mapping: Mapping, problem: str) -> Unbuildab
         f"{cable.said(column)}, {problem} with `{mapping_line('skip_columns', names)}` in a "
         "mapping, the file NAME.mapping.yaml"
     )
+
+
+def _marks(cells: set[str], role: Role, title: str) -> dict[str, str]:
+    """For each cell of a column. Among numbers and blanks, the only words may be a status."""
+    if role == "of a port" or _INDEX.fullmatch(title):
+        marks = dict.fromkeys(cells, "")
+    elif role == "part" and "" not in cells:  # Every row names its own.
+        return {cell: _mark(cell, "harmless") for cell in cells}
+    else:
+        marks = {cell: _mark(cell, role, title) for cell in cells}
+    words = [cell for cell in cells if len(cell) > 1 and not has_number(cell)]
+    if len(words) == 1 and role not in ("speed", "quantity"):
+        marks[words[0]] = marks[words[0]] or _mark(words[0], "note", title)
+    return marks
 
 
 def _mark(cell: str, role: Role, title: str = "") -> str:

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache
+from math import inf
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
@@ -41,6 +42,12 @@ _SPINES = re.compile(
     r"(?<![\w.:/#-])([0-9]{1,4}) ?x? spine(?:s| switches)\b|^\W*(?:number of )?spine(?:s| switches)"
     r"[:= ]+([0-9]{1,4})\W*$"
 )
+_IN_A_NAME = re.compile(
+    r"\b(layer|tier|level|rack|row|pod|plane|gen|spectrum|quantum|tomahawk|trident|jericho) [0-9]+"
+)
+_COUNT_IN_WORDS = re.compile(r"\b(three|four|six|eight|sixteen)\b")
+_MOST_SPINES_A_LEAF = 16
+"""A larger number is a model or a price."""
 _UPLINKS = re.compile(
     r"(?<![\w.:/#-])([0-9]{1,4}) ?(?:x ?(?:[0-9]+g )?)?uplinks (?:per|from each|on each) leaf|"
     r"uplinks per leaf[:= ]+([0-9]{1,4})\W*$"
@@ -124,8 +131,11 @@ class Remarks:
                     True,
                 )
 
-    def check_sizes(self, cables: list[Cable], ends: set[str], upper: set[str]) -> None:
-        """The rows have no less than is said of them. `upper` switches have no GPU."""
+    def check_sizes(self, cables: list[Cable], rows: int, ends: set[str], upper: set[str]) -> None:
+        """The rows have no less than is said of them. `upper` switches have no GPU.
+
+        A total may count all the `rows` with two ends, such as those for management.
+        """
         if self._mapping.ignore or self._mapping.skip_rows:
             return
         name, uplinks, total = cache(plain_name), Counter[str](), 0
@@ -133,13 +143,19 @@ class Remarks:
             total += (links := links_of(cable) if cable.quantity else 1)
             if ends.isdisjoint(pair := {name(cable.a), name(cable.b)}):
                 uplinks.update(dict.fromkeys(pair - upper, links))
-        sizes = {_SPINES: len(upper), _UPLINKS: max(uplinks.values(), default=0), _CABLES: total}
+        sizes = {
+            _SPINES: (len(upper), _MOST_SPINES_A_LEAF * len(uplinks) or inf),
+            _UPLINKS: (max(uplinks.values(), default=0), inf),
+            _CABLES: (max(total, rows), inf),
+        }
         for text, place in reversed(self._places.items()):
             if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
                 continue
-            for pattern, size in sizes.items():
-                said = (each[each.lastindex or 0] for each in pattern.finditer(text.lower()))
-                if min((int(each.replace(",", "")[:9]) for each in said), default=0) > size:
+            words = _IN_A_NAME.sub("", text.lower())
+            words = _COUNT_IN_WORDS.sub(lambda word: str(_IN_WORDS[word[0]]), words)
+            for pattern, (size, most) in sizes.items():
+                said = (each[each.lastindex or 0] for each in pattern.finditer(words))
+                if size < min((int(each.replace(",", "")[:9]) for each in said), default=0) <= most:
                     raise question(
                         f"{place} says {shown(text)}, but the rows have {size:,}, so some may be "
                         "lost. Add them. If those words are about something else, pass over them",

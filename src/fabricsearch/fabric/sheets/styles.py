@@ -13,6 +13,10 @@ from fabricsearch.fabric.sheets.number_formats import has_words
 
 _LONGEST_COMMENT = 2000
 _LISTS = {"fonts": "font", "fills": "fill", "borders": "border", "dxfs": "dxf"}
+_AUTOMATIC = {"index 64", "index 65"}
+_BLACK = {"000000", "theme 1", "index 0", "index 8", *_AUTOMATIC}
+_WHITE = {"FFFFFF", "theme 0", "index 1", "index 9", *_AUTOMATIC}
+_SHOWS_NOTHING = ";;;"
 
 
 class Rule(NamedTuple):
@@ -130,9 +134,10 @@ class Styles:
         self._of_rules = lists.pop("dxfs")
         for at, style in enumerate(styles):
             own = (_item(each, style.get(f"{_LISTS[name]}Id", "")) for name, each in lists.items())
-            if any(look := together(*own)):
+            code = codes.get(style.get("numFmtId", ""), "")
+            if any(look := together(*own, Look(ink="invisible" * (code == _SHOWS_NOTHING)))):
                 self.looks[str(at)] = look
-            if has_words(code := codes.get(style.get("numFmtId", ""), "")):
+            if has_words(code):
                 self.number_formats[str(at)] = code
 
     def _related(self, part: str) -> dict[str, tuple[str, str]]:
@@ -173,21 +178,22 @@ def look_of_tag(tag: str, attributes: dict[str, str]) -> Look:
             return Look(slant="crossed out")
         case "patternFill" if attributes.get("patternType", "none") not in ("none", "solid"):
             return Look(ground="hatched")
-        case "color" if colour := _colour(attributes):
+        case "color" if colour := _colour(attributes, _BLACK):
             return Look(ink=f"coloured {colour}")
-        case "fgColor" if colour := _colour(attributes):
+        case "fgColor" if colour := _colour(attributes, _WHITE):
             return Look(ground=f"on a ground coloured {colour}")
     return PLAIN
 
 
-def _colour(attributes: dict[str, str]) -> str:
-    """Black and white are no colours."""
+def _colour(attributes: dict[str, str], usual: set[str]) -> str:
+    """Empty if it is the `usual` one. The other of black and white hides what is written."""
     if rgb := attributes.get("rgb", "")[-6:].upper():
-        return "" if rgb in ("000000", "FFFFFF") else rgb
-    if attributes.get("theme", "1") not in ("0", "1") or "tint" in attributes:
-        return f"theme {attributes.get('theme', '')[:4]} {attributes.get('tint', '')[:5]}".strip()
-    index = attributes.get("indexed", "8")[:4]
-    return "" if index in ("0", "1", "8", "9", "64", "65") else f"index {index}"
+        colour = rgb
+    elif "theme" in attributes or "tint" in attributes:
+        colour = f"theme {attributes.get('theme', '')[:4]} {attributes.get('tint', '')[:5]}".strip()
+    else:
+        colour = f"index {attributes.get('indexed', '64')[:4]}"
+    return "" if colour in usual else colour
 
 
 def _item(items: list[Look], number: str) -> Look:
