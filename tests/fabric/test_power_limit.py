@@ -26,6 +26,14 @@ KINDS = {
     "nics": {"ports": 1, "gbps": 400},
     "cables": {"gbps": 400, "max_m": 100},
 }
+TWO_PROTOCOLS = [
+    {"name": name, "protocol": protocol, "ports": {400: 64}, "price": price, "watts": watts}
+    for name, protocol, price, watts in [
+        ("hot", "ethernet", 1000, 900),
+        ("cool", "ethernet", 2000, 100),
+        ("dear", "infiniband", 9000, 100),
+    ]
+]
 
 
 def quote(seed):
@@ -119,14 +127,7 @@ def test_limits_on_both_cost_and_power_refuse_a_wiring_only_if_no_mix_keeps_them
 
 def test_one_protocols_cooler_parts_are_tried_though_anothers_dear_ones_keep_the_power():
     hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
-    hardware["switches"] = [
-        {"name": name, "protocol": protocol, "ports": {400: 64}, "price": price, "watts": watts}
-        for name, protocol, price, watts in [
-            ("hot", "ethernet", 1000, 900),
-            ("cool", "ethernet", 2000, 100),
-            ("dear", "infiniband", 9000, 100),
-        ]
-    ]
+    hardware["switches"] = TWO_PROTOCOLS
     cool = assemble(
         LEAF_SPINE, campaign(128, hardware=hardware | {"switches": hardware["switches"][1:2]})
     ).bill
@@ -192,3 +193,15 @@ def test_failures_are_those_of_the_cooler_cables_that_are_bought(dear, is_mixed)
     lost = downtime(result(1, 1, 1.0, -1, needs=with_lifelines(built.bill.needs, (9, 0))), question)
     assert lost.stops + lost.slowdowns == pytest.approx(optics)
     assert Repricer(question, free).price(built.bill.needs) == hot
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/dear-protocol-hides-cooler-parts.md")
+def test_a_further_switch_on_offer_never_raises_a_bill():
+    hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
+
+    def bill(switches, **limits):
+        question = campaign(128, hardware=hardware | {"switches": switches}, **limits)
+        return assemble(LEAF_SPINE, question).bill
+
+    cool = bill(TWO_PROTOCOLS[1:2])
+    assert bill(TWO_PROTOCOLS, max_watts=cool.watts).cost == cool.cost
