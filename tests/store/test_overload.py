@@ -203,6 +203,25 @@ def test_a_lost_commit_is_given_up_soon_and_the_next_lands(run, fault):
     run(machines, work)
 
 
+@pytest.mark.parametrize("delay_s", [3, 5, 15])
+@pytest.mark.parametrize("hung", [1, 2])
+def test_voters_that_hang_after_a_slow_spell_are_soon_passed_over(run, delay_s, hung):
+    machines = Distant(delay_s, MEMBERS)
+
+    async def work(store):
+        write = Transaction(puts=[(b"k", b"1")])
+        for _ in range(5):
+            await until_answered(lambda: store.commit(write))
+        machines._delays_s = {}
+        voters = await store._witnesses.others(store._failover.member)
+        machines.hung.update(voter.endpoint for voter in voters[:hung])
+        began = now()
+        await store.commit(write)
+        assert now() - began < 4 * hung + 1
+
+    run(machines, work)
+
+
 def test_a_commit_that_is_only_slow_is_waited_for(run):
     machines = Machines(slowness=1)
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd_copies import Copy, IsWhole, Verdict, broken, judge
-from fabricsearch.store.etcd_failover import PATIENCE_S, PAUSE_S, Failover
+from fabricsearch.store.etcd_failover import CALLS_AHEAD, PATIENCE_S, PAUSE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_member import NotReached, Outlived
 from fabricsearch.store.etcd_messages import reading
@@ -24,7 +24,9 @@ LATE_S = 0.05
 """The least wait before a further voter is asked. It is longer while answers are slow."""
 POLL_S = 1.5
 """The wait for a voter that would only add to a verdict."""
+_LOOK_S = 1.0
 _PAUSES_S = 0.001, 0.003, 0.01, 0.03, 0.06, 0.1, 0.1
+_Asked = set[asyncio.Task[Copy]]
 
 
 class Voter(NamedTuple):
@@ -44,7 +46,8 @@ class Witnesses:
         self._loop = asyncio.get_running_loop()
         self._voters: list[Voter] = []
         """The last to answer first comes first, unless it was slow."""
-        self._listed_at = -math.inf
+        self._listed_at = self._timed_at = -math.inf
+        """When the last list was asked for, and when the last that came was."""
         self._listings: dict[str, asyncio.Task[None]] = {}
         """By the endpoint that was asked, so that one which hangs holds up no other."""
         self._slowest_s = 0.0
@@ -137,7 +140,7 @@ class Witnesses:
     async def _list(self, endpoint: str) -> None:
         began = self._loop.time()
         reply = await self._members.call(endpoint, "MemberList", {}, self._failover.limit_s)
-        self.listing_s = self._loop.time() - began
+        self.listing_s, self._timed_at = self._loop.time() - began, began
         listed = [each for each in reply.members if not each.is_learner]
         voters = [Voter(each.id, next(iter(each.client_urls), "")) for each in listed]
         ranks = {voter: rank for rank, voter in enumerate(self._voters)}
@@ -146,7 +149,7 @@ class Witnesses:
     async def _first_of(
         self, voters: Sequence[Voter], spans: Sequence[Span], revision: int
     ) -> Copy:
-        """The next is asked when one fails or is late. Each that is under way doubles the wait."""
+        """The next is asked when one fails or is late."""
         waiting, asked, trouble = list(voters), set[asyncio.Task[Copy]](), None
         sent_at = {}
         try:
@@ -154,8 +157,9 @@ class Witnesses:
                 if waiting:
                     sent_at[waiting[0].id] = self._loop.time()
                     asked.add(asyncio.create_task(self.ask(waiting.pop(0), spans, revision)))
-                late_s = self._late_s() * 2 ** (len(asked) - 1)
-                done, asked = await _next_done(asked, late_s if waiting else None)
+                done, asked = await (
+                    self._until_late(asked) if waiting else _next_done(asked, None)
+                )
                 errors = [task.exception() for task in done]
                 for task in done:
                     if not task.exception():
@@ -165,6 +169,21 @@ class Witnesses:
             drop(asked)
         assert trouble
         raise trouble
+
+    async def _until_late(self, asked: _Asked) -> tuple[_Asked, _Asked]:
+        """Each that is under way doubles the wait. It is cut short once a slow spell has ended.
+
+        A list of the voters that comes quickly shows that.
+        """
+        began, left_s = self._loop.time(), self._late_s() * 2 ** (len(asked) - 1)
+        while True:
+            done, asked = await _next_done(asked, min(left_s, _LOOK_S))
+            left_s, waited_s = left_s - _LOOK_S, self._loop.time() - began
+            is_quick = self._timed_at >= began and CALLS_AHEAD * self.listing_s < waited_s
+            if done or left_s <= 0 or is_quick:
+                return done, asked
+            if self._loop.time() > self._listed_at + LIST_S:
+                self._listing()
 
     def _late_s(self) -> float:
         """Asking further voters makes busy machines busier."""
@@ -177,9 +196,6 @@ class Witnesses:
         self._slowest_s = max(took_s, 0.9 * self._slowest_s)
         self._voters.sort(key=lambda voter: (voter.id == copy.member) != is_quick)
         return copy
-
-
-_Asked = set[asyncio.Task[Copy]]
 
 
 async def _next_done(asked: _Asked, timeout_s: float | None) -> tuple[_Asked, _Asked]:
