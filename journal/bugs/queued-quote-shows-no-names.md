@@ -11,4 +11,4 @@ to heirs that have stopped. The submission still writes none.
 
 Test: `tests/service/core/test_own_in_a_new_quote.py`.
 
-Cost: One more commit for a new quote without names. A cancelled quote that had not copied them loses them if the earlier campaign is deleted from a full store.
+Cost: One more commit for a new quote without names. The copy at a deletion was at first [left out in a full store](deleting-in-a-full-store-loses-names.md).

@@ -250,9 +250,7 @@ class Campaigns(Readers):
         while headers:
             guards = [unchanged(records[0].start, headers)]
             guards.append(await no_running_heir(self._store, campaign))
-            with contextlib.suppress(StoreFull):
-                self.check_room()
-                await hand_down_names(self._store, campaign)
+            await hand_down_names(self._store, campaign)
             if await landed(self._store, Transaction(guards, deletes=everything)):
                 return
             [headers] = (await self._store.read(records[0])).spans

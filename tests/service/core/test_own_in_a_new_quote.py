@@ -14,11 +14,13 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.store.base import StoreFull
 from tests.service.core.test_campaigns import api_of, put_away
+from tests.service.core.test_full_store import CROWDED
 from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
 from tests.service.simulation import users
-from tests.service.simulation.reusing import submit_reusing
+from tests.service.simulation.reusing import check_reused, submit_reusing
 from tests.service.simulation.world import campaign_named
 
 
@@ -189,3 +191,71 @@ async def test_a_quote_of_a_quote_names_a_wiring_without_a_name_that_was_left_ou
     world.physics.still_fits = lambda key: True
     third = await submit_reusing(world, "team", campaign_named("third", 1), second)
     assert f"{dear['key'][:8]} is left out" in (await world.finished(third)).reuse
+
+
+async def cancelled_before_copying(world, old):
+    with patch("fabricsearch.service.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()):
+        await cancel(world, new := await quote(world, old))
+        await asyncio.sleep(5)
+    return new
+
+
+async def quote_with_names_to_copy(world):
+    old = await put_away(world, 10)
+    await score_named(world, old, 3)
+    return old, await cancelled_before_copying(world, old), await names_in(world, old)
+
+
+@simulated()
+async def test_names_outlast_the_earlier_campaign_in_a_crowded_store(world):
+    old, new, names = await quote_with_names_to_copy(world)
+    world.store.room = CROWDED
+    await asyncio.sleep(2)
+    with pytest.raises(StoreFull):
+        api_of(world).check_room()
+    await api_of(world).delete(None, old)
+    assert await names_in(world, new) == names != []
+
+
+@simulated()
+async def test_a_store_that_takes_no_write_keeps_the_campaign_whose_names_are_shown(world):
+    old, new, names = await quote_with_names_to_copy(world)
+    unnamed = await world.submit(campaign_named("unnamed", 5))
+    await world.finished(unnamed)
+    with patch("fabricsearch.service.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()):
+        await cancel(world, await submit_reusing(world, "team", campaign_named("b", 1), unnamed))
+    api, world.store.is_full = api_of(world), True
+    await api.delete(None, unnamed)
+    with pytest.raises(StoreFull, match=f"archive {old}.*delete {new}"):
+        await api.delete(None, old)
+    await api.archive(None, old, world.store.revision)
+    assert await names_in(world, new) == names != []
+    await api.delete(None, new)
+    await api.delete(None, old)
+
+
+@simulated()
+async def test_a_quote_that_was_archived_in_a_full_store_gets_its_names_too(world):
+    old, new, names = await quote_with_names_to_copy(world)
+    world.store.is_full = True
+    await api_of(world).archive(None, new, world.store.revision)
+    world.store.is_full = False
+    await asyncio.sleep(5)
+    await api_of(world).delete(None, old)
+    assert await names_in(world, new) == names != []
+
+
+@simulated()
+async def test_a_seed_whose_cable_list_is_gone_costs_a_later_quote_no_result(world):
+    world.physics.still_fits = lambda key: True
+    old = await put_away(world, 10)
+    await api_of(world).evaluate(None, old, CableList("a\n" * 9000), "screen")
+    with patch("fabricsearch.service.api.origins.SIMULATOR", {}):
+        second = await cancelled_before_copying(world, old)
+    await api_of(world).delete(None, old)
+    await users.extend(world, second, 10**5, cancel_first=False)
+    await world.until(lambda: len(world.store.results[second]) > 20)
+    await cancel(world, second)
+    third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+    assert (await world.finished(third)).reuse.startswith("All ")
+    await check_reused(world, third)

@@ -47,7 +47,8 @@ class Feed:
         while not await until_answered(partial(copy_names, store, self._campaign, self._fence)):
             await asyncio.sleep(PAUSE_S)
         for sha256 in link.cable_lists:
-            await until_answered(partial(self._copy_list, sha256))
+            with contextlib.suppress(NotFound):  # Then its seed is refused, and named.
+                await until_answered(partial(self._copy_list, sha256))
         if link.upto:
             first_part = await until_answered(partial(self._first_part, link))
             await self._driver.wants_earlier.wait()

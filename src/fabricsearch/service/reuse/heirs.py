@@ -14,8 +14,8 @@ from fabricsearch.service.log.records import (
     unchanged,
 )
 from fabricsearch.service.reader.view import read_header
-from fabricsearch.service.reuse.own import copy_names
-from fabricsearch.store.base import Entry, Guard, Span, Store
+from fabricsearch.service.reuse.own import NAMES, copy_names
+from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, prefix
 
 
 async def naming_an_heir(
@@ -48,11 +48,19 @@ async def _naming_in(
 
 async def hand_down_names(store: Store, campaign: str) -> None:
     """Before it is deleted. An heir that has stopped may still be showing names from it."""
-    [records] = (await store.read(Span(layout.heirs(campaign)))).spans
-    for heir in await _unfinished(store, records):
-        with contextlib.suppress(NotFound, Damaged):
-            while not await copy_names(store, heir, (await read_header(store, heir)).exists(heir)):
-                pass
+    spans = Span(layout.heirs(campaign)), prefix(layout.proposals(campaign, NAMES), limit=1)
+    records, names = (await store.read(*spans)).spans
+    for heir in await _unfinished(store, records) if names else ():
+        try:
+            with contextlib.suppress(NotFound, Damaged):
+                while header := await read_header(store, heir):
+                    if await copy_names(store, heir, header.exists(heir)):
+                        break
+        except StoreFull:
+            raise StoreFull(
+                f"the store is too full to copy the names that campaign {heir} takes from"
+                f" {campaign}: archive {campaign} to make room, or delete {heir} first"
+            ) from None
 
 
 async def no_running_heir(store: Store, campaign: str) -> Guard:
@@ -75,7 +83,9 @@ async def _unfinished(store: Store, records: list[Entry]) -> dict[str, Control]:
     unfinished = {}
     for heir in heirs:
         keys = (layout.named(kind, heir) for kind in (layout.CONTROLS, layout.PROGRESS))
-        controls, notes = (await store.read(*map(Span, keys))).spans
+        spans = *map(Span, keys), Span(layout.stand_in(heir))
+        controls, notes, stand_ins = (await store.read(*spans)).spans
+        controls = controls or stand_ins
         with contextlib.suppress(Damaged):
             if controls and notes and decode(notes[0], Progress).inheritance:
                 unfinished[heir] = decode(controls[0], Control)
