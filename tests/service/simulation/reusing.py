@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import Progress, decode
 from fabricsearch.store.base import Transaction
 from tests.service.simulation.promises import require
 
@@ -20,21 +21,25 @@ async def submit_reusing(world, team, sent, earlier):
         return await api.submit(team, sent, sent.name, await origin_in(call, earlier, sent))
 
     known = list(world.store.results[earlier])
+    notes = world.store.entries.get(layout.named(layout.PROGRESS, earlier))
+    was_reusing = bool(notes and decode(notes, Progress).inheritance)
     campaign = (await world.call(request)).id
-    world.inheritances[campaign] = earlier, known
+    world.inheritances[campaign] = earlier, known, was_reusing
     return campaign
 
 
 async def check_reused(world, campaign):
     """It has all that was saved before it was submitted and still fits, and reuses nothing else.
 
+    It takes from campaigns before the earlier one only if that was still in its first phase.
     Only a campaign that was cancelled may lose the earlier one midway.
     """
-    earlier, known = world.inheritances.get(campaign, ("", []))
-    theirs, ancestor = set(), earlier
-    while ancestor:
-        theirs |= {_subject(result) for result in world.store.results.get(ancestor, [])}
-        ancestor, _ = world.inheritances.get(ancestor, ("", []))
+    earlier, known, was_reusing = world.inheritances.get(campaign, ("", [], False))
+    sources = [earlier]
+    while was_reusing:
+        earlier, _, was_reusing = world.inheritances[earlier]
+        sources.append(earlier)
+    theirs = {_subject(result) for each in sources for result in world.store.results.get(each, [])}
     ours = {(r["stage"], r["key"]): r for r in world.store.results[campaign]}
     for result in ours.values():
         if result["source"] == "reused":

@@ -16,6 +16,7 @@ SCORES = (
     "switches",
     "links",
 )
+SEARCHED = "search", "textbook"
 
 
 def sources_of(history, c):
@@ -28,20 +29,30 @@ def sources_of(history, c):
     return sources
 
 
+def up_to_one_that_searched(sources, time):
+    """By then it had all that those before it could give."""
+    for each in sources:
+        yield each
+        if any(r["source"] in SEARCHED for r in each.upto(each.known.before(time), "screen")):
+            return
+
+
+def is_seen_whole(c):
+    most = max(sum(status["saved"].values()) for _, status in c.statuses)
+    return len(c.log) >= most and not c.sent("delete", math.inf)
+
+
 def quotes(history, c):
     if not (earlier := history.campaigns.get(c.submit["earlier"])):
         return
     if not {r["simulator"] for r in earlier.log} & {r["simulator"] for r in c.log}:
         return
     sources = sources_of(history, c)
+    givers = list(up_to_one_that_searched(sources, c.submit_began))
     offered = {
-        identity: (each, r) for each in reversed(sources) for identity, r in each.results.items()
+        identity: (each, r) for each in reversed(givers) for identity, r in each.results.items()
     }
-    is_all_seen = all(
-        len(each.log) >= max(sum(status["saved"].values()) for _, status in each.statuses)
-        and not each.sent("delete", math.inf)
-        for each in sources
-    )
+    is_all_seen = all(map(is_seen_whole, givers))
     for r in c.log:
         if r["source"] == "reused":
             source, old = offered.get((r["stage"], r["key"]), (earlier, None))
@@ -54,11 +65,7 @@ def quotes(history, c):
                     campaign=c.id,
                     key=r["key"],
                 )
-    searched = [
-        r["position"]
-        for r in c.upto(c.complete_to, "screen")
-        if r["source"] in ("search", "textbook")
-    ]
+    searched = [r["position"] for r in c.upto(c.complete_to, "screen") if r["source"] in SEARCHED]
     if not searched:
         return
     owed = [
@@ -89,7 +96,8 @@ def quotes(history, c):
             missing=len(missing),
             of=len(owed),
         )
-    lost_one = any(s.sent(op, math.inf) for s in sources[1:] for op in ("archive", "delete"))
+    unprotected = math.inf if c.sent("cancel", math.inf) else c.submit["t1"]
+    lost_one = any(s.sent(op, unprotected) for s in sources[1:] for op in ("archive", "delete"))
     for _, status in c.statuses[-1:]:
         if found := re.match(r"([\d,]+) of the earlier campaign's ([\d,]+)", status["reuse"] or ""):
             # A wiring that a user had scored in the new quote first is not reused.
