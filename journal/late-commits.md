@@ -54,7 +54,7 @@ slower retry. The retry gets 409, since no status exists to give it.
 **Summaries** leaked because nothing deleted the one that was replaced, and deleting it was unsafe: a late part could make half a
 blob look whole. A prefix of their own would allow one range deletion, but 0.3.0 servers could not read them during an
 upgrade. A sweep cannot tell them from cable lists. The draft record costs one small commit for each summary, and leaves at
-most one unused summary, after a crash or a race. Those that 0.3.0 leaked stay until their campaign is deleted.
+most one unused summary, after a crash or a race. Those that 0.3.0 leaked [stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md).
 
 **Damage.** One bad control record failed every team's list. Looking for its kind showed worse: one bad assignment or
 heartbeat stopped every server, since all read them four times a second. Those can be rebuilt, so they now count as vacant.

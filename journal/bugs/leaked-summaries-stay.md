@@ -8,8 +8,7 @@ and seeds, and no record names a leaked one.
 The fix, in `service/log/leaks.py`: after archiving, and for archived campaigns as a server starts, each blob that passes its hash and its
 checksum, has a summary's fields and is not the control record's is deleted.
 
-A campaign that is not archived keeps its leaks until it is: a server of 0.3.0 keeps no draft record, and may be about to adopt one. A
-summary that was only partly written stays too, since nothing shows what it is.
+[Some still stay for longer](unused-summaries-stay-until-archiving.md).
 
 Cost: as it starts, a server reads each campaign's control record, and the first part of each archived one's blobs.
 

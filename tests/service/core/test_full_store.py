@@ -164,6 +164,26 @@ async def test_archiving_frees_a_summary_that_an_older_release_leaked(world):
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 
 
+@pytest.mark.xfail(strict=True, reason="a server of 0.3.0 may be about to adopt it")
+@simulated()
+async def test_a_leaked_summary_goes_though_its_campaign_is_not_archived(world):
+    campaign, leaked = await put_away(world), await Blob.of(encode(Tally.empty(1)))
+    world.store.apply(Transaction(puts=leaked.puts(campaign)))
+    await fresh_api(world)
+    await asyncio.sleep(60)
+    assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows that such a blob is a summary")
+@simulated()
+async def test_archiving_frees_a_summary_that_an_older_release_wrote_in_part(world):
+    campaign = await put_away(world)
+    leaked = await Blob.of(encode({"marks": world.random.randbytes(2**21), "stages": {}}))
+    world.store.apply(Transaction(puts=leaked.puts(campaign)[1:]))
+    await api_of(world).archive(None, campaign, world.store.revision)
+    assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
+
+
 @simulated()
 async def test_a_new_server_frees_an_archived_campaign_s_leaks_and_nothing_else(world):
     api, archived = api_of(world), await world.submit(campaign_named("archived", 40))
