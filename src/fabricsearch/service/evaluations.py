@@ -9,13 +9,22 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.suspects import Suspects
 from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Terms, wait
-from fabricsearch.service.common.tries import LAPSED, Tries
+from fabricsearch.service.common.tries import LAPSED, Tries, fault_in
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.asked import note_asked
 from fabricsearch.service.log.records import Control, Header, decode
-from fabricsearch.service.wire.protocol import CLOSED, USER_LEASE, Renew, Report, Revoke, Tasks
+from fabricsearch.service.wire.protocol import (
+    CLOSED,
+    USER_LEASE,
+    Hello,
+    Renew,
+    Report,
+    Revoke,
+    Tasks,
+)
 from fabricsearch.store.base import Span, Unavailable
 
 
@@ -39,25 +48,19 @@ class UserEvaluations:
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
         tries = Tries()
-        while True:
-            worker = await self._choose(campaign, header, tries)
+        while worker := self._choose(await self._able(campaign, header), tries):
             if not tries.count:
                 await note_asked(self._context.store, campaign, header, task.stage, task.design)
-            lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
-            self._load[worker] += 1
-            try:
-                report = await self._lease(
-                    worker, lease, Tasks(campaign, header.team, None, {lease: task})
-                )
-            finally:
-                self._load -= Counter([worker])
-                del self._evaluations[lease]
+            report, _ = await self._try(worker, campaign, header, task)
             if not report.setback:
-                break
+                return _key_in(report)
             tries.add(worker, report)
-        if not report.key and report.limit != CLOSED:
-            raise Unbuildable(report.limit, report.problem)
-        return report.key or None
+        if not tries.blames_the_task and (
+            last := await self._trials(campaign, header, task, tries)
+        ):
+            return _key_in(last)
+        problem = f"No worker could score it, and nothing is saved. Try {tries.count}"
+        raise Unbuildable("workers", f"{problem} {tries.problem}.")
 
     def receive(self, worker: str, message: Renew | Report) -> None:
         if isinstance(message, Renew):
@@ -73,7 +76,31 @@ class UserEvaluations:
     def left(self, worker: str) -> None:
         self._terms.left(worker, self._context.clock.now())
 
-    async def _choose(self, campaign: str, header: Header, tries: Tries) -> str:
+    async def _trials(
+        self, campaign: str, header: Header, task: Task, tries: Tries
+    ) -> Report | None:
+        """For one that keeps losing its workers. None if it fails them all."""
+        suspects = Suspects[str, Task](f"{self._context.settings.run}-{next(self._numbers)}")
+        suspects.add(campaign, task, tries.problem)
+        while not list(suspects.convict(lambda _: True)):
+            able = [each.worker for each in await self._able(campaign, header)]
+            now = self._context.clock.now()
+            for each in able:
+                suspects.heard(each, now)
+            if worker := next((w for w in able if suspects.trial(w, lambda _: True, now)), None):
+                report, alive_at = await self._try(worker, campaign, header, task)
+                if not report.setback:
+                    return report
+                tries.add(worker, report)
+                suspects.stumbled(worker)
+                suspects.lost(campaign, worker, fault_in(report), alive_at)
+            elif await self._is_closed(campaign):
+                return Report(campaign, "", limit=CLOSED)
+            else:
+                await asyncio.sleep(RENEW_S / 2)
+        return None
+
+    async def _able(self, campaign: str, header: Header) -> list[Hello]:
         workers, clock, versions = (
             self._context.workers,
             self._context.clock,
@@ -87,28 +114,48 @@ class UserEvaluations:
             if clock.now() > began + TERM_S:
                 raise Unavailable(workers.problem(header.simulators))
             await asyncio.sleep(0.1)
+        return able
+
+    def _choose(self, able: list[Hello], tries: Tries) -> str | None:
         chosen = set(tries.next_workers(each.worker for each in able))
         if not (able := [each for each in able if each.worker in chosen]):
-            problem = f"No worker could score it, and nothing is saved. Try {tries.count}"
-            raise Unbuildable("workers", f"{problem} {tries.problem}.")
+            return None
         turn = next(self._numbers) % len(able)
         in_turn = able[turn:] + able[:turn]
         return min(
             in_turn, key=lambda each: self._load[each.worker] / max(1, each.evaluators)
         ).worker
 
-    async def _lease(self, worker: str, lease: str, tasks: Tasks) -> Report:
+    async def _try(
+        self, worker: str, campaign: str, header: Header, task: Task
+    ) -> tuple[Report, float]:
+        """How it ended, and when the worker was last known to have it."""
         clock = self._context.clock
+        lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
         evaluation = self._evaluations[lease] = _Evaluation(clock.now())
-        self._context.workers.send(worker, tasks)
-        while not self._terms.lapsed(worker, evaluation.renewed_at, clock.now()):
-            await wait(evaluation.reported, RENEW_S)
-            if evaluation.report:
-                return evaluation.report
-            self._context.room.check()
-            # With no majority this refuses, rather than wait for one.
-            control = Span(layout.named(layout.CONTROLS, tasks.campaign))
-            [entries] = (await self._context.store.read(control)).spans
-            if not entries or decode(entries[0], Control).archived:
-                return Report(tasks.campaign, lease, limit=CLOSED)
-        return LAPSED
+        self._load[worker] += 1
+        try:
+            self._context.workers.send(worker, Tasks(campaign, header.team, None, {lease: task}))
+            while not self._terms.lapsed(worker, evaluation.renewed_at, clock.now()):
+                await wait(evaluation.reported, RENEW_S)
+                if evaluation.report:
+                    return evaluation.report, clock.now()
+                self._context.room.check()
+                if await self._is_closed(campaign):
+                    return Report(campaign, lease, limit=CLOSED), clock.now()
+            return LAPSED, evaluation.renewed_at
+        finally:
+            self._load -= Counter([worker])
+            del self._evaluations[lease]
+
+    async def _is_closed(self, campaign: str) -> bool:
+        """With no majority this refuses, rather than wait for one."""
+        control = Span(layout.named(layout.CONTROLS, campaign))
+        [entries] = (await self._context.store.read(control)).spans
+        return not entries or decode(entries[0], Control).archived
+
+
+def _key_in(report: Report) -> str | None:
+    if not report.key and report.limit != CLOSED:
+        raise Unbuildable(report.limit, report.problem)
+    return report.key or None

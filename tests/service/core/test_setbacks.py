@@ -12,6 +12,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.setbacks import Setbacks
+from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.pool.events import OUT_OF_MEMORY
 from fabricsearch.service.wire.protocol import Report
@@ -249,10 +250,7 @@ def test_no_wiring_is_left_out_however_long_workers_are_killed(slow, life_s):
     async def scenario(world):
         world.physics.seconds_for = lambda key, stage: 1.2 * life_s if stage == slow else 0.04
         campaign = await world.submit(campaign_named("unlucky", 3))
-        for _ in range(150):
-            worker = world.start_worker()
-            await asyncio.sleep(life_s)
-            worker.kill()
+        await kill_workers(world, 150, life_s)
         status = await world.status(campaign)
         assert (status.state, status.search.left_out) == ("running", [])
         assert "a worker that has stayed up" in status.message
@@ -301,3 +299,51 @@ async def test_a_wiring_is_not_left_out_for_another_campaigns_fatal_one(world):
     assert (await world.finished(fatal, within_s=900)).search.left_out
     assert not (await world.finished(sound, within_s=900)).search.left_out
     replacing.cancel()
+
+
+async def kill_workers(world, count, life_s):
+    for _ in range(count):
+        worker = world.start_worker()
+        await asyncio.sleep(life_s)
+        worker.kill()
+
+
+@pytest.mark.parametrize("life_s", [1, 9])
+def test_a_users_sound_wiring_is_not_refused_however_long_workers_are_killed(life_s):
+    @simulated(servers=1, workers=1)
+    async def scenario(world):
+        campaign = await put_away(world, 3)
+        world.workers[0].kill()
+        world.physics.seconds_for = lambda key, stage: 1.2 * life_s
+        request = asyncio.create_task(api_of(world).evaluate(None, campaign, DESIGN, "fine"))
+        await kill_workers(world, 150, life_s)
+        assert not request.done()
+        world.start_worker()
+        async with asyncio.timeout(3600):
+            assert json.loads(await request) in world.store.results[campaign]
+
+    scenario()
+
+
+@simulated(servers=1, workers=1)
+async def test_an_evaluation_that_waits_for_a_steady_worker_ends_with_its_campaign(world):
+    campaign = await put_away(world, 3)
+    world.workers[0].kill()
+    world.physics.seconds_for = lambda key, stage: 2
+    request = asyncio.create_task(api_of(world).evaluate(None, campaign, DESIGN, "fine"))
+    await kill_workers(world, 150, 1)
+    await api_of(world).delete(None, campaign)
+    await kill_workers(world, 2, 1)
+    with pytest.raises(NotFound):
+        request.result()
+
+
+@pytest.mark.xfail(strict=True, reason="a worker whose idle evaluators are killed looks steady")
+@simulated(servers=1, workers=1, screen_s=0.4)
+async def test_no_wiring_is_left_out_however_long_evaluators_are_killed(world):
+    campaign = await world.submit(campaign_named("unlucky", 1))
+    for _ in range(300):
+        await asyncio.sleep(1)
+        for evaluator in world.workers[0].pool.evaluators.values():
+            evaluator.kill()
+    assert not (await world.finished(campaign, within_s=3600)).search.left_out

@@ -9,8 +9,8 @@ import msgspec
 from fabricsearch.fabric.design import Design
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
-from fabricsearch.service.breeder.suspects import Suspects
-from fabricsearch.service.common.tries import LAPSED, Tries
+from fabricsearch.service.common.suspects import Suspects
+from fabricsearch.service.common.tries import LAPSED, Tries, fault_in
 from fabricsearch.service.wire.protocol import Report
 from fabricsearch.simulate.result import Result, Stage
 
@@ -65,8 +65,7 @@ class Setbacks:
         self._suspects.stumbled(worker)
         self._suspects.reopen(name, task)
         if name in self._suspects:
-            problem = None if report.setback == "cut off" else report.problem
-            self._suspects.lost(name, worker, problem, alive_at)
+            self._suspects.lost(name, worker, fault_in(report), alive_at)
         else:
             self._tries.setdefault(name, Tries()).add(worker, report)
             self._waiting[name] = task
