@@ -2,11 +2,13 @@
 
 import errno
 import os
+import socket
 import sys
 from itertools import count
 from pathlib import Path
 
 from fabricsearch.service.node import decide, lone_keys, member
+from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
@@ -69,6 +71,19 @@ def asking_n1():
         return await confirm(remote, via)
 
     Remote.confirm = confirm_elsewhere
+
+
+def cut_off_from_n2():
+    """Its supervisor's calls to n2 are refused."""
+    url, n2, closed = Address.url, Site.load(Path(sys.argv[1])).plan.nodes["n2"], socket.socket()
+    closed.bind(("127.0.0.1", 0))
+
+    def url_unless_cut(address, *arguments):
+        if address == n2:
+            return f"http://127.0.0.1:{closed.getsockname()[1]}"
+        return url(address, *arguments)
+
+    Address.url = url_unless_cut
 
 
 def unreadable():

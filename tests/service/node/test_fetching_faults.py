@@ -110,6 +110,17 @@ async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, o
     assert "given up" not in nodes.log("n3")
 
 
+async def test_a_node_that_reaches_one_of_two_peers_asks_the_other_through_it(cluster, odd):
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    async with nodes.store() as store:
+        await patiently(lambda: store.commit(Transaction(puts=[(b"missed", PRICE)])))
+    odd("cut_off_from_n2")
+    nodes.start("n3")
+    await nodes.check()
+    assert "step: Inherit" in nodes.log("n3")
+
+
 async def test_the_log_comes_from_another_peer_if_the_quickest_has_a_damaged_one(cluster, odd):
     nodes = await cluster()
     await put(nodes, 1, PRICE)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import Coroutine, Iterable
 from http import HTTPStatus
 from pathlib import Path
@@ -32,6 +33,8 @@ CONFIRM_S = 3.0
 """A confirmation waits for the member's disk, which may be slow."""
 CHANGE_S = 3.0
 RETIRED, ERAS = "~retired/", "~era/"
+PASSED_ON = "Passed-On"
+"""The header of an answer that came through another node."""
 
 
 Part = TypeVar("Part")
@@ -105,6 +108,8 @@ class Remote:
     def __init__(self, plan: Plan, folder: Path) -> None:
         self._plan = plan
         self._gateway = Gateway(plan.etcd_cluster_id, plan.tls_files(folder))
+        self._in_reach: set[Address] = set()
+        """The nodes that answer when a node calls all of the others."""
 
     async def aclose(self) -> None:
         await self._gateway.close()
@@ -114,6 +119,7 @@ class Remote:
     ) -> dict[Address, Report]:
         """What each supervisor that answers says, if it is of this cluster and belongs there."""
         found: dict[Address, Report] = {}
+        in_reach = self._in_reach if caller else set()
         path = f"report?{urlencode({'caller': str(caller)})}" if caller else "report"
 
         async def ask(address: Address) -> None:
@@ -121,13 +127,15 @@ class Remote:
                 report = await self.supervisor(address, "GET", path)
                 if report.address in (None, address):
                     found[address] = report
+                    in_reach.add(address)
 
         await asyncio.gather(*map(ask, addresses))
+        in_reach.intersection_update(found)
         return found
 
     async def supervisor(self, address: Address, method: str, path: str) -> Report:
         """One call to a supervisor. Each answers with its report, or refuses and says why."""
-        url = f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
+        url = self._url(address, path)
         try:
             async with asyncio.timeout(ASK_S), self._gateway.session.request(method, url) as reply:
                 if reply.status == HTTPStatus.CONFLICT:
@@ -140,18 +148,45 @@ class Remote:
         self, address: Address, path: str, request: object, answer: type[Part], timeout_s: float
     ) -> Part:
         """A part of a node's data. Raises Withheld if asking again would not help."""
-        url = f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
-        asking = self._gateway.session.post(url, data=msgspec.msgpack.encode(request))
+        body = msgspec.msgpack.encode(request)
+        with contextlib.suppress(TimeoutError, msgspec.DecodeError):
+            async with asyncio.timeout(timeout_s):
+                passed_on = await self._through_another(address, path, body)
+                status, data = passed_on or await self.post(address, path, body, timeout_s)
+            if status == HTTPStatus.OK:
+                return msgspec.msgpack.decode(data, type=answer)
+            if status == HTTPStatus.NOT_FOUND:
+                raise NotOffered(f"the node at {address} does not offer its {path}")
+            if HTTPStatus.BAD_REQUEST <= status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                raise Withheld(f"the node at {address} cannot give its {path}")
+        raise Unavailable(f"the node at {address} did not give its {path}")
+
+    async def post(
+        self, address: Address, path: str, body: bytes, timeout_s: float
+    ) -> tuple[int, bytes]:
+        """The status and body of a supervisor's answer."""
+        asking = self._gateway.session.post(self._url(address, path), data=body)
         try:
             async with asyncio.timeout(timeout_s), asking as reply:
-                if reply.status == HTTPStatus.NOT_FOUND:
-                    raise NotOffered(f"the node at {address} does not offer its {path}")
-                if HTTPStatus.BAD_REQUEST <= reply.status < HTTPStatus.INTERNAL_SERVER_ERROR:
-                    raise Withheld(f"the node at {address} cannot give its {path}")
-                reply.raise_for_status()
-                return msgspec.msgpack.decode(await reply.read(), type=answer)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                return reply.status, await reply.read()
+        except (aiohttp.ClientError, OSError) as error:
             raise Unavailable(f"the node at {address} did not give its {path}") from error
+
+    async def _through_another(
+        self, address: Address, path: str, body: bytes
+    ) -> tuple[int, bytes] | None:
+        """As `post`, for a node that is out of reach. A node of 0.4.0 passes nothing on."""
+        if self._in_reach and address not in self._in_reach:
+            url = self._url(secrets.choice([*self._in_reach]), f"through/{path}")
+            asking = self._gateway.session.post(url, params={"to": str(address)}, data=body)
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asking as reply:
+                    if PASSED_ON in reply.headers:
+                        return reply.status, await reply.read()
+        return None
+
+    def _url(self, address: Address, path: str) -> str:
+        return f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
 
     async def servers_up(self, address: Address) -> int:
         """How many of a node's servers pass their health check."""

@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
-from fabricsearch.service.node import children, etcd_command
+from fabricsearch.service.node import children, etcd_command, go_between
 from fabricsearch.service.node.address import SUPERVISOR, Address
 from fabricsearch.service.node.audit import Audit
 from fabricsearch.service.node.donor import Donor
@@ -55,7 +55,8 @@ async def _supervise(site: Site, lock: int, etcd_version: tuple[int, ...]) -> No
         keeper.disk.open_for(etcd_version)
         upkeep = Upkeep(site, remote, keeper)
         donor = Donor(site, keeper)
-        async with _reporting(site, keeper, upkeep, donor), asyncio.TaskGroup() as tasks:
+        giving = [*donor.routes(), go_between.route(site.plan.cluster, remote, keeper.others)]
+        async with _reporting(site, keeper, upkeep, giving), asyncio.TaskGroup() as tasks:
             tasks.create_task(donor.run())
             tasks.create_task(keeper.run())
             tasks.create_task(upkeep.run())
@@ -99,7 +100,7 @@ async def _stand_in(site: Site, keeper: MemberKeeper, lock: int) -> Numbering:
 
 
 def _reporting(
-    site: Site, keeper: MemberKeeper, upkeep: Upkeep, donor: Donor
+    site: Site, keeper: MemberKeeper, upkeep: Upkeep, giving: list[web.RouteDef]
 ) -> contextlib.AbstractAsyncContextManager[None]:
     """Answers other nodes and the operator, who must both show a certificate."""
 
@@ -126,4 +127,4 @@ def _reporting(
     cluster = site.plan.cluster
     routes = [web.get(f"/{cluster}/report", report), web.post(f"/{cluster}/trust", trust)]
     tls = site.tls.server_context(nodes_only=True) if site.tls else None
-    return listening(site.listen, [SUPERVISOR], routes + donor.routes(), tls, admit)
+    return listening(site.listen, [SUPERVISOR], routes + giving, tls, admit)
