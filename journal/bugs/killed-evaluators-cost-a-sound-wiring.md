@@ -2,8 +2,9 @@
 
 Kind: broken promise. Status: open.
 
-Found by the tester of the workers' fixes. The only worker stayed up, while each of its evaluators was killed before it could end a re-check.
-A user's sound wiring got 422 after 105 kills in 66 s, and was scored with no kills. A search leaves such a wiring out, and names it in its status.
+Found by the tester of the workers' fixes. The only worker stayed up, while each of its evaluators, busy or idle, was killed at the age of 0.15 s.
+A user's sound wiring got 422 after 446 kills in 61 s. With no kills such requests are scored. In the simulation a search leaves such a wiring out, and names it in its status.
+A real search of 8,192 GPUs had not yet done so after five minutes of kills.
 Nothing wrong is saved, and asking again or extending the campaign tries it again.
 
 Cause: [A trial](killed-workers-cost-a-sound-wiring.md) needs a worker that has lost nothing for a while. The server sees only that campaign's tasks being lost.
