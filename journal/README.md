@@ -2,18 +2,20 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-334 are fixed, and 23 are open.
+351 are fixed, and 28 are open.
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
-| Loss | [After a loss of power, a lagging node can still side with a damaged one](bugs/lagging-node-can-side-with-a-damaged-one.md) |
+| Loss | [After a loss of power, a lagging node copies a changed place in the log](bugs/changed-place-is-copied-to-a-lagging-node.md) |
 | Loss | [Damage that no checksum covers wins if the leader sends its copy first](bugs/leader-s-copy-spreads-its-damage.md) |
+| Loss | [A new quote that is made during an upgrade can lose the earlier quote's names](bugs/quote-loses-names-in-an-upgrade.md) |
 | Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
 | Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
 | Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
 | Loss | [Five nodes can lose results to two old disks, if the node that has them boots late](bugs/two-old-disks-outvote-a-late-node.md) |
+| Wrong answer | [Under `max_watts`, a dear protocol on offer can raise a bill](bugs/dear-protocol-hides-cooler-parts.md) |
 | Wrong answer | [After a wrong `cluster trust`, a deposed leader's last writes take positions that were given out](bugs/deposed-leader-reuses-a-position-after-trust.md) |
 | Wrong answer | [Faster GPUs make the screen's step longer where it mostly waits for pipeline sends](bugs/faster-gpus-lengthen-a-step-of-sends.md) |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
@@ -29,7 +31,10 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
+| Hang | [An evaluation waits for ever at a server whose workers cannot save it](bugs/evaluation-waits-for-workers-that-cannot-save.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
+| Broken promise | [A sound wiring is left out because evaluators keep being killed](bugs/killed-evaluators-cost-a-sound-wiring.md) |
+| Broken promise | [Unused summaries stay until their campaign is archived, and some until it is deleted](bugs/unused-summaries-stay-until-archiving.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Fixed bugs
@@ -43,12 +48,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A backup replaces the last copy of what an old disk forgot](bugs/backup-replaces-what-an-old-disk-forgot.md)
 - [A node with one changed bit acknowledges results that no other has](bugs/damaged-assignment-loses-results.md)
 - [A damaged key on one node gets results overwritten on all](bugs/damaged-key-overwrites-results.md)
+- [Deleting a campaign from a full store takes a cancelled quote's names with it](bugs/deleting-in-a-full-store-loses-names.md)
 - [Damage that no checksum covers wins if a second node fetches it first](bugs/fetched-damage-outvotes-the-whole-copy.md)
 - [An old disk could have forgotten a vote, so two leaders could share a term](bugs/forgotten-vote.md)
 - [`cluster backup --from-disk` left out acknowledged results that the same disk held](bugs/from-disk-drops-the-raft-log.md)
 - [`--from-disk` on a running node replaced a good backup with one that could not be restored](bugs/from-disk-of-running-node-destroys-backup.md)
 - [`--from-disk` took another cluster's store, and labelled it as this one's](bugs/from-disk-takes-wrong-cluster.md)
 - [The first node of a grown cluster founded it afresh, and the others wiped their stores](bugs/grown-node-founds-again.md)
+- [After a loss of power, a lagging node can still side with a damaged one](bugs/lagging-node-can-side-with-a-damaged-one.md)
 - [A lone node served from an old copy of its data, and gave the lost positions again](bugs/lone-node-reuses-positions.md)
 - [With `/dev/shm` full, the proof of a disk stopped advancing, and would have passed an old one](bugs/mark-left-behind.md)
 - [`node --data DIR` deleted a folder named `etcd` that was not its own](bugs/node-deletes-foreign-etcd-folder.md)
@@ -77,6 +84,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Under a limit, a bare textbook name stands for a variant](bugs/bare-name-means-shared-or-packed.md)
 - [A blank field beside `<<` cancels the merged value](bugs/blank-field-cancels-a-merge.md)
 - [A cable listed from both ends counts twice if its ports are spelt in two ways](bugs/both-ends-count-twice.md)
+- [The mapping that is offered puts PCI addresses out of order](bugs/bus-addresses-offered-out-of-order.md)
 - [A sheet's first cable is taken for its header](bugs/cable-row-taken-as-header.md)
 - [Time lost to failures counts copper where the bill buys optics](bugs/cheap-optics-counted-as-copper.md)
 - [After `cluster trust` of an old disk, a client's front kept results that were not saved](bugs/client-keeps-lost-results.md)
@@ -84,6 +92,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`Client.submit` turns NaN into a blank field](bugs/client-sends-nan-as-a-blank.md)
 - [Traffic within servers is booked as computation](bugs/compute-includes-tensor-traffic.md)
 - [With a tight `max_cost` a campaign ended `exhausted` and empty, though wirings fit](bugs/cost-cap-exhausted-and-empty.md)
+- [A total on a cover is missed, and a model is taken for a count](bugs/counts-in-titles-misjudged.md)
 - [A node that dies as a full store gets room again differs for good](bugs/crash-as-room-returns-diverges.md)
 - [A campaign sent as a gzip file that is cut short is accepted, without its last fields](bugs/cut-gzip-body-accepted.md)
 - [A run's folder whose results were cut short is read as whole](bugs/cut-results-read-as-whole.md)
@@ -97,6 +106,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An extended campaign's duration includes the time that it lay ended](bugs/duration-includes-idle-time.md)
 - [One empty seed gave a restored cluster whose nodes held different stores](bugs/empty-seed-diverges.md)
 - [Results change their positions after a reboot on a full disk](bugs/era-in-a-full-store-moves-positions.md)
+- [After a clock has gone back once, later eras take positions past 2^53](bugs/eras-after-a-clock-step-outgrow-javascript.md)
 - [Exports cable some GPUs' ports into the wrong plane](bugs/export-crosses-the-planes.md)
 - [`export` orders a wiring on which the job has no route](bugs/export-orders-a-wiring-with-no-route.md)
 - [`export recommended` bills another wiring than `shortlist` picked](bugs/export-recommended-breaks-the-budget.md)
@@ -157,6 +167,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One changed bit shifts the position of every later result](bugs/one-flipped-bit-shifts-all-positions.md)
 - [Lost links stop a job in a cluster of one server](bugs/one-server-stops-under-stress.md)
 - [A summary or a change log adds cables](bugs/other-sheet-adds-cables.md)
+- [`--out -` writes a file called `-`, and `--out bom.xlsx` writes CSV](bugs/out-names-that-mislead.md)
 - [A tier with a 4:1 leaf is called not oversubscribed](bugs/oversubscription-is-a-mean.md)
 - [A page's filter leaves out the wiring whose exact figure was typed](bugs/page-filter-rounds-an-exact-figure.md)
 - [A page freezes in silence when a poll gets no answer](bugs/page-freezes-on-a-silent-node.md)
@@ -196,6 +207,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An export puts copper and optics in one split port](bugs/split-port-mixes-copper-and-optics.md)
 - [Columns of GPUs and ranks are ignored](bugs/stated-ranks-overruled.md)
 - [A stated speed is taken to be missing](bugs/stated-speed-overruled.md)
+- ["On hold" in a column of lengths or owners is passed over](bugs/status-in-a-harmless-column.md)
 - [A job's stops include the failures of spare GPUs](bugs/stops-count-the-spares.md)
 - [Rows that say Storage are kept](bugs/storage-rows-kept.md)
 - [Two ditto marks swallow the cable between them](bugs/stray-quotes-swallow-rows.md)
@@ -214,6 +226,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A word for a free port is bought as a switch](bugs/unused-ports-become-a-switch.md)
 - [A workbook's sheet of uplinks is skipped](bugs/uplinks-sheet-skipped.md)
 - [The last column of What was asked is clipped](bugs/what-was-asked-is-clipped.md)
+- [Rows that are whited or blacked out are read as cables](bugs/whited-out-rows-are-read.md)
 - [A study's last row hides the GPUs that a switch cuts off](bugs/worst-switch-row-hides-the-cut-off.md)
 - [After a checksum error, a server serves a wrong front](bugs/wrong-front-after-a-checksum-error.md)
 - [Without the textbook, a search might never try ZCube](bugs/zcube-never-drawn.md)
@@ -252,19 +265,25 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A server that cannot run a breeder keeps its campaigns for ever](bugs/failing-server-keeps-its-campaigns.md)
 - [After a loss of power, four of five nodes waited for ever](bugs/four-of-five-not-enough.md)
 - [A store at its quota whose campaign was not yet repacked could be freed only by deleting it](bugs/full-store-only-delete.md)
+- [A voter that hangs just after a slow spell holds a server up for a minute](bugs/hung-voter-is-waited-for-after-a-slow-spell.md)
 - [An evaluator that is killed again and again hangs the campaign](bugs/killed-for-memory-hangs-campaign.md)
+- [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md)
 - [A commit that has landed is not acknowledged while the machines stay starved](bugs/landed-commit-unconfirmed-on-starved-machines.md)
 - [A number of 20 digits in a design stops other teams' campaigns](bugs/large-number-in-a-design-stops-workers.md)
 - [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md)
 - [`node --listen HOST` with a host's name never started](bugs/listen-on-a-name-never-starts.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
+- [A node whose list of withdrawn keys is lost refuses every new caller](bugs/lost-list-of-keys-shuts-everybody-out.md)
 - [A new quote of a campaign with over 12,500 users' results stays queued](bugs/new-quote-outgrows-a-transaction.md)
 - [A node that is upgraded while it rejoins stays out, and advises a restore](bugs/node-upgraded-while-rejoining-stays-out.md)
+- [Servers of two releases keep taking a partition from each other](bugs/old-and-new-servers-fight-over-a-partition.md)
+- [One cut link keeps a rebooted node out](bugs/one-cut-link-keeps-a-rebooted-node-out.md)
 - [One lost disk during another node's rejoin took the cluster down for good](bugs/one-lost-disk-during-a-rejoin.md)
 - [A loss of power just after a promotion left the nodes waiting for ever](bugs/outage-after-a-promotion.md)
 - [A loss of power just after `cluster remove` left the nodes waiting for ever](bugs/outage-during-a-removal.md)
 - [A link that is followed in an outage never loads](bugs/page-never-loads-after-an-outage.md)
 - [A rebooted node stays out while the peer that answers first has a damaged log](bugs/quickest-peer-s-damaged-log-keeps-a-node-out.md)
+- [A server goes on with reads whose callers have left](bugs/reads-go-on-for-callers-who-left.md)
 - [An upgraded node that reboots cannot rejoin nodes of 0.3.0](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md)
 - [Replacing a successor that never ran leaves the old node a voter for ever](bugs/replacing-a-successor-keeps-the-old-node.md)
 - [Saving stops, instead of slowing, on machines that are starved](bugs/saving-stops-on-starved-machines.md)
@@ -331,9 +350,11 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A killed backup leaves a hidden part of its zip for good](bugs/killed-backup-leaves-its-zip.md)
 - [A backup that was stopped left a copy of the store in the operator's folder](bugs/killed-backup-leaves-store-copy.md)
 - [A sound wiring is given up for good because its workers were killed](bugs/killed-workers-cost-a-sound-wiring.md)
+- [A user's sound wiring is refused because its workers were killed](bugs/killed-workers-refuse-a-sound-evaluation.md)
 - [A wiring's score differs in its last bit with what its evaluator scored before](bugs/last-bit-depends-on-worker-history.md)
 - [A summary that 0.3.0 leaked stays until its campaign is deleted](bugs/leaked-summaries-stay.md)
 - [A long `score` gives up at once when its server fails](bugs/long-score-has-no-patience-left.md)
+- [One lost cable list stops a new quote from reusing anything](bugs/lost-cable-list-stops-a-quote-s-reuse.md)
 - [One `token create` whose reply is lost leaves two valid tokens](bugs/lost-reply-makes-two-tokens.md)
 - [A monitor never sees that the store is down](bugs/monitor-never-sees-the-store-down.md)
 - [NetBox refuses a second site's interfaces](bugs/netbox-refuses-a-second-site.md)
@@ -370,6 +391,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`score` tries for an hour, where other commands give up after 20 s](bugs/score-does-not-give-up.md)
 - [The screen simulates no failure if any switch loses servers](bugs/screen-simulates-no-failure.md)
 - [A quote of a quote ignores `start_from_known: false`](bugs/second-quote-ignores-start-from-known.md)
+- [`settled` was said on less evidence than 0.4.0 promised](bugs/settled-on-less-than-was-promised.md)
 - [Commands refuse half of the roles that the shortlist shows](bugs/shown-role-is-refused.md)
 - [A small budget ended `done` without the textbook builds](bugs/small-budget-drops-textbook.md)
 - [Some sound files that 0.4.0 read were refused until a mapping answered a question](bugs/sound-files-need-a-mapping.md)
