@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-350 are fixed, and 28 are open.
+350 are fixed, and 29 are open.
 
 ## Open bugs
 
@@ -32,6 +32,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
 | Hang | [An evaluation waits for ever at a server whose workers cannot save it](bugs/evaluation-waits-for-workers-that-cannot-save.md) |
+| Hang | [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
 | Broken promise | [A sound wiring is left out because evaluators keep being killed](bugs/killed-evaluators-cost-a-sound-wiring.md) |
 | Broken promise | [Unused summaries stay until their campaign is archived, and some until it is deleted](bugs/unused-summaries-stay-until-archiving.md) |
