@@ -1,12 +1,16 @@
-# Under `max_watts`, a dear protocol on offer can raise a bill
+# Under `max_watts`, a dear protocol on offer could raise a bill
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the tester of files. A wiring kept `max_watts` with cool Ethernet switches for 148,704. Once the quote also had a dear InfiniBand switch, it cost 190,704.
 
-The cause: cooler parts are tried only if no protocol's cheapest parts keep the limits. A `max_cost` below the dear bill brings the cheaper one back.
+Cause: Cooler parts, and mixes, were tried only if no protocol kept the limits without them.
 
-No fix was tried. `needs_cooler_parts` would have to hold whenever the cheapest bill draws too much. But 0.4.0 stored the dear bill, and an export works its
-parts out again, so it would then differ from the stored cost. The stored results would have to say which rule priced them.
+Fix: Each protocol is priced alone, with cooler parts or a mix if it needs them, and the cheapest bill wins. 0.4.0 stored the dear bill, and an export works
+its parts out again. So `as_saved` prices an earlier simulator's result with the one protocol whose cheapest parts give its stored cost and power.
 
-The test is `test_a_further_switch_on_offer_never_raises_a_bill` in `tests/fabric/test_power_limit.py`.
+Wrong guess: that stored results would have to say which rule priced them. Their simulator's name already does.
+
+Test: `test_a_further_switch_on_offer_never_raises_a_bill` in `tests/fabric/test_power_limit.py`, and the last test of `tests/report/test_as_saved.py`.
+
+Cost: With `max_watts` and several protocols, more wirings are priced up to 70 times, and built again by `submit --from`. Other campaigns are priced as before.

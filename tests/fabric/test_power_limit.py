@@ -195,7 +195,6 @@ def test_failures_are_those_of_the_cooler_cables_that_are_bought(dear, is_mixed)
     assert Repricer(question, free).price(built.bill.needs) == hot
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/dear-protocol-hides-cooler-parts.md")
 def test_a_further_switch_on_offer_never_raises_a_bill():
     hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
 
@@ -205,3 +204,7 @@ def test_a_further_switch_on_offer_never_raises_a_bill():
 
     cool = bill(TWO_PROTOCOLS[1:2])
     assert bill(TWO_PROTOCOLS, max_watts=cool.watts).cost == cool.cost
+
+    close = [*TWO_PROTOCOLS[:2], TWO_PROTOCOLS[2] | {"price": 1900}]
+    limits = {"max_watts": cool.watts + 800, "max_cost": cool.cost - 1}
+    assert bill(close, **limits).cost <= bill(close[:2], **limits).cost < cool.cost

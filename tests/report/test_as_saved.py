@@ -1,5 +1,6 @@
 """A result of an older simulator is exported only if its hardware is still the same."""
 
+import csv
 import json
 
 import pytest
@@ -7,11 +8,15 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.resolve import read_design
-from fabricsearch.report.as_saved import design_as_saved
+from fabricsearch.report.as_saved import as_saved, design_as_saved
+from fabricsearch.report.exports.formats import export
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.cli.support import small
+from tests.fabric.campaigns import campaign
+from tests.fabric.test_power_limit import LEAF_SPINE, TWO_PROTOCOLS
 
 CAMPAIGN = parse_campaign(json.dumps(small()).encode())
 
@@ -38,3 +43,15 @@ def test_the_same_hardware_is_given(old):
 def test_other_hardware_is_refused(old, change, words):
     with pytest.raises(InputError, match=f"scored by screen-0, and this fabricsearch {words}"):
         design_as_saved(CAMPAIGN, replace(old, **change))
+
+
+def test_the_protocol_that_an_earlier_release_chose_for_its_power_is_still_ordered(old):
+    _, wiring, dear = assemble(LEAF_SPINE, campaign(128, hardware={"switches": TWO_PROTOCOLS[2:]}))
+    question = campaign(128, hardware={"switches": TWO_PROTOCOLS}, max_watts=dear.watts)
+    assert assemble(LEAF_SPINE, question).bill.cost < dear.cost
+    saved = replace(old, simulator="screen-3", key=wiring.key, design=LEAF_SPINE, **dear._asdict())
+    lines = [
+        *csv.DictReader(export(*as_saved(question, saved), "bom").packed()[1].decode().split())
+    ]
+    assert {line["name"] for line in lines if line["kind"] == "switch"} == {"dear"}
+    assert sum(float(line["total"]) for line in lines) == dear.cost

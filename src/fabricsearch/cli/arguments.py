@@ -120,17 +120,32 @@ def open_saved(
 
 def open_design(argument: str, campaign: "Campaign", source: "Source | None") -> "Design":
     """What a DESIGN argument stands for."""
+    return open_priced(argument, campaign, source)[1]
+
+
+def priced_as_saved(
+    campaign: "Campaign", holder: "Source", result: "Result"
+) -> "tuple[Campaign, Design]":
+    """Under its own campaign, a saved result has the parts that it was scored with."""
+    from fabricsearch.report.as_saved import as_saved
+
+    quote, design = as_saved(own := holder.input(), result)
+    return quote if own == campaign else campaign, design
+
+
+def open_priced(
+    argument: str, campaign: "Campaign", source: "Source | None"
+) -> "tuple[Campaign, Design]":
+    """A DESIGN argument's design, after the quote that prices it."""
     from fabricsearch.fabric.resolve import read_design
     from fabricsearch.fabric.sheets.convert import inferred
-    from fabricsearch.report.as_saved import design_as_saved
 
     if saved := open_saved(argument, source):
-        holder, result = saved
-        return design_as_saved(holder.input(), result)
+        return priced_as_saved(campaign, *saved)
     design = read_design(argument, campaign)
     if lines := inferred(design):
         note("\n  ".join([f"How {argument} was read:", *lines]))
-    return source.complete(design) if source else design
+    return campaign, source.complete(design) if source else design
 
 
 def _may_be_id(argument: str) -> bool:

@@ -58,9 +58,8 @@ def bill_of(needs: Needs, amounts: Amounts) -> Bill:
 
 
 def needs_cooler_parts(bills: list[Bill], limits: Limits) -> bool:
-    """Whether only they can keep the limits, given each protocol's bill with its cheapest parts."""
-    affordable = [bill for bill in bills if bill.cost <= (limits.max_cost or inf)]
-    return all(bill.watts > (limits.max_watts or inf) for bill in affordable or bills)
+    """Whether the cheapest of the protocols' bills, with their cheapest parts, draws too much."""
+    return min((bill.cost, bill.watts) for bill in bills)[1] > (limits.max_watts or inf)
 
 
 def cheapest_bill(bills: Iterable[Bill], limits: Limits) -> Bill:

@@ -53,12 +53,12 @@ def purchase(
     protocols = catalogue.protocols_for(ports for ports, _ in needs.switches)
     offers = [offer(protocol, cheapest_cables) for protocol in protocols]
     if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in offers], limits):
-        is_affordable = min(each.bill.cost for each in offers) <= (limits.max_cost or 0)
-        offers += [each for protocol in protocols for each in _cooler(protocol, offer, most)]
-        costs = [each.bill.cost for each in offers if each.bill.watts <= most]
-        if limits.max_cost and is_affordable and min(costs, default=0) > limits.max_cost:
-            both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
-            offers += [*_mixed(plan, offers, both)]
+        for hot in [each for each in offers if each.bill.watts > most]:
+            offers += (cooler := [*_cooler(hot.catalogue, offer, most)])
+            cost = min((each.bill.cost for each in cooler if each.bill.watts <= most), default=0)
+            if limits.max_cost and hot.bill.cost <= limits.max_cost < cost:
+                both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
+                offers += _mixed(plan, [hot, *cooler], both)
     cheapest = cheapest_bill((each.bill for each in offers), limits)
     at, chosen = next(each for each in enumerate(offers) if each[1].bill is cheapest)
     return chosen if at < len(protocols) else _with_copper_counted(chosen, catalogue)

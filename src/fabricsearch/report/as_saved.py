@@ -1,6 +1,7 @@
 """Never show or export, under a saved result's name, other hardware than it was scored with."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -17,18 +18,28 @@ _READ_LITERALLY = 1, 2
 
 
 def design_as_saved(campaign: Campaign, result: Result) -> Design:
-    """The result's design, unless this version would build or price it differently."""
+    """The result's design, for a use that shows no parts."""
+    return as_saved(campaign, result)[1]
+
+
+def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
+    """The quote and the design that give the result's wiring and bill. Raises if none does."""
     if result.simulator == SIMULATOR[result.stage]:
-        return result.design
+        return campaign, result.design
     from fabricsearch.fabric.assemble import assemble
 
     design = result.design
     if isinstance(design, CableList) and version_of(result.simulator) in _READ_LITERALLY:
         design = CableList(design.csv, design.sha256, literal=True)
+    for quote in _earlier_quotes(campaign):
+        with suppress(Unbuildable):
+            _, wiring, bill = assemble(design, quote)
+            if (wiring.key, bill.cost, bill.watts) == (result.key, result.cost, result.watts):
+                return quote, design
     try:
         _, wiring, bill = assemble(design, campaign)
         if (wiring.key, bill.cost) == (result.key, result.cost):
-            return design
+            return campaign, design
         change = (
             "wires it differently" if bill.cost == result.cost else f"prices it at {bill.cost:,}"
         )
@@ -38,6 +49,18 @@ def design_as_saved(campaign: Campaign, result: Result) -> Design:
         f"{result.key[:KEY_DIGITS]} was scored by {result.simulator}, and this fabricsearch"
         f" {change}. Use the version that scored it, or run the campaign again."
     )
+
+
+def _earlier_quotes(campaign: Campaign) -> list[Campaign]:
+    """Each protocol alone. Up to 0.4.0, `max_watts` chose one of them, and never cooler parts."""
+    switches = campaign.hardware.switches
+    protocols = sorted({switch.protocol for switch in switches}, key=str)
+    if len(protocols) < 2 or campaign.limits.max_watts is None:
+        return []
+    limits = campaign.limits.model_copy(update={"max_watts": None})
+    groups = (tuple(each for each in switches if each.protocol == name) for name in protocols)
+    quotes = (campaign.hardware.model_copy(update={"switches": group}) for group in groups)
+    return [campaign.model_copy(update={"hardware": each, "limits": limits}) for each in quotes]
 
 
 def saved_notes(result: Result, proposals: Iterable[Proposal]) -> list[str]:

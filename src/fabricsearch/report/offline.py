@@ -13,7 +13,7 @@ import msgspec
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report import pages
-from fabricsearch.report.as_saved import design_as_saved
+from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.document import Section
 from fabricsearch.report.filters import UNFILTERED
 from fabricsearch.report.firmness import UNTRIED, Screens, Trial, firmness_section, screen, trials
@@ -111,7 +111,7 @@ def _design_html(job: _Job) -> str:
     """One design's trouble is shown in its place. It must not cost a finished run its report."""
     campaign, result, simulated = job
     try:
-        design = design_as_saved(campaign, result)
+        campaign, design = as_saved(campaign, result)
         dossier = study(campaign, design, stress=True) if simulated else sketch(campaign, design)
     except Exception as error:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])

@@ -14,7 +14,9 @@ from fabricsearch.cli.arguments import (
     names_a_role,
     open_campaign,
     open_design,
+    open_priced,
     open_saved,
+    priced_as_saved,
 )
 from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
 from fabricsearch.cli.output import JsonOption, note, print_json, show
@@ -43,8 +45,7 @@ def evaluate(
     json: JsonOption = False,
 ) -> None:
     """Score one wiring, with its breakdown and path lengths."""
-    question, source = open_campaign(campaign)
-    wanted = open_design(design, question, source)
+    question, wanted = open_priced(design, *open_campaign(campaign))
     from fabricsearch.cli.local.evaluation import evaluate_design
 
     evaluation = _simulate(lambda: evaluate_design(question, wanted, stage), stage)
@@ -124,7 +125,7 @@ def export(
     from fabricsearch.cli.destination import check_destination, output_path
     from fabricsearch.fabric.assemble import assemble
     from fabricsearch.report import text
-    from fabricsearch.report.as_saved import design_as_saved, saved_notes
+    from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
     from fabricsearch.report.filters import UNFILTERED, Filters
     from fabricsearch.report.point import KEY_DIGITS
@@ -139,7 +140,7 @@ def export(
     notes, has_run = [], False
     if saved := open_saved(design, source, filters, gpu_price, stage):
         holder, result = saved
-        wanted = design_as_saved(holder.input(), result)
+        question, wanted = priced_as_saved(question, holder, result)
         notes = saved_notes(result, holder.proposals())
         has_run = holder is source and result.outcome == "scored"
     else:
@@ -166,10 +167,10 @@ def export(
 
 def _study(campaign: str, designs: list[str], stress: bool) -> "list[Dossier]":
     question, source = open_campaign(campaign)
-    wanted = [open_design(design, question, source) for design in designs]
+    wanted = [open_priced(design, question, source) for design in designs]
     from fabricsearch.report.study import study
 
-    return _simulate(lambda: [study(question, design, stress) for design in wanted], "screen")
+    return _simulate(lambda: [study(*each, stress) for each in wanted], "screen")
 
 
 def _simulate(work: Callable[[], T], stage: "Stage") -> T:

@@ -15,7 +15,7 @@ from msgspec.structs import astuple, replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report import pages
-from fabricsearch.report.as_saved import design_as_saved, saved_notes
+from fabricsearch.report.as_saved import as_saved, saved_notes
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.firmness import Screens, Trial, firmness_section, screen, trials
@@ -158,7 +158,7 @@ def _study(campaign: Campaign, result: Result) -> str:
     from fabricsearch.report.study import study
     from fabricsearch.service.pool.kernels import with_kernels
 
-    design = design_as_saved(campaign, result)
+    campaign, design = as_saved(campaign, result)
     dossier = with_kernels(lambda: study(campaign, design, stress=True), "screen")
     return pages.render("design.html", dossier=dossier, offline=False)
 
@@ -189,7 +189,7 @@ def _export(
     options = ExportOptions(
         query.server_name, query.server_port, query.site, query.manufacturer, query.gpu_type, nics
     )
-    exported = export(campaign, design_as_saved(campaign, result), query.format, options)
+    exported = export(*as_saved(campaign, result), query.format, options)
     return *exported.packed(), exported.notes
 
 
