@@ -1,12 +1,17 @@
 # A cluster that is killed in its first start never forms
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
-Found by the tester of the nodes' last fixes, on real nodes. Killed after etcd had made its log, and before that had an entry, a node waits for ever as damaged. Nothing has been saved by then.
+Found by the tester of the nodes' fixes, on a real lone node that was killed within 30 ms of etcd's making its log. It then said for ever that its disk was old or damaged, or
+that it had no data, and advised a restore. Killed a little earlier or later, it formed the cluster at its next start.
 
-Cause: `_read_after` in `service/node/raft_log.py` takes a log with no state of Raft's for a log.
+Cause: etcd makes its log before it writes the members into it. A node with any log did not use its seed, and this log named no voters.
 
-Tried: Commit e676a85 took it for none, which mended the case. It was undone, because `backup --from-disk` then refused the disk that `test_a_backup_replaces_only_a_backup` makes,
-whose log is just as bare. That test's disk probably needs a state, and the fix can then go back in.
+Fix: A log that holds no state of Raft's counts as none. Its member has never voted or confirmed anything. The seed stays until the member has applied a commit,
+since etcd may stall with such a log, or lose power before it has synced one.
 
-Test: None now. That commit has one, `tests/service/node/test_first_starts.py`.
+The first try was undone for a while, because the disk that a test of `backup --from-disk` makes had no state either. It now has one.
+
+Cost: None.
+
+Test: `tests/service/node/test_first_starts.py`.

@@ -15,7 +15,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.client import InputError, Saved
 from fabricsearch.service.deploy.history import write_store
 from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.etcd_log import SNAPSHOT, NewLog, numbers
+from fabricsearch.service.node.etcd_log import SNAPSHOT, STATE, NewLog, numbers
 from fabricsearch.service.system import files
 from tests.cli.support import service_in, small, spawn, write_campaign
 from tests.cli.test_client_commands import vendor_cable_list
@@ -264,7 +264,8 @@ def test_a_backup_replaces_only_a_backup(here, command):
     (here / "disk").mkdir()
     database = here / "disk/etcd/member/snap/db"
     plan = Plan.load(here / "prod")
-    NewLog(here / "disk/etcd", 1, plan.etcd_cluster_id, None).add([(SNAPSHOT, numbers(0, 0))])
+    records = [(SNAPSHOT, numbers(0, 0)), (STATE, numbers(1, 0, 0))]
+    NewLog(here / "disk/etcd", 1, plan.etcd_cluster_id, None).add(records)
     write_store(database, [], [], {b"meta": [], b"alarm": []})
     shutil.make_archive("a", "zip", "out")
     backup = ("cluster", "backup", "--data", "prod", "--from-disk", "disk", "--out")

@@ -22,7 +22,7 @@ from fabricsearch.service.node.bundle import founders
 from fabricsearch.service.node.decide import Step, View
 from fabricsearch.service.node.disk import Disk, read_ahead
 from fabricsearch.service.node.eras import Numbering
-from fabricsearch.service.node.etcd_log import segments, store_file
+from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.lone_keys import LoneKeys
 from fabricsearch.service.node.presence import Presence
@@ -214,7 +214,7 @@ class MemberKeeper:
         own = None
         if self._etcd and not self._copying_since:
             own = await self._remote.agreement([self._site.nearest])
-            if segments(self.disk.etcd):
+            if own:  # A log that has yet to be synced may be lost.
                 self._site.seed.unlink(missing_ok=True)
         if own and any(voter.peer_url == self.disk.peer_url for voter in own.roster.voters):
             await self._serve(own)

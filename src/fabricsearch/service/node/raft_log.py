@@ -78,7 +78,10 @@ def _snapshots(etcd_folder: Path) -> Iterator[Snapshot | None]:
 
 
 def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
-    """None unless the log has that snapshot as committed. A crash can leave its file alone."""
+    """None unless the log has that snapshot as committed. A crash can leave its file alone.
+
+    A crash in a first start can leave a log with no state of Raft's, which is as good as none.
+    """
     start = snapshot.end if snapshot else _NONE
     paths = segments(etcd_folder)
     before = [at for at, path in enumerate(paths) if etcd_log.position_in(path) <= start.position]
@@ -113,7 +116,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
         if not _ends_at(content, offset, may_be_torn=path == paths[-1]):
             tail = None
             break
-    if not is_noted or state[3] < start.position:
+    if not is_noted or not state[1] or state[3] < start.position:
         return None
     last = LogEnd(terms[-1], start.position + len(terms)) if terms else start
     firsts = {term: at for at, term in reversed(list(enumerate(terms, start.position + 1)))}
