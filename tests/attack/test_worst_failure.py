@@ -14,12 +14,14 @@ from validation.fine.cases import small_campaign
 from validation.fine.failures import overstated_resilience
 
 RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=2, stride=8)
+MISJUDGED = Attached(200, 400, copies=2, dimensions=(Dimension("ring", 200, 12, 2, links=8),))
+"""On 4,608 GPUs, its worst failure is 2.5% worse than any that the screen ranks high."""
 
 
-def on_racks(gpus, radix):
+def on_racks(gpus, radix, routing="ecmp"):
     parallel = {"tp": 8, "pp": 6, "virtual_stages": 2}
     workload = {"model": "llama3-405b", "parallel": parallel, "global_batch": gpus // 4}
-    campaign = small_campaign(gpus, workload, radix, gpu="gb200", scattered_share=0)
+    campaign = small_campaign(gpus, workload, radix, routing, gpu="gb200", scattered_share=0)
     limits = campaign.limits.model_copy(update={"lossless_classes": 0})
     return campaign.model_copy(update={"limits": limits})
 
@@ -58,20 +60,18 @@ def test_a_later_stage_is_failed_if_the_screens_worst_proves_mild(group, rings):
 
 
 def test_a_large_fabric_gets_a_second_look_if_the_screen_proves_far_off():
-    campaign, rings = on_racks(4608, radix=256), Dimension("ring", 200, 12, 2, links=24)
-    design = Genome((Attached(200, 384, copies=2, dimensions=(rings,)),))
+    campaign, design = on_racks(4608, 256, "spray"), Genome((MISJUDGED,))
     assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.005
 
 
 @pytest.mark.xfail(strict=True, reason="beyond 512 switches, only the screen's worst are failed")
 def test_the_worst_failure_is_found_among_very_many_switches():
     """Those that hang from one leaf carry nothing."""
-    campaign, rings = on_racks(4608, radix=512), Dimension("ring", 200, 12, 2, links=24)
+    evaluator = Evaluator(on_racks(4608, 512, "spray"))
     idle = Upper(0, 200, uplinks=21, switches=21, pod_size=1)
-    evaluator, leaves = Evaluator(campaign), Attached(200, 384, copies=2, dimensions=(rings,))
     few, many = (
         evaluator.score(evaluator.prepare(Genome(tiers)), "fine").resilience
-        for tiers in ((leaves,), (leaves, idle))
+        for tiers in ((MISJUDGED,), (MISJUDGED, idle))
     )
     assert many == pytest.approx(few, abs=0.01)
 

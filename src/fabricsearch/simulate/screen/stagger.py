@@ -166,6 +166,7 @@ def _write_meetings(
     sends = (timing == _BETWEEN) * leaves * passes / np.maximum(times[index].sum(axis=0), 1)
     last = np.append(times[:, _LAST].max(axis=1), 1.0)[collective, None]
     in_mix, mixed = last * gigabits.max(axis=1, keepdims=True), timing == _MIXED
+    in_mix = in_mix * np.array([np.broadcast_to(one.serves, stages) for one in transfers])
     meetings["rule"] = index * stages + np.arange(stages)
     meetings["sends"], meetings["sends_latency_s"] = sends * gigabits, sends * terms["latency_s"]
     meetings["mixed"], meetings["own"] = in_mix * mixed, in_mix * own

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.load import Load, lane_of_stage
@@ -40,6 +41,8 @@ class Transfer(NamedTuple):
     """The stage that sends most comes first."""
     pooled: Load | None = None
     """A hashed all-reduce with all stages in lane 0, since the unluckiest one ends the step."""
+    serves: NDArray[np.bool_] | bool = True
+    """Where a round has several transfers, each stage's time is in one of them."""
 
 
 class Transfers:
@@ -56,24 +59,33 @@ class Transfers:
                 if collective.timing == Timing.AFTER_PASSES and self._side_by_side:
                     yield from self._prefixes(index, one)
                 else:
-                    yield self._round(index, place)
+                    yield from self._round(index, place)
         yield from self._mixed()
 
-    def _round(self, index: int, place: int) -> Transfer:
-        """A collective that mirrors another has that one's pace."""
+    def _round(self, index: int, place: int) -> Iterator[Transfer]:
+        """A collective that mirrors another has that one's pace.
+
+        Senders share a link equally, so a message waits for no more of another than its own size.
+        """
         job, lane = self._job, lane_of_stage(self._stages)
         collective, gigabits = job.collectives[index], np.zeros(self._stages)
         traffic, steps = collective.rounds[place]
         gigabits[traffic.stage] = traffic.message_bytes * steps * _GIGABITS_PER_BYTE
         if collective.mirrors:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
-        load, alone = self._load_of((traffic, 1.0)), tuple(self._alone(collective.timing, traffic))
-        sent = gigabits * job.program.times_sent[index].sum(axis=0)
-        alone = tuple(sorted(alone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
-        ends_step = collective.timing == Timing.AFTER_PASSES
-        pooled = load.pooled() if ends_step and alone and load.flows and not job.shuffled else None
-        latency_s = (gigabits > 0) * (steps * self._hop_s)
-        return Transfer(index, load, lane, gigabits, latency_s, alone, pooled)
+        sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), _by_spread(traffic)
+        largest = max(parts, key=_most_bytes)
+        for part in parts:
+            sized = [(one, min(1.0, _most_bytes(one) / _most_bytes(part))) for one in parts]
+            serves = np.isin(np.arange(self._stages), part.stage) | (len(parts) == 1)
+            load, lone = self._load_of(*sized), self._alone(collective.timing, traffic, part)
+            alone = tuple(sorted(lone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
+            ends_step = collective.timing == Timing.AFTER_PASSES and self._stages > 1
+            hashed = load.flows and not job.shuffled
+            pooled = load.pooled() if ends_step and hashed and part is largest else None
+            own = gigabits * serves
+            latency_s = (own > 0) * (steps * self._hop_s)
+            yield Transfer(index, load, lane, own, latency_s, alone, pooled, serves)
 
     def _prefixes(self, index: int, one: Round) -> Iterator[Transfer]:
         """An all-reduce whose stages share links. Stage j starts before all the stages below it.
@@ -90,31 +102,34 @@ class Transfers:
                 gigabits = _mean_bytes(sent) * _GIGABITS_PER_BYTE
                 yield Transfer(index, load, lane, own * gigabits, own * self._hop_s)
 
-    def _alone(self, timing: Timing, traffic: Traffic) -> Iterator[Alone]:
-        """Each stage of a packed all-to-all is routed alone. Otherwise only the first is.
+    def _alone(self, timing: Timing, traffic: Traffic, part: Traffic) -> Iterator[Alone]:
+        """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
 
-        Its all-reduce is the one that ends a step, and shuffled stages are much alike.
+        Of a packed all-reduce only the first stage is, whose own ends a step. The shuffled stages
+        of a part are much alike, so its first stands for them.
         """
         if self._stages == 1 or timing == Timing.BETWEEN_PASSES:
             return
-        busy, shuffled = np.flatnonzero(np.bincount(traffic.stage)).tolist(), self._job.shuffled
-        for stage in busy if timing == Timing.IN_PASSES and not shuffled else busy[:1]:
-            like = slice(None) if shuffled else slice(stage, stage + 1)
-            yield Alone(self._load_of((traffic.of_stage(stage), 1.0)), stage, like)
+        busy, shuffled = np.flatnonzero(np.bincount(part.stage)).tolist(), self._job.shuffled
+        for stage in busy[:1] if shuffled else busy:
+            if shuffled or timing == Timing.IN_PASSES or stage == traffic.stage[0]:
+                like = slice(None) if shuffled else slice(stage, stage + 1)
+                yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
 
     def _mixed(self) -> Iterator[Transfer]:
         """The early part of the all-reduce, with the last micro-batch's sends and all-to-alls.
 
-        Each part is as large as on the stage that sends most of it, but for a lone stage that
-        stands for no other.
+        Each part is as large as on the stage that sends most of it, among those that spread it
+        alike. A lone stage that stands for no other has its own sizes.
         """
         job, size_of = self._job, _mean_bytes if self._side_by_side else _most_bytes
         last_times = job.program.times_sent[:, Moment.LAST]
         sent = [
-            (collective.timing, traffic, steps * times)
+            (collective.timing, part, steps * times)
             for collective, times in zip(job.collectives, last_times, strict=True)
             for traffic, steps in collective.rounds
             if times.any()
+            for part in _by_spread(traffic)
         ]
         reduced = [traffic for timing, traffic, _ in sent if timing == Timing.AFTER_PASSES]
         if not reduced:
@@ -136,6 +151,18 @@ class Transfers:
         gigabits = np.full(self._stages, most_bytes * _GIGABITS_PER_BYTE)
         load, lane = self._load_of(*parts), lane_of_stage(self._stages)
         yield Transfer(len(job.collectives), load, lane, gigabits, 0 * gigabits, alone)
+
+
+def _by_spread(traffic: Traffic) -> list[Traffic]:
+    """Stages that send equally many messages go together, and the first stage comes first.
+
+    One that lies across servers so as to have twice as many rings sends half as much in each.
+    """
+    rows = np.bincount(traffic.stage)
+    counts = dict.fromkeys(rows[rows > 0].tolist())
+    if len(counts) == 1:
+        return [traffic]
+    return [Traffic._make(part[rows[traffic.stage] == n] for part in traffic) for n in counts]
 
 
 def _mean_bytes(traffic: Traffic) -> float:
