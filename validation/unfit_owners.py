@@ -82,9 +82,9 @@ def all_finish(cluster, fault):
 
 def evaluations_end(cluster):
     """The first server has no worker that can save. It must refuse, and the others must answer."""
-    campaign = json.loads(cluster.call("/v1/campaigns", make_spec("small", 30)))["id"]
+    campaign = json.loads(cluster.call("/v1/campaigns", make_spec("small", 30), server=2))["id"]
     path, answered = f"/v1/campaigns/{campaign}", set()
-    until("its end", lambda: json.loads(cluster.call(path))["state"] == "done")
+    until("its end", lambda: json.loads(cluster.call(path, server=2))["state"] == "done")
     split_the_workers(cluster)
     time.sleep(SETTLING_S)
     for server in range(3):

@@ -27,6 +27,9 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.store.base import Span, Unavailable
 
+_MOST_CUT_OFF = 3
+"""Workers that could not save the result. Another server may have workers that can."""
+
 
 @dataclass
 class _Evaluation:
@@ -47,14 +50,18 @@ class UserEvaluations:
 
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
-        tries = Tries()
-        while worker := self._choose(await self._able(campaign, header), tries):
+        tries, cut_off = Tries(), set()
+        while worker := self._choose(able := await self._able(campaign, header), tries):
             if not tries.count:
                 await note_asked(self._context.store, campaign, header, task.stage, task.design)
             report, _ = await self._try(worker, campaign, header, task)
             if not report.setback:
                 return _key_in(report)
             tries.add(worker, report)
+            if report.setback == "cut off":
+                cut_off.add(worker)
+                if len(cut_off) >= min(len(able), _MOST_CUT_OFF):
+                    raise Unavailable(f"this server's workers {report.problem}: try another")
         if not tries.blames_the_task and (
             last := await self._trials(campaign, header, task, tries)
         ):

@@ -136,6 +136,7 @@ async def test_nothing_that_lands_late_reopens_a_campaign_archived_in_a_full_sto
     assert (await api.archive(None, campaign, world.store.revision)).archived
     world.store.apply = apply
     assert len(late) >= 3
+    assert any(key.startswith(layout.batches(campaign).start) for t in late for key, _ in t.puts)
     assert not any(map(apply, late))
     await asyncio.sleep(10)
     await check_archived(world, api, campaign)

@@ -60,7 +60,6 @@ async def test_campaigns_finish_while_the_workers_share_no_server(world):
     await _all_finish(world)
 
 
-@pytest.mark.xfail(strict=True, reason="it leases it to the same worker again and again")
 @simulated(servers=3, partitions=3)
 async def test_a_server_whose_workers_can_save_nothing_leaves_an_evaluation_to_another(world):
     campaign, design = await put_away(world), CableList(csv="own")
