@@ -42,6 +42,7 @@ from fabricsearch.service.reader.restores import check_covers
 from fabricsearch.service.reader.view import View, Views
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
+from fabricsearch.service.reuse.own import copy_all_names
 from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import Stage
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
@@ -96,6 +97,7 @@ class Campaigns(Readers):
             once = _submission(name, team, idempotency_key, earlier)
             if await self._create(once, header, campaign, origin):
                 self._assigned.set()
+                await self._copy_names_in_an_upgrade(team, name, earlier)
                 return await self.status(team, name)
             if made := await self.submitted(team, campaign, idempotency_key, earlier):
                 return made
@@ -114,6 +116,7 @@ class Campaigns(Readers):
         if digest != _digest(sent):
             raise Conflict("this Idempotency-Key was used for a different campaign")
         await _submission(campaign, team, idempotency_key, earlier).is_done(self._store)
+        await self._copy_names_in_an_upgrade(team, campaign, earlier)
         try:
             return await self.status(team, campaign)
         except NotFound:
@@ -270,6 +273,17 @@ class Campaigns(Readers):
             still_there, heirs = await naming_an_heir(self._store, name, origin.inheritance)
             guards, puts = guards + still_there, puts + heirs
         return await self._creating.landed(once.with_receipt(Transaction(guards, puts)))
+
+    async def _copy_names_in_an_upgrade(self, team: str, campaign: str, earlier: str) -> None:
+        """Release 0.4.0 counts on a submission, or its repeat, to copy them before it answers."""
+        if not earlier:
+            return
+        versions = self._context.versions
+        with contextlib.suppress(NotFound):
+            header = await self.header(team, campaign)
+            if header.simulators != versions.own or versions.are_mixed():
+                await self.header(team, earlier)
+                await copy_all_names(self._store, campaign, earlier)
 
     async def _change(
         self, team: str | None, once: Once, change: Callable[[Control], Control | None]

@@ -13,8 +13,7 @@ from fabricsearch.service.log.records import (
     encode,
     unchanged,
 )
-from fabricsearch.service.reader.view import read_header
-from fabricsearch.service.reuse.own import NAMES, copy_names
+from fabricsearch.service.reuse.own import NAMES, copy_all_names
 from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, prefix
 
 
@@ -53,9 +52,7 @@ async def hand_down_names(store: Store, campaign: str) -> None:
     for heir in await _unfinished(store, records) if names else ():
         try:
             with contextlib.suppress(NotFound, Damaged):
-                while header := await read_header(store, heir):
-                    if await copy_names(store, heir, header.exists(heir)):
-                        break
+                await copy_all_names(store, heir)
         except StoreFull:
             raise StoreFull(
                 f"the store is too full to copy the names that campaign {heir} takes from"
