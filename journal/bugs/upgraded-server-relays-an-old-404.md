@@ -7,6 +7,6 @@ The client then reads every result, or for an archived campaign picks from the f
 
 Cause: the read was passed to the campaign's home, which ran 0.4.0 and has no such route.
 
-Fix: after a 404 for that route, the server answers by itself.
+Fix: a server [passes requests only to those of its release](upgraded-server-relays-to-an-old-one.md). At first it answered by itself after a 404 for that route, which left the other routes as they were.
 
-Test: `tests/service/api/test_relay.py`.
+Test: `tests/service/core/test_upgrade.py`.

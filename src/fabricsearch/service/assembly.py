@@ -70,7 +70,7 @@ async def running(
                 tasks = [group.create_task(part.run()) for part in parts]
                 for upkeep in (add_stand_ins, clear_old_leaks, clear_old_imports, seal_old_tokens):
                     tasks.append(group.create_task(until_answered(partial(upkeep, store))))
-                homes = Homes(settings.url, lambda: (ownership.routes, ownership.live_urls))
+                homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls))
                 hub = Hub(context, ownership, evaluations)
                 yield Server(campaigns, hub, context.counters, homes, context.versions)
                 for task in tasks:

@@ -3,9 +3,6 @@
 import socket
 from types import SimpleNamespace
 
-from aiohttp import web
-from aiohttp.test_utils import TestServer
-
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.settings import Counters
@@ -32,16 +29,3 @@ async def test_another_cluster_at_a_known_address_is_not_believed(store):
         for url, expected in (home, "home"), (foreign, "own"):
             async with serving(store, marking("own"), url) as own, as_admin(own) as session:
                 assert await (await session.get("/v1/campaigns/c")).json() == expected
-
-
-async def test_a_home_of_an_earlier_release_is_not_believed_that_there_are_no_contenders(store):
-    async def contenders(team, campaign, stage):
-        return [b"1"]
-
-    async with (
-        TestServer(web.Application()) as old,
-        serving(store, SimpleNamespace(contenders=contenders), str(old.make_url(""))) as url,
-        as_admin(url) as session,
-    ):
-        response = await session.get("/v1/campaigns/c/contenders")
-        assert (response.status, await response.text()) == (200, "[1]")

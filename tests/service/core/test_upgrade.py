@@ -112,3 +112,23 @@ async def test_an_old_campaign_answers_for_what_it_holds_and_refuses_the_rest(wo
             async with asyncio.timeout(2):
                 await request
     assert (await api.status(None, campaign)).state == "done"
+
+
+@simulated()
+async def test_no_request_is_passed_to_a_server_of_another_release(world):
+    """It would read an upload by its own rules, and make a page for its own scripts."""
+    bred = await world.submit(campaign_named("old", 20_000))
+    await asyncio.sleep(2)
+    campaigns = [bred, *(f"{number:012x}" for number in range(30))]
+
+    def asked(name):
+        homes = world.servers[name].server.homes
+        return {ask(each) for each in campaigns for ask in (homes.home_of, homes.mirror_of)}
+
+    first, second, *_ = world.servers
+    await restart(world, first, NEWER)
+    await asyncio.sleep(GONE_S)
+    assert asked(first) == {None}
+    await restart(world, second, NEWER)
+    await asyncio.sleep(GONE_S)
+    assert {None} < asked(first) | asked(second) <= {None, first, second}

@@ -43,12 +43,11 @@ _RELAYED = "X-Relayed"
 _COPIES = 16
 _COPY_BYTES = 2 * 2**20
 _FRONT = "GET", "/v1/campaigns/{id}/front"
-_CONTENDERS = "GET", "/v1/campaigns/{id}/contenders"
 _MIRRORED = {_FRONT, ("GET", "/ui/campaigns/{id}")}
 _ROUTES = _MIRRORED | {
     ("GET", "/v1/campaigns/{id}"),
     ("GET", "/v1/campaigns/{id}/marked"),
-    _CONTENDERS,
+    ("GET", "/v1/campaigns/{id}/contenders"),
     ("GET", "/v1/campaigns/{id}/results/{key}"),
     ("POST", "/v1/campaigns/{id}/evaluations"),
 }
@@ -96,7 +95,7 @@ class Relay:
         if request.headers.get(CLUSTER, self._cluster) != self._cluster:
             raise Unavailable("This server belongs to another cluster.")
         response = await self._answer_of_another(request) if _may_be_relayed(request) else None
-        if response is None or _may_be_unknown_there(request, response):
+        if response is None:
             return await handler(request)
         if response.status < HTTPStatus.BAD_REQUEST:
             vouch_for(request)
@@ -204,12 +203,6 @@ async def _pass_back(
 
 def _among(headers: Mapping[str, str], names: tuple[str, ...]) -> dict[str, str]:
     return {name: headers[name] for name in names if name in headers and headers[name].isascii()}
-
-
-def _may_be_unknown_there(request: web.Request, answer: web.StreamResponse) -> bool:
-    """Servers of 0.4.0 lack this route."""
-    is_new = (request.method, route_of(request)) == _CONTENDERS
-    return is_new and answer.status == HTTPStatus.NOT_FOUND
 
 
 def _wants_a_whole_front(request: web.Request) -> bool:

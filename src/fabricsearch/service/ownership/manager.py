@@ -78,7 +78,8 @@ class OwnershipManager:
         self._arriving = Ratchet(context.store, f"{context.settings.name} arrives")
         self._rounds = itertools.count()
         self._vacant_since: dict[str, float] = {}
-        self.live_urls: list[str] = []
+        self.peer_urls: list[str] = []
+        """Of the live servers of this release."""
 
     async def run(self) -> None:
         await until_answered(self._beat)
@@ -145,8 +146,9 @@ class OwnershipManager:
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
         live = self._liveness.observe(heartbeats, self._watched_s)
         presences = [directory.servers[owner][0] for owner in live]
-        self.live_urls = [presence.url for presence in presences]
-        self._context.versions.live = [presence.simulators for presence in presences]
+        versions = self._context.versions
+        self.peer_urls = [each.url for each in presences if each.simulators == versions.own]
+        versions.live = [each.simulators for each in presences]
         able = self._reach.observe(presences, self._watched_s)
         if settings.owner not in able:
             return

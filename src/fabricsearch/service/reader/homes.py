@@ -12,7 +12,8 @@ _CAMPAIGNS = 1024
 class Homes:
     """Each choice is another server's URL, or None for this one.
 
-    `servers` gives the newest routes, and the URLs of the servers that are alive.
+    `servers` gives the newest routes, and the URLs of the live servers of this release. Any other
+    would read an upload by its own rules, and make a page for its own scripts.
     """
 
     def __init__(self, url: str, servers: Callable[[], tuple[Routes, Sequence[str]]]) -> None:
