@@ -13,7 +13,7 @@ from validation.history.faults.striker import Striker
 from validation.history.load import backups, whole
 from validation.history.load.clients import Clients
 from validation.history.record import Record, read
-from validation.history.rig.cluster import Cluster
+from validation.history.rig.cluster import EVALUATORS, Cluster
 from validation.history.rig.network import enter_private_network
 
 
@@ -32,6 +32,7 @@ def parse():
     )
     add("--nodes", type=int, choices=[1, 3, 5], default=3)
     add("--servers", type=int, default=2)
+    add("--evaluators", type=int, nargs="+", default=EVALUATORS, help="of each worker")
     add("--partitions", type=int, default=3)
     add("--quota-mib", type=int, help="8 makes a store that fills up again and again")
     add("--upgrade-from", metavar="COMMAND", help="begin with this earlier `fabricsearch`")

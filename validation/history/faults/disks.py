@@ -1,4 +1,4 @@
-"""Faults of one node's disk. They come only while all nodes serve, as the promises ask."""
+"""Faults of one node's disk. Each waits until the last is mended, as the promises ask."""
 
 import asyncio
 import re
@@ -29,11 +29,10 @@ async def old_disk(striker):
         shutil.rmtree(node.data)
         copy.rename(node.data)
 
-    node.signal(signal.SIGSTOP)
-    await asyncio.to_thread(
-        shutil.copytree, node.data, copy, ignore=shutil.ignore_patterns("ballast", "*.tmp")
-    )
-    node.signal(signal.SIGCONT)
+    async with striker.turn:
+        node.signal(signal.SIGSTOP)
+        shutil.copytree(node.data, copy, ignore=shutil.ignore_patterns("ballast", "*.tmp"))
+        node.signal(signal.SIGCONT)
     await asyncio.sleep(striker.dice.uniform(3, 8))
     return await striker.down([node], striker.dice.random() < 0.5, roll_back)
 
@@ -43,6 +42,8 @@ async def damaged_disk(striker):
 
     def damage(node):
         how = striker.dice.choice(["flip", "flip", "cut", "delete"])
+        if not node.store_file.exists():  # It was fetching.
+            return
         if how == "flip":
             _flip_bits(striker.dice, node)
         elif how == "cut":

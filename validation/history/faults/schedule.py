@@ -3,7 +3,17 @@
 import asyncio
 import time
 
-from validation.history.faults import disks, links, members, nodes, processes, upgrades
+from validation.history.faults import (
+    absences,
+    bits,
+    disks,
+    links,
+    members,
+    nodes,
+    processes,
+    storms,
+    upgrades,
+)
 
 GROUPS = {
     "workers": processes.OF_WORKERS,
@@ -12,6 +22,9 @@ GROUPS = {
     "network": links.CUTS,
     "disks": disks.FAULTS,
     "members": members.FAULTS,
+    "storms": storms.FAULTS,
+    "absences": absences.FAULTS,
+    "bits": bits.FAULTS,
     "rot": (disks.rot_batches,),
 }
 USUAL = "workers,processes,nodes,network,disks,members"

@@ -8,6 +8,8 @@ import signal
 class Striker:
     def __init__(self, cluster, record, seed):
         self.cluster, self.record, self.dice = cluster, record, random.Random(seed)
+        self.turn = asyncio.Lock()
+        """Faults may overlap, but none starts a program while another works on its disk."""
 
     async def hold(self):
         await asyncio.sleep(self.dice.choice([0.5, 1.5, 3, 6, 9, 12]))
@@ -25,15 +27,23 @@ class Striker:
     async def down(self, programs, reboot=False, meanwhile=None):
         """Kill programs, do `meanwhile` to the first, and start them again."""
         programs = list(programs)
-        for program in programs:
-            program.signal(signal.SIGKILL)
-        for program in programs:
-            await asyncio.to_thread(program.power_off if reboot else program.kill)
-        if meanwhile:
-            await asyncio.to_thread(meanwhile, programs[0])
+        await self.kill(programs, reboot, meanwhile)
         await self.hold()
-        for program in programs:
-            program.start()
+        return await self.start(programs)
+
+    async def kill(self, programs, reboot=False, meanwhile=None):
+        async with self.turn:
+            for program in programs:
+                program.signal(signal.SIGKILL)
+            for program in programs:
+                await asyncio.to_thread(program.power_off if reboot else program.kill)
+            if meanwhile:
+                await asyncio.to_thread(meanwhile, programs[0])
+
+    async def start(self, programs):
+        async with self.turn:
+            for program in programs:
+                program.start()
         return {"on": [program.name for program in programs]}
 
     async def restart(self, program):

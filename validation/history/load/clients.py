@@ -16,9 +16,9 @@ import zstandard
 from validation.history.record import FULL, UNKNOWN
 
 TEAMS = {"atlas": (16, 2), "birch": (6, 1), "cedar": (3, 1), "dune": (1, 1)}
-
-
 """Each team's share of the reads, and how many campaigns it runs at once."""
+QUITTERS = 0.15
+"""The share of readers who hang up soon. Others may be waiting for the same work."""
 
 
 @dataclass(eq=False)
@@ -96,6 +96,8 @@ class Clients:
             "t0": self.record.now(),
             "status": 0,
         }
+        if method == "GET" and self.dice.random() < QUITTERS:
+            patience = min(patience, self.dice.choice([0.01, 0.1, 0.5, 1.2]))
         data, whole, answer = b"", False, None
         try:
             async with (

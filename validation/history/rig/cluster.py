@@ -38,7 +38,8 @@ class Cluster:
         self.tls = ssl.create_default_context(cafile=self.home / "ca.pem") if private else None
         for number, address in enumerate(addresses, 1):
             self.adopt(f"n{number}", address)
-        for number, evaluators in enumerate(() if backup else EVALUATORS, 1):
+        sizes = () if backup else getattr(options, "evaluators", EVALUATORS)
+        for number, evaluators in enumerate(sizes, 1):
             host = self._machine()
             words = ["worker", str(self.home / "worker"), f"--workers={evaluators}"]
             log = folder / f"w{number}.log"
