@@ -175,3 +175,9 @@ def test_several_files_go_to_a_folder_or_a_zip():
     assert netbox.at(Path("out")) == {Path("out", n): data for n, data in netbox.files.items()}
     archive = zipfile.ZipFile(io.BytesIO(netbox.at(Path("out.zip"))[Path("out.zip")]))
     assert {name: archive.read(name) for name in archive.namelist()} == netbox.files
+
+
+def test_a_name_that_ends_in_zip_gets_a_zip():
+    bill = export(CAMPAIGN, PARALLEL_LINKS, "bom")
+    [data] = bill.at(Path("order.ZIP")).values()
+    assert zipfile.ZipFile(io.BytesIO(data)).read("bom.csv") == bill.files["bom.csv"]

@@ -58,6 +58,6 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
 @app.command()
 def schema(json: JsonOption = False) -> None:
     """Print the JSON Schema of campaign files, for editors."""
-    from fabricsearch.campaign.model import Campaign
+    from fabricsearch.campaign.schema import schema_for_editors
 
-    print_json(Campaign.model_json_schema())
+    print_json(schema_for_editors())

@@ -36,15 +36,20 @@ class Export(NamedTuple):
         """A name and the contents of one file: the only one, or a zip of them all."""
         if len(self.files) == 1:
             return next(iter(self.files.items()))
+        return f"{self.format}.zip", self._zipped()
+
+    def _zipped(self) -> bytes:
         buffer = io.BytesIO()
         with zipfile.ZipFile(buffer, "w") as archive:
             for name, data in self.files.items():
                 archive.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_DEFLATED, 1)
-        return f"{self.format}.zip", buffer.getvalue()
+        return buffer.getvalue()
 
     def at(self, out: Path) -> dict[Path, bytes]:
         """What to write for `--out`. Several files make it a folder, unless it ends in .zip."""
-        if len(self.files) == 1 or out.suffix.lower() == ".zip":
+        if out.suffix.lower() == ".zip":
+            return {out: self._zipped()}
+        if len(self.files) == 1:
             return {out: self.packed()[1]}
         return {out / name: data for name, data in self.files.items()}
 
