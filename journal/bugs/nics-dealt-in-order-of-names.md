@@ -7,8 +7,9 @@ Found by the project's own journal. A host whose NICs are in another order was s
 The cause: a file without a column of GPUs does not say.
 
 What was tried: a column of GPUs is read. Notes or labels that give the ports other GPUs are asked about, and
-the campaign says nothing of ports. Also, a host that has its neighbour's leaves in another order is asked about. If
-all hosts have one other order, and the leaves are not one to a rail, the file is the same as a sound one. Asking always
+the campaign says nothing of ports. Also, a host that has its neighbour's leaves in another order is asked about.
+So are a column of bare numbers that count each host's ports in another order, and rows that list every host's ports in an order that gives another wiring. If
+all hosts have one other order that the file nowhere shows, and the leaves are not one to a rail, the file is the same as a sound one. Asking always
 would refuse those, so the order is only printed.
 
 The test is `one_host_numbers_its_ports_differently` in `tests/fabric/test_any_spelling.py` for what is fixed, and

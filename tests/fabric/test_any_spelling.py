@@ -11,7 +11,7 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList
 from tests.fabric.offers import random_offer
-from tests.fabric.test_sheets import built, design_of
+from tests.fabric.readings import built, design_of
 
 HABITS, SLIPS = [], []
 LAYOUTS = []

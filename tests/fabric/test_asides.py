@@ -11,20 +11,9 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.sheets.convert import inferred
 from tests.cli.support import small
 from tests.fabric.campaigns import CABLES, NICS, campaign
-from tests.fabric.test_odd_files import PAIRS, THIRD, with_edges
-from tests.fabric.test_sheets import (
-    DOWN,
-    HEADER,
-    ROWS,
-    TWO_SPEEDS,
-    UP,
-    built,
-    design_of,
-    dot,
-    plain,
-    renamed,
-    sheet,
-)
+from tests.fabric.hall import DOWN, HEADER, ROWS, TWO_SPEEDS, UP
+from tests.fabric.readings import built, design_of, dot, plain, renamed, sheet
+from tests.fabric.test_odd_files import ONE_SPINE, PAIRS, THIRD, with_edges
 from tests.fabric.workbooks import as_workbook
 from tests.report.test_site_names import READABLE, exported
 
@@ -178,7 +167,6 @@ def test_two_lanes_in_a_cell_are_two_cables(lanes):
     assert built(design_of(sheet(DOWN + rows)))[1].links == 48 + 2 * len(MORE)
 
 
-ONE_SPINE = [row for row in ROWS if row[2] != "sp1"]
 LOST = {
     "lists 'sp1'": as_workbook(
         {"A": [HEADER, *ONE_SPINE], "B": [["Device", "Rack"], ["sp0", "A1"], ["sp1", "A1"]]}

@@ -8,19 +8,10 @@ import xlsxwriter
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.sheets.number_formats import formatted
+from tests.fabric.hall import DOWN, HEADER, ROWS, TWO_SPEEDS, UP
+from tests.fabric.readings import built, design_of, plain, sheet
 from tests.fabric.test_asides import BARE, FOUR_EACH, GREY, MORE, refusal_of, styled
 from tests.fabric.test_odd_files import THIRD
-from tests.fabric.test_sheets import (
-    DOWN,
-    HEADER,
-    ROWS,
-    TWO_SPEEDS,
-    UP,
-    built,
-    design_of,
-    plain,
-    sheet,
-)
 from tests.fabric.workbooks import as_workbook
 
 MEANT = built(CableList(plain()))

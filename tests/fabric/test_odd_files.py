@@ -13,21 +13,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.resolve import design_from_json, read_design
 from tests.fabric.campaigns import campaign
-from tests.fabric.test_sheets import (
-    AT_400,
-    DOWN,
-    HEADER,
-    QUESTION,
-    ROWS,
-    TWO_SPEEDS,
-    UP,
-    built,
-    design_of,
-    dot,
-    plain,
-    renamed,
-    sheet,
-)
+from tests.fabric.hall import AT_400, DOWN, HEADER, QUESTION, ROWS, TWO_SPEEDS, UP
+from tests.fabric.readings import built, design_of, dot, plain, renamed, sheet
 from tests.fabric.workbooks import as_csv, as_workbook
 
 PAIRS = [[f"lf{low}", f"sp{top}", 3] for low in range(8) for top in range(2)]
@@ -314,10 +301,47 @@ def test_a_gap_among_the_spines_is_asked_about_unless_the_file_accounts_for_it()
     assert design_of(design.csv.encode()) == design
 
 
-@pytest.mark.xfail(strict=True, reason="rows whose loss leaves a regular wiring are not missed")
+ONE_SPINE = DOWN + [[a, f"swp{10 + at % 3}", b, q] for at, (a, _, b, q) in enumerate(UP[::2])]
+"""What is left without the last spine, whose cables had each leaf's last ports."""
+
+
+def test_rows_are_missed_if_every_leaf_skips_their_ports():
+    data = sheet([row for row in ROWS if row[2] != "sp1"])
+    with pytest.raises(InputError, match=r"skips 'swp11', 'swp13' .* lost.*`switches: \[lf0\]`"):
+        design_of(data)
+    assert built(design_of(data, "switches: lf0")) == built(design_of(sheet(ONE_SPINE)))
+    free = [[a, p, "none", ""] for a, p, *_ in UP[1::2]]
+    assert built(design_of(sheet(DOWN + UP[::2] + free))) == built(design_of(sheet(ONE_SPINE)))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/lost-rows-are-not-missed.md")
 def test_the_last_spines_rows_are_missed():
     with pytest.raises(InputError, match="lost"):
-        design_of(sheet([row for row in ROWS if row[2] != "sp1"]))
+        design_of(sheet(ONE_SPINE))
+
+
+@pytest.mark.parametrize(
+    ("names", "is_asked"),
+    [
+        (["ens2", "ens7", "ens1", "ens9"], True),
+        (["mlx5_0", "mlx5_10", "mlx5_11", "mlx5_3"], True),
+        (["ens2", "ens1", "ens9", "ens7"], False),
+        (["0x0c", "0x4b", "0x54", "0xa1"], True),
+    ],
+)
+def test_nics_are_asked_about_if_their_rows_give_another_wiring_than_their_names(names, is_asked):
+    def halves(ports):
+        down = [
+            [f"n{g // 4}", ports[g % 4], f"lf{g // 12 * 2 + g % 4 // 2}", ""] for g in range(48)
+        ]
+        return sheet(down + UP)
+
+    mapping = ""
+    if is_asked:
+        with pytest.raises(InputError, match="nics: ") as refusal:
+            design_of(halves(names))
+        mapping = str(refusal.value).splitlines()[1]
+    assert built(design_of(halves(names), mapping)) == built(design_of(halves("1234")))
 
 
 @pytest.mark.xfail(strict=True, reason="NICs are dealt to GPUs in the order of their names")

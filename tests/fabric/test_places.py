@@ -5,8 +5,9 @@ import re
 import pytest
 
 from fabricsearch.fabric.design import CableList
+from tests.fabric.hall import DOWN, HEADER, UP
+from tests.fabric.readings import built, design_of, plain, sheet
 from tests.fabric.test_asides import BARE, refusal_of
-from tests.fabric.test_sheets import DOWN, HEADER, UP, built, design_of, plain, sheet
 from tests.fabric.workbooks import as_workbook
 
 ALL = [[a, "", b, ""] for a, _, b, _ in UP]

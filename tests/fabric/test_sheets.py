@@ -7,60 +7,25 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric import cable_list
-from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.resolve import read_design
 from fabricsearch.fabric.sheets import files
-from fabricsearch.fabric.sheets.convert import as_cable_list, inferred
-from fabricsearch.fabric.sheets.files import Upload
-from tests.fabric.campaigns import CABLES, NICS, campaign
+from fabricsearch.fabric.sheets.convert import inferred
+from tests.fabric.campaigns import campaign
+from tests.fabric.hall import (
+    AT_400,
+    DOWN,
+    HEADER,
+    MANAGEMENT,
+    PORTS,
+    ROWS,
+    STORAGE,
+    TWO_SPEEDS,
+    UP,
+    leaf,
+)
+from tests.fabric.readings import built, design_of, dot, plain, renamed, sheet
 from tests.fabric.workbooks import as_csv, as_workbook
-
-AT_400 = {"nics": NICS[:1], "cables": CABLES[1::2]}
-QUESTION = campaign(48, cluster={"gpus_per_server": 4}, hardware=AT_400)
-TWO_SPEEDS = campaign(48, cluster={"gpus_per_server": 4})
-PORTS = ["mlx5_0", "mlx5_3", "mlx5_9", "mlx5_10"]
-HEADER = ["Host", "Port", "Switch", "Port"]
-
-
-def leaf(gpu):
-    return f"lf{gpu // 24 * 4 + gpu % 4}"
-
-
-DOWN = [[f"n{g // 4 + 1}", PORTS[g % 4], leaf(g), f"swp{g // 4 % 6 + 1}"] for g in range(48)]
-UP = [
-    [f"lf{low}", f"swp{10 + link}", f"sp{link % 2}", f"swp{low * 3 + link // 2 + 1}"]
-    for low in range(8)
-    for link in range(6)
-]
-ROWS = DOWN + UP
-
-
-def plain(down=None, gbps=400):
-    down = [(gpu, leaf(gpu)) for gpu in range(48)] if down is None else down
-    rows = [f"gpu{gpu},{switch},{gbps}" for gpu, switch in down]
-    return "\n".join(["a,b,gbps", *rows, *(f"{row[0]},{row[2]},400" for row in UP), "gpu*,none"])
-
-
-def sheet(rows=ROWS, header=HEADER):
-    return as_csv([header, *rows])
-
-
-def renamed(rename, port=lambda port: port):
-    return [[rename(int(host[1:])), port(at), *rest] for host, at, *rest in DOWN] + UP
-
-
-def dot(rows=ROWS, opening="graph hall {", edge='"{}":"{}" -- "{}":"{}"'):
-    return "\n".join([opening, *(edge.format(*row) for row in rows), "}"]).encode()
-
-
-def design_of(data, mapping="", question=QUESTION):
-    return as_cable_list(Upload(file=data, mapping=mapping), question)
-
-
-def built(design, question=QUESTION):
-    _, wiring, bill = assemble(design, question)
-    return wiring.key, bill
 
 
 def merge_hosts(page):
@@ -68,11 +33,6 @@ def merge_hosts(page):
         page.merge_range(1 + host * 4, 0, 4 + host * 4, 0, f"n{host + 1}")
 
 
-MANAGEMENT = [[f"n{n}", "eth0", "sw99", f"swp{n}"] for n in range(1, 13)]
-MANAGEMENT += [["lf0", "eth0", "sw99", "swp20"], ["n1", "BMC", "sw99", "swp21"]]
-MANAGEMENT += [["sw99", "swp48", "sw100", "swp1"], ["sp0", "swp30", "oob-1", "swp1"]]
-STORAGE = [[f"n{n}", "mlx5_1", f"st{n % 2}", f"swp{n}"] for n in range(1, 13)]
-STORAGE += [["st0", "swp30", "st1", "swp30"]]
 MANAGERS = [["ufm-1", "ib0", "lf0", "swp30"], ["ufm-1", "ib1", "lf1", "swp30"]]
 NUMBERED = [
     [a, PORTS.index(p) + 1 if p in PORTS else int(p[3:]), b, int(q[3:])] for a, p, b, q in ROWS

@@ -5,19 +5,10 @@ import re
 import pytest
 
 from fabricsearch.fabric.design import CableList
+from tests.fabric.hall import HEADER, MANAGEMENT, PORTS, ROWS
+from tests.fabric.readings import built, design_of, plain, renamed, sheet
 from tests.fabric.test_asides import MORE, refusal_of, styled
 from tests.fabric.test_odd_files import THIRD
-from tests.fabric.test_sheets import (
-    HEADER,
-    MANAGEMENT,
-    PORTS,
-    ROWS,
-    built,
-    design_of,
-    plain,
-    renamed,
-    sheet,
-)
 from tests.fabric.workbooks import as_csv, as_workbook
 
 MEANT = built(CableList(plain()))

@@ -10,19 +10,8 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from tests.fabric.campaigns import CABLES, campaign
-from tests.fabric.test_sheets import (
-    AT_400,
-    DOWN,
-    PORTS,
-    QUESTION,
-    ROWS,
-    UP,
-    built,
-    design_of,
-    plain,
-    renamed,
-    sheet,
-)
+from tests.fabric.hall import AT_400, DOWN, PORTS, QUESTION, ROWS, UP
+from tests.fabric.readings import built, design_of, plain, renamed, sheet
 from tests.fabric.workbooks import as_csv, as_workbook
 from tests.report.test_site_names import READABLE, ends_in_dot, exported, table
 

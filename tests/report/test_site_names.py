@@ -18,7 +18,8 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from tests.fabric.campaigns import cable_list, campaign, random_graph
-from tests.fabric.test_sheets import AT_400, PORTS, QUESTION, ROWS, built, design_of, plain, sheet
+from tests.fabric.hall import AT_400, PORTS, QUESTION, ROWS
+from tests.fabric.readings import built, design_of, plain, sheet
 from tests.fabric.workbooks import as_csv, as_workbook
 
 READABLE = ("cables", "dot", "graphml", "netbox")

@@ -120,7 +120,7 @@ class _Switches:
             parts = {node: parts_of(name[:200]) for node, name in names.items()}
             whole = {each: node for node, each in parts.items() if len(each) > 1}
             brief: dict[tuple[str, ...], int] = {}
-            marked = [node for node, name in names.items() if not name[0].isalnum()]
+            marked = [node for node, name in names.items() if not (name[0] + name[-1]).isalnum()]
             if 2 * len(marked) < len(names):
                 yield from ((node, "has a mark that its peers' names lack") for node in marked)
             for node, own in parts.items():
@@ -177,21 +177,20 @@ class _Switches:
                 yield from dict(self._unlike_twins(nodes)).items() or self._other_counts(nodes)
 
     def after_gaps(self, mentioned: Iterable[str]) -> Iterator[tuple[int, str]]:
-        """Those above the leaves whose number follows the only one that their like skip."""
+        """Those above the leaves whose number follows one that their like skip."""
         named = set(map(parts_of, mentioned))
         for tier, families in self._tiers.items():
-            for nodes in (nodes for nodes in families.values() if tier > 1 and len(nodes) > 2):
+            for nodes in (nodes for nodes in families.values() if tier > 1 and len(nodes) > 1):
                 parts = {node: parts_of(self._names[node][:200]) for node in nodes}
                 columns = enumerate(zip(*parts.values(), strict=False))
                 places = [at for at, column in columns if len(set(column)) > 1]
                 if len(places) != 1 or not all(p[places[0]].isdecimal() for p in parts.values()):
                     continue
                 numbers = {int(each[places[0]]): node for node, each in parts.items()}
-                if max(numbers) - min(numbers) == len(numbers):
-                    [gap] = set(range(min(numbers), max(numbers))) - set(numbers)
+                for gap in _gaps(set(numbers)):
                     lost = [*parts[nodes[0]]]
                     lost[places[0]] = str(gap)
-                    if tuple(lost) not in named:
+                    if gap + 1 in numbers and tuple(lost) not in named:
                         yield numbers[gap + 1], f"follows no number {gap}, whose rows may be lost"
 
     def _overfull(self, loads: dict[tuple[object, int], list[int]]) -> Iterator[tuple[int, str]]:
@@ -268,6 +267,15 @@ class _Switches:
     def _is_in_line(self, node: int) -> bool:
         below, above = self._size(node)
         return below == above and len(self._below[node]) == 1
+
+
+def _gaps(numbers: set[int]) -> set[int]:
+    """The only number that is skipped, or the few that a count from 0 or 1 skips."""
+    first, last = min(numbers), max(numbers)
+    is_count = first <= 2 and last < 2 * len(numbers)
+    if not (is_count or last - first == len(numbers) > 2):
+        return set()
+    return set(range(1 if is_count else first, last)) - numbers
 
 
 def _is_short_for(one: tuple[str, ...], other: tuple[str, ...]) -> bool:

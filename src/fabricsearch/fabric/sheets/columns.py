@@ -39,7 +39,7 @@ EXPORTED_RANK = "fabricsearch_gpu"
 """The rank of the GPU at a cable's first end."""
 
 _ENDS = {"a", "b", "z", "from", "to", "src", "source", "dst", "dest", "destination", "target"}
-_ENDS |= {"local", "remote", "peer", "neighbor", "neighbour", "near", "far", "start"}
+_ENDS |= {"local", "remote", "peer", "neighbor", "neighbour", "near", "far", "start", "origin"}
 _DEVICES = {"device", "node", "host", "hostname", "server", "system", "name", "nodename"}
 _DEVICES |= {"switch", "sw", "leaf", "spine", "core", "tor", "equipment", "endpoint"}
 _PORTS = {"port", "ports", "interface", "intf", "iface", "if", "ifname", "nic", "hca"}

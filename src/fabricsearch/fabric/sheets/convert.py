@@ -57,6 +57,7 @@ from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
 from fabricsearch.fabric.sheets.omissions import (
     check_listed_switches,
     check_no_ellipsis,
+    check_numbering,
     check_totals,
 )
 from fabricsearch.fabric.sheets.other_columns import OtherColumns
@@ -67,6 +68,7 @@ from fabricsearch.fabric.sheets.remarks import Remarks
 from fabricsearch.fabric.sheets.speeds import UNSTATED, speeds_of
 from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
 from fabricsearch.fabric.sheets.tables import Cable, Contents, cables_in
+from fabricsearch.fabric.sheets.uplinks import Uplinks
 from fabricsearch.fabric.textbook import host_sizes
 
 _NOTE = "# Inferred: "
@@ -179,6 +181,7 @@ def _converted(
     check_listed_switches(contents, found, upper, mapping)
     remarks = Remarks(contents, mapping)
     remarks.check_counts(cables, ends, known)
+    remarks.check_switches(upper)
     remarks.check_sizes(cables, sum(bool(each.a and each.b) for each in wanted), ends, upper)
 
     stated = _stated_rows(contents, found, cables, hosts, mapping)
@@ -188,7 +191,8 @@ def _converted(
     given = speeds.of_all(cables, left_out.repeats)
     rows = list(_rows(cables, given, hosts))
 
-    links = NewLinks(campaign, hosts, odd_ports(cables, given, ends), is_plain)
+    doubts = Uplinks(cables, given, ends, upper).doubts(found) | odd_ports(cables, given, ends)
+    links = NewLinks(campaign, hosts, doubts, is_plain)
     kept = {id(row): link for row, link in links.read([*rows, *stated])}
     chosen = iter(speeds_of(list(kept.values()), links.graph(), campaign, mapping, notes))
     final = []
@@ -197,6 +201,7 @@ def _converted(
             speeds.check(cable, speed := next(chosen), is_inferred=not gbps and not mapping.gbps)
             final.append(row._replace(gbps=str(speed)))
     check_totals(contents, wanted, sum(link.quantity for link in kept.values()), mapping)
+    check_numbering(contents, wanted, cables, upper, mapping)
     if not (all(given) or mapping.gbps):
         remarks.check_speeds({int(row.gbps) for row in final})
     return _text(notes + links.notes + left_out.notes(), [*final, *stated])

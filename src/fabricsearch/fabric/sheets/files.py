@@ -169,10 +169,7 @@ def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) 
             raise _no_header(loose, f"the sheet {shown(sheet.name)}")
         else:
             contents.tables += tables
-            contents.comments += [
-                (f"the comment on {cell} of {shown(sheet.name)}", text)
-                for cell, text in sheet.comments.items()
-            ]
+            contents.comments += sheet.remarks({at for t in tables for at in t.header.ends[::2]})
         if loose:
             contents.loose[sheet.name] = loose
     if missing:

@@ -4,12 +4,14 @@ import io
 import os
 import re
 import tempfile
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 from xml.etree import ElementTree
 
 from fabricsearch.fabric import cable_list
-from fabricsearch.fabric.cable_list import OTHER_GPUS
+from fabricsearch.fabric.cable_evidence import family
+from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.sheets.columns import header_of, role_of
 from fabricsearch.fabric.sheets.mapping import Mapping
@@ -89,7 +91,7 @@ def _comments(text: str) -> list[tuple[str, str]]:
 
 
 def _add_labels(graph: Any, nodes: list[Any], contents: Contents) -> None:
-    """A subgraph's label is the heading of its edges, and so is a node's word that it is gone."""
+    """A subgraph's label is the heading of its edges, and so is what sets a node apart."""
     headings = {}
     for each in (graph, *_subgraphs(graph)):
         label = dict(each.graph_attr).get("label") or ""
@@ -99,10 +101,26 @@ def _add_labels(graph: Any, nodes: list[Any], contents: Contents) -> None:
             is_own = label and label != dict(graph.graph_attr).get("label")
             headings[tuple(map(str, ends))] = label if is_own else each.name or ""
     gone = {str(node): said for node in nodes for said in node.attr.values() if is_gone(said)}
+    gone = dict(_unlike_their_peers(nodes)) | gone
     [table] = contents.tables
     for at, line in enumerate(table.lines if headings or gone else ()):
         own = gone.get(line.cells[0]) or gone.get(line.cells[2])
         table.lines[at] = line._replace(heading=own or headings.get(tuple(line.cells[:4]), ""))
+
+
+def _unlike_their_peers(nodes: list[Any]) -> Iterator[tuple[str, str]]:
+    """Each node of a few that have an attribute which the others of their name agree not to."""
+    kinds: dict[object, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+    for name in {name for node in nodes for name in node.attr}:
+        if name != "known_switch" and (
+            role_of(name) != "harmless" or re.search("color|label", name)
+        ):
+            for node in nodes:
+                value = (node.attr[name] or "").replace(node, "")
+                kinds[family(plain_name(node)), name][f"{name}={value}"].append(str(node))
+    for values in (each for each in kinds.values() if len(each) == 2):
+        (said, few), (_, many) = sorted(values.items(), key=lambda each: len(each[1]))
+        yield from ((node, said) for node in few if len(few) < len(many))
 
 
 def _subgraphs(graph: Any) -> Iterator[Any]:

@@ -3,6 +3,7 @@
 import re
 from collections import Counter, defaultdict
 from functools import cache
+from itertools import groupby
 from typing import NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
@@ -27,7 +28,7 @@ from fabricsearch.fabric.textbook import host_sizes
 
 _SWITCH_NAME = re.compile(r"spine|leaf|switch|(?<![a-z])(lf|sp|tor|sw)(?![a-z])")
 _SWITCH_PORT = re.compile(r"swp\d|sw\d+p\d|ethernet\d|et-\d")
-_BUS_ADDRESS = re.compile(r"(?:pcie?[\W_]*)?((?:[0-9a-f]{1,8}[:._-]){1,3}[0-9a-f]{1,2})")
+_BUS_ADDRESS = re.compile(r"(?:pcie?[\W_]*)?((?:(?:[0-9a-f]{1,8}[:._-]){1,3}|0x)[0-9a-f]{1,2})")
 
 _Host = dict[str, tuple[str, float]]
 
@@ -270,6 +271,7 @@ def _nics_that_fit(named: dict[str, _Host], size: int) -> list[list[str]]:
         dealt = [ports[gpu::size] for gpu in range(size)]
         if by_card or all(_links(host, in_turn) == _links(host, dealt) for host in hosts):
             _check_rails(named, in_turn)
+            _check_listed_order(hosts, ports, size)
             return in_turn
     raise question(
         f"hosts have {size} GPUs and {len(ports)} ports ({some([*map(shown, ports)])}), which can "
@@ -314,6 +316,30 @@ def _check_rails(hosts: dict[str, _Host], nics: list[list[str]]) -> None:
                 "nics",
                 [own[0] if len(own) == 1 else own for own in nics],
             )
+
+
+def _check_listed_order(hosts: list[_Host], ports: list[str], size: int) -> None:
+    """Every host's rows may have its ports in an order of their own, which may be the GPUs'."""
+    listed = [*hosts[0]]
+    if len(ports) != size or len(listed) != size or any([*host] != listed for host in hosts):
+        return
+
+    def sharing(order: list[str]) -> list[int]:
+        leaves: dict[str, int] = {}
+        return [leaves.setdefault(host[at][0], len(leaves)) for host in hosts for at in order]
+
+    def runs(order: list[str]) -> int:
+        return sum(1 for _ in groupby(hosts[0][at][0] for at in order))
+
+    is_as_text = listed == sorted(listed) and runs(listed) >= runs(ports)
+    if sharing(listed) != sharing(ports) and not is_as_text:
+        raise question(
+            "every host's rows have its ports in another order than their names, and which is "
+            "that of the GPUs decides the wiring. List the ports by GPU. By their names they are "
+            f"{some([*map(shown, ports)])}, and by the rows as below",
+            "nics",
+            listed,
+        )
 
 
 def _links(host: _Host, nics: list[list[str]]) -> list[list[tuple[str, float]]]:

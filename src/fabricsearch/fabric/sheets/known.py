@@ -33,6 +33,10 @@ class KnownDevices:
         words = (word.rstrip(".") for word in _TOKEN.findall(cell[:2000]))
         return any(len(word) > 3 and self.has_like(word) and not self.has(word) for word in words)
 
+    def without(self, cell: str) -> str:
+        """The words of a cell that are no device's name."""
+        return " ".join(word for word in _TOKEN.findall(cell[:2000]) if not self.has(word))
+
     def _named_in(self, cell: str) -> frozenset[str]:
         words = [cell, *_TOKEN.findall(cell[:2000])]
         words += [found[1] + found[2] for found in map(_FIRST_OF_SEVERAL.match, words) if found]

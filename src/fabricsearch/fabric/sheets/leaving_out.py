@@ -14,7 +14,7 @@ from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import components
 from fabricsearch.fabric.sheets.cells import NIC_STEMS, stem_of
-from fabricsearch.fabric.sheets.looks import FORMAT, look_of
+from fabricsearch.fabric.sheets.looks import FORMAT, traits_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
 from fabricsearch.fabric.sheets.marks import MANAGEMENT, is_gone, is_other_network
 from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
@@ -77,7 +77,7 @@ class LeftOut:
                 row, header = cable.row, cable.table.header
                 cells = [(header.name(at), row.cell(at)) for at in header.roles]
                 cells += [("line", row.place), ("heading", row.heading)]
-                cells += [(FORMAT, trait) for trait in look_of(cable) if trait]
+                cells += [(FORMAT, trait) for trait in traits_of(cable) if trait]
                 is_ignored = any((name(title), name(cell)) in rows for title, cell in cells)
             return "the mapping ignores them" * is_ignored
 

@@ -54,6 +54,15 @@ def look_of(cable: Cable) -> Look:
     )
 
 
+def traits_of(cable: Cable) -> tuple[str, ...]:
+    """Its look, and then that of its other cells."""
+    if not isinstance(cells := cable.row.cells, Styled):
+        return (*PLAIN, *PLAIN)
+    roles = cable.table.header.roles
+    others = (look for at, look in cells.looks.items() if roles.get(at, "skipped") != "skipped")
+    return (*look_of(cable), *(each and f"{each} in another cell" for each in together(*others)))
+
+
 def check_struck_or_hidden(cables: list[Cable], mapping: Mapping) -> None:
     """Installers also strike out what they have laid, so such a row is not simply left out."""
     for cable in () if mapping.skips(FORMAT) else cables:
@@ -63,7 +72,7 @@ def check_struck_or_hidden(cables: list[Cable], mapping: Mapping) -> None:
 
 def check_colours(cables: list[Cable], upper: set[str], mapping: Mapping) -> None:
     """`upper` switches have no GPU. A colour that GPUs' links have too may hide one that marks."""
-    looks, name = [] if mapping.skips(FORMAT) else [*map(look_of, cables)], cache(plain_name)
+    looks, name = [] if mapping.skips(FORMAT) else [*map(traits_of, cables)], cache(plain_name)
     for traits in filter(any, zip(*looks, strict=True)):
         pairs = zip(cables, traits, strict=True)
         below = {trait for cable, trait in pairs if upper.isdisjoint(map(name, cable[:3:2]))}
@@ -90,7 +99,7 @@ def _ask(cable: Cable, trait: str, mapping: Mapping) -> Unbuildable:
         f"line {cable.line} is {trait}. If such rows are cables of the fabric, give "
         f"`{mapping_line('skip_columns', [*mapping.skip_columns, FORMAT])}`"
     )
-    if trait == BY_A_RULE:
+    if trait.startswith(BY_A_RULE):
         return refusal(f"{problem} in a mapping, the file NAME.mapping.yaml. If not, delete them")
     left_out = [*mapping.skip_rows, f"{FORMAT}={trait}"]
     return question(f"{problem}. If not, leave them out", "skip_rows", left_out)

@@ -85,6 +85,21 @@ def set_apart(cables: list[Cable], marks: list[str], switches: set[str]) -> Cabl
     return _singled_out(cables, marks, switches) or _unlike_its_parallels(cables, marks, switches)
 
 
+def only_of_a_few(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
+    """A cable whose mark only a few `switches` have, while the others' marks are not their own."""
+    name = cache(plain_name)
+    owners: dict[str, set[str]] = defaultdict(set)
+    own: dict[str, set[str]] = defaultdict(set)
+    for cable, mark in zip(cables, marks, strict=True):
+        for device in {name(cable.a), name(cable.b)} & switches or {""}:
+            owners[mark].add(device)
+            own[device].add(mark)
+    whole = [mark for mark, each in owners.items() if all(d and own[d] == {mark} for d in each)]
+    if 0 < 2 * sum(len(owners[mark]) for mark in whole) < len(switches) and all(whole):
+        return cables[marks.index(whole[0])]
+    return None
+
+
 def _unlike_its_parallels(
     cables: list[Cable], marks: list[str], switches: set[str]
 ) -> Cable | None:

@@ -12,6 +12,7 @@ _TOKEN = re.compile(
 )
 _CONDITION = re.compile(r"(<>|[<>]=?|=) *(-?[0-9]+(?:\.[0-9]+)?)")
 _COMPARISONS = {"=": eq, "<>": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
+_COLOUR = re.compile(r"red|white|green|blue|cyan|magenta|yellow|color ?[0-9]+", re.I)
 _LONGEST = 255
 
 
@@ -27,11 +28,24 @@ class _Section(NamedTuple):
 
     pieces: list[str]
     conditions: list[tuple[str, float]]
+    colours: list[str]
 
 
 def has_words(code: str) -> bool:
     """Whether a format may show more than its number's sign and separators."""
     return any(re.search(r"[\w\xd7]", "".join(each.pieces[::2])) for each in _sections(code))
+
+
+def how_shown(code: str) -> str:
+    """In words, what a format with none does to text and to positive numbers; or nothing."""
+    sections = _sections(code)
+    for each in filter(None, (_section_for(value, sections) for value in ("text", 1))):
+        signs = "".join(each.pieces[::2])
+        if code and not each.pieces[1:] and not has_words(code):
+            return "invisible"
+        if set(signs) & set("([") or each.colours:
+            return f"coloured {each.colours[0]}" if each.colours else "in brackets"
+    return ""
 
 
 def formatted(text: str, value: object, code: str) -> str:
@@ -49,15 +63,17 @@ def formatted(text: str, value: object, code: str) -> str:
 
 @lru_cache(maxsize=2**10)
 def _sections(code: str) -> list[_Section]:
-    sections = [_Section([""], [])]
+    sections = [_Section([""], [], [])]
     for token in _TOKEN.finditer(code[:_LONGEST]):
-        pieces, conditions = sections[-1]
+        pieces, conditions, colours = sections[-1]
         if token["end"]:
-            sections.append(_Section([""], []))
+            sections.append(_Section([""], [], []))
         elif token["digits"]:
             pieces += [token["digits"], ""]
         elif condition := _CONDITION.fullmatch(token["bracket"] or ""):
             conditions.append((condition[1], float(condition[2])))
+        elif _COLOUR.fullmatch(token["bracket"] or ""):
+            colours.append(token["bracket"].lower())
         else:
             pieces[-1] += token["quoted"] or token["escaped"] or token["bare"] or ""
     return sections

@@ -1,19 +1,28 @@
 """Lost rows may leave a regular wiring, but the rest of the file may still speak of them."""
 
 import re
+from collections import Counter
 from functools import cache
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
+from fabricsearch.fabric.sheets.cells import links_of
 from fabricsearch.fabric.sheets.known import KnownDevices, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
-from fabricsearch.fabric.sheets.tables import Cable, Contents, Line
+from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, Table
 
 _AND_SO_ON = re.compile(r"[.…⋮ ]*(\.\.\.|…|⋮|etc|usw|and so on)[.… ]*", re.I)
 _MANY = "([0-9]{1,7}|[0-9]{1,3},[0-9]{3})"
 _TOTAL = re.compile(
     rf"\W*total\W*(?:(?:number of )?(?:cables|links)\W*{_MANY}|{_MANY} (?:cables|links))", re.I
 )
+_ONE_NUMBER = re.compile(
+    r"(?:[^\W\d]+[ :=]+){0,3}([0-9]{2,7}|[0-9]{1,3}[,. ][0-9]{3})(?: (?!m$|ft$|k?w$)[^\W\d]+){0,2}",
+    re.I,
+)
+"""A few words in any language, and a number with no unit."""
+_SERIAL = re.compile(r"(\D{0,20})([0-9]{1,9})")
+_YEARS, _SPEEDS = range(2000, 2100), (200, 400, 800, 1600)
 
 
 def check_no_ellipsis(cables: list[Cable], mapping: Mapping) -> None:
@@ -33,6 +42,71 @@ def check_totals(contents: Contents, found: list[Cable], links: int, mapping: Ma
             said = int((total[1] or total[2]).replace(",", ""))
             if said > max(links, len(found) - bool(own)):
                 raise _ask(line, f"counts {said:,} cables, but there are {links:,}", mapping)
+
+
+def check_numbering(
+    contents: Contents, found: list[Cable], kept: list[Cable], upper: set[str], mapping: Mapping
+) -> None:
+    """No count of the rows may exceed them by just the cables of some `upper` switches.
+
+    A count is a number that stands almost alone on its line, or a column that numbers the rows.
+    """
+    name, links = cache(plain_name), Counter[str]()
+    for cable in kept:
+        links.update(dict.fromkeys(upper & {name(cable.a), name(cable.b)}, links_of(cable)))
+    if not links:
+        return
+    [(each, _)] = Counter(links.values()).most_common(1)
+    losses = range(each, links.total() + 1, each)
+    has_bundles = sum(map(links_of, kept)) > len({id(cable.row) for cable in kept})
+    for table in () if has_bundles else contents.tables:  # A bundle may have its first's number.
+        for column in table.header.having("unknown", "harmless"):
+            gaps = _gaps(table, column, losses[-1])
+            # Scattered rows leave no gap for the last of them.
+            are_scattered = gaps and gaps[-1] - gaps[0] >= len(gaps) >= each / 2
+            if are_scattered or len(gaps) in losses:
+                raise question(
+                    f"the column {shown(title := table.header.name(column))} numbers the rows, and "
+                    f"skips {len(gaps):,} numbers from {gaps[0]} on, so rows may be lost. "
+                    "Add them. If none is lost, leave the column out",
+                    "skip_columns",
+                    [*mapping.skip_columns, title],
+                )
+    if mapping.ignore or mapping.skip_rows or mapping.sheets or mapping.skip_remarks:
+        return
+    rows = sum(bool(cable.a and cable.b) for cable in found)
+    totals = {rows, sum(map(links_of, kept))}
+    lines = [cable.row for cable in found if not (cable.a and cable.b)]
+    for line in (*lines, *(line for own in contents.loose.values() for line in own)):
+        said = _lone_number(line)
+        if said not in totals and any(said - total in losses for total in totals):
+            problem = f"may count {said:,} cables, but there are {max(totals):,}"
+            raise question(
+                f"line {line.place} {problem}, so some may be lost. Add them. If that number is "
+                "about something else, pass over it",
+                "skip_remarks",
+                True,
+            )
+
+
+def _gaps(table: Table, column: int, most: int) -> list[int]:
+    """The numbers that a column skips, if it counts up from 0 or 1 and skips at `most` so many."""
+    cells = [cell for line in table.lines if (cell := line.cell(column)) and cell != line.heading]
+    if len(set(cells)) < max(len(cells), len(table.lines) // 2, 1):
+        return []
+    serials = [each for each in map(_SERIAL.fullmatch, cells) if each]
+    if len(serials) < len(cells) or len({each[1] for each in serials}) > 1:
+        return []
+    numbers = {int(each[2]) for each in serials}
+    is_count = min(numbers) <= 1 and max(numbers) <= len(numbers) + most
+    return sorted(set(range(1, max(numbers))) - numbers) if is_count else []
+
+
+def _lone_number(line: Line) -> int:
+    """0 if it has none, or one that is more likely a year or a speed."""
+    found = _ONE_NUMBER.fullmatch(text := " ".join(" ".join(line.cells).split())[:200])
+    number = int(re.sub(r"\D", "", found[1])) if found else 0
+    return 0 if (number in _YEARS or number in _SPEEDS) and "total" not in text.lower() else number
 
 
 def check_listed_switches(

@@ -1,7 +1,7 @@
 """Columns that are not read must not look like cables, counts or a status."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cache
 from itertools import groupby, pairwise
 
@@ -9,16 +9,18 @@ from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import Role
+from fabricsearch.fabric.sheets.columns import Role, words_of
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
 from fabricsearch.fabric.sheets.marks import (
     is_a_way,
     is_gone,
     is_other_network,
+    only_of_a_few,
     set_apart,
     unknown_words,
 )
+from fabricsearch.fabric.sheets.places import PLACES
 from fabricsearch.fabric.sheets.tables import Cable, Line, Table, by_table
 
 _MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
@@ -73,6 +75,10 @@ class OtherColumns:
                 said = _marks(set(cells), role, table.header.name(column))
                 odd = set_apart(cables, [said[cell] for cell in cells], upper)
                 if not (odd and said[odd.row.cell(column)]):
+                    words = _own_words(set(cells), role, table.header.name(column))
+                    marks = [words[cell] for cell in cells] if words else []
+                    odd = only_of_a_few(cables, marks, upper) if marks else None
+                if not odd:
                     continue
                 if role in ("speed", "quantity"):
                     raise refusal(
@@ -120,6 +126,11 @@ class OtherColumns:
             raise refusal(
                 f"line {first.line} has no quantity, and the row above has one, as if their cells "
                 "had been merged. Give each row its own"
+            )
+        if first := _quantity_on_each_row(cables):
+            raise refusal(
+                f"line {first.line} has the quantity {shown(first.quantity)}, and as many rows "
+                "join its devices, so it may be their sum. Give the pair one row, or each row a 1"
             )
         for column in header.having(*_FREE, "odd quantity", "of a port", "lanes"):
             role, title = header.roles[column], header.name(column).lower()
@@ -243,10 +254,26 @@ def _marks(cells: set[str], role: Role, title: str) -> dict[str, str]:
     return marks
 
 
+def _own_words(cells: set[str], role: Role, title: str) -> dict[str, str]:
+    """Each cell's unknown words, or nothing if none has any. A switch has a place of its own."""
+    if role in ("speed", "quantity"):
+        return {}
+    is_place, are_numbered = words_of(title) & PLACES, sum(not has_number(c) for c in cells) == 1
+    words = {}
+    for cell in cells:
+        own = " ".join(word for word in cell.split() if not has_number(word))
+        is_lone = are_numbered and own == cell
+        words[cell] = unknown_words(own) if is_lone or (len(own) > 1 and not is_place) else ""
+        words[cell] *= not is_a_way(cell, title)
+    return words if any(words.values()) else {}
+
+
 def _mark(cell: str, role: Role, title: str = "") -> str:
     """What a cell says that may concern whether its cable is there."""
     if role in ("harmless", "speed"):
-        is_void = _VOID.fullmatch(cell) and (cell != "0" or "len" in title.lower())
+        is_void = _VOID.fullmatch(cell) and (
+            cell != "0" or re.search("len|price|cost", title, re.I)
+        )
         return "none" * bool(is_void or is_other_network(cell))
     if role == "quantity":
         return "none" * (not cell)
@@ -266,7 +293,7 @@ def _may_count(cell: str, role: Role) -> bool:
         return bool(re.fullmatch(r"[0-9.,]+( [^\W\d]{2,}\.?)?", cell) or _PORTS.search(cell))
     return (
         cell.isdigit()
-        if role in ("part", "note")
+        if role in ("part", "note", "status")
         else role in ("odd quantity", "of a port") and has_number(cell)
     )
 
@@ -277,6 +304,14 @@ def _quantity_shown_once(cables: list[Cable]) -> Cable | None:
     counted = [run for run in runs if any(cable.quantity not in ("", "1") for cable in run)]
     are_once = all(run[1:] and not any(cable.quantity for cable in run[1:]) for run in counted)
     return counted[0][1] if are_once and len(counted) > 1 else None
+
+
+def _quantity_on_each_row(cables: list[Cable]) -> Cable | None:
+    """A row of a bundle, if every bundle has as many rows as its quantity says."""
+    bundles = [cable for cable in cables if cable.quantity not in ("", "1")]
+    rows = Counter((cable.a, cable.b, cable.quantity) for cable in bundles)
+    are_sums = all(str(count) == quantity for (*_, quantity), count in rows.items())
+    return bundles[0] if bundles and are_sums else None
 
 
 def _is_constant(cables: list[Cable], column: int) -> bool:

@@ -15,10 +15,10 @@ from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
 from fabricsearch.fabric.sheets.tables import Cable
 
 _PLANES = {"plane", "fabric"}
-_PLACES = _PLANES | {"pod", "su", "rack", "cabinet", "row", "hall", "room", "site", "location"}
-_PLACES |= {"zone", "block", "building", "floor", "group", "cell", "island", "rail"}
+PLACES = _PLANES | {"pod", "su", "rack", "cabinet", "row", "hall", "room", "site", "location"}
+PLACES |= {"zone", "block", "building", "floor", "group", "cell", "island", "rail"}
 _NAMED = re.compile(
-    rf"(?<![a-z])({'|'.join(sorted(_PLACES))})[\s_#-]*([0-9]+|(?<![a-z])[a-z])(?![a-z0-9])", re.I
+    rf"(?<![a-z])({'|'.join(sorted(PLACES))})[\s_#-]*([0-9]+|(?<![a-z])[a-z])(?![a-z0-9])", re.I
 )
 
 _Row = tuple[Cable, str, tuple[int, ...]]
@@ -75,8 +75,8 @@ def _columns(header: Header) -> Iterator[tuple[int, str, tuple[int, ...]]]:
     for column in header.having("harmless", "network", "note", "unknown"):
         words = words_of(header.name(column))
         sure = tuple(end for end, own in enumerate((a - b, b - a)) if own & words)
-        is_place = len(words & _PLACES) == 1 and not words & {"u", "ru", "unit", "position"}
-        yield column, min(words & _PLACES) if is_place else "", sure
+        is_place = len(words & PLACES) == 1 and not words & {"u", "ru", "unit", "position"}
+        yield column, min(words & PLACES) if is_place else "", sure
 
 
 def _named_in(text: str) -> list[tuple[str, str]]:

@@ -22,7 +22,7 @@ _PART = re.compile(r"(.*[0-9])(s|[./:])([0-9]{1,9})")
 _LANE = re.compile(r"(.*[0-9])(?:s|[./:-]|\W*(?:lane|ch|ln?)\W*)[0-9]")
 _AFTER = re.compile(r"(?<=[0-9])[^0-9]+$")
 _STRAND = re.compile(r"(?<![a-z])[tr]x(?![a-z])", re.I)
-_SWITCH_PORT = re.compile(
+SWITCH_PORT = re.compile(
     r"(swp|sw[0-9]+p|etp|ethernet ?|(et|xe)-|[a-z]*hundredgig\w*? ?|[1248]00ge ?)[0-9]|"
     r"(eth?|e|hu|fh|ib) ?[0-9]+/[0-9]",
     re.I,
@@ -52,9 +52,12 @@ def _check_spans(cables: list[Cable]) -> None:
             if len(each := numbers(port)) > 1:
                 kinds[device, len(each)].setdefault(each, (cable, port))
     for (_, count), ports in kinds.items():
-        for first in range(count - 1) if len(ports) > 1 else ():
+        ends = [
+            (at, last) for at in range(count - 1) for last in (-1, at + count // 2) if last < count
+        ]
+        for first, last in ends if len(ports) > 1 else ():
             starts = sorted(each[first] for each in ports)
-            gap, *others = {each[-1] - each[first] for each in ports}
+            gap, *others = {each[last] - each[first] for each in ports}
             if not others and gap > 0 and all(b - a > gap for a, b in pairwise(starts)):
                 cable, port = next(iter(ports.values()))
                 raise refusal(
@@ -153,7 +156,7 @@ def odd_ports(cables: list[Cable], speeds: list[int | None], hosts: set[str]) ->
     """Why, going by ports, each doubtful device that is no host may be no switch either."""
     name = cache(plain_name)
     stems: dict[str, Counter[str | None]] = defaultdict(Counter)
-    is_a_switchs, with_switch_ports = cache(_SWITCH_PORT.match), set()
+    is_a_switchs, with_switch_ports = cache(SWITCH_PORT.match), set()
     toward: dict[str, dict[str, Counter[str | None]]] = defaultdict(lambda: defaultdict(Counter))
     for cable in cables:
         for (device, at), (peer, _) in cable.ends, cable.ends[::-1]:
@@ -205,7 +208,7 @@ def _annotated(cables: list[Cable], hosts: set[str]) -> dict[str, str]:
     @cache
     def has_words(port: str) -> bool:
         after = found[0] if (found := _AFTER.search(port[:200])) else ""
-        is_marked = port.startswith("(") or after.strip() in ("+", "?", "a/b")
+        is_marked = port.startswith("(") or after.strip() in ("+", "?", "…", "a/b")
         return is_marked or bool(len(after) > 1 and unknown_words(after) and not speeds_in(port))
 
     ports: dict[str, dict[bool, str]] = defaultdict(dict)

@@ -21,12 +21,15 @@ _IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 
 _IN_WORDS |= {"sixteen": 16}
 _LINK = r"(?:up)?links?|cables?|connections?|parallel|per|each|every"
 _THING = r"spine|lea[fv]|switch|host|node|server|rack|gpu|rail|plane|pod|tier|unit|port|fib|lane"
+_UNSPACED = re.compile(r"[\u3040-\u9fff\uac00-\ud7af]+")
+"""Chinese, Japanese and Korean set no number apart from its words."""
 _NUMBER = re.compile(
     rf"(?:(?<![\w.:/#-])|(?<=\b[x\xd7]))(?P<number>[0-9]{{1,2}}|{'|'.join(_IN_WORDS)})"
     r"(?:(?=[x\xd7])|\b(?![.,:/-][0-9]))(?! ?(?:m|ft|[gt]b?|ru?|u)\b)"
     rf"(?![\sx\xd7-]*(?:(?!{_LINK})\w+[ -])?(?:{_THING}))"
 )
 """But not a length, a part of a date or a name, or a number of other things."""
+_A_WORD = re.compile(r"[ -]+[^\W\d]")
 _LEADS = re.compile(r"(^|[^\w\s]|\b(of|by|x|is|are|has|have|with|for|as|times|qty|uses?))\s*$")
 _MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec january february march april june july"
 _MONTHS += " august september october november december"
@@ -39,11 +42,13 @@ _OF_A_LEAF = re.compile(r"(?!.*(spine|pair|row)).*(per|each|every) (leaf|host|se
 _CLAUSE = re.compile(r"[,;.] |[()]")
 _OF_A_PART = re.compile(r"[0-9.]+ ?[gt]\w*[ -](twin|cage|switch|osfp|capable|ready)", re.I)
 _SPINES = re.compile(
-    r"(?<![\w.:/#-])([0-9]{1,4}) ?x? spine(?:s| switches)\b|^\W*(?:number of )?spine(?:s| switches)"
-    r"[:= ]+([0-9]{1,4})\W*$"
+    r"(?<![\w.:/#-])([0-9]{1,4})(?: ?[x\xd7] ?(?:[a-z]+[0-9]\w* )?spines?| spine(?:s|[ -]switches))"
+    r"\b(?![ -](?:port|(?:up)?link|cable|[0-9]))|"
+    r"^\W*(?:number of )?spine(?:s|[ -]switch(?:es)?)?[:= ]+[x\xd7]?([0-9]{1,4})\W*$"
 )
 _IN_A_NAME = re.compile(
-    r"\b(layer|tier|level|rack|row|pod|plane|gen|spectrum|quantum|tomahawk|trident|jericho) [0-9]+"
+    r"\b(layer|tier|level|rack|row|pod|plane|hall|room|phase|gen|spectrum|quantum|tomahawk|trident|"
+    r"jericho) [0-9]+"
 )
 _COUNT_IN_WORDS = re.compile(r"\b(three|four|six|eight|sixteen)\b")
 _MOST_SPINES_A_LEAF = 16
@@ -56,6 +61,9 @@ _CABLES = re.compile(r"(?<![\w.:/#-])([0-9]{1,3}(?:,?[0-9]{3})*) (?:cables|links
 _NOT_NOW = re.compile(
     r"up to|max|room|grow|expan|scal|spare|later|was|were|instead|reduc|hall|site"
 )
+_A_SPINE_IS = re.compile(r"\bspine(?: ?[0-9]+)? (?:is|was|has been|will be) (\w+(?: \w+)?)", re.I)
+_ENGLISH = re.compile(r"\b(the|is|are|has|have|runs|and)\b", re.I)
+_NEGATION = re.compile(r"\b(no|not|never|without|out|off|hold|only|if)\b|n't", re.I)
 _ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
 _MOST_OVERSUPPLY = 4
 """No leaf has more uplinks than this for each of its GPUs' links."""
@@ -94,11 +102,14 @@ class Remarks:
             self._check_words(
                 unsure[0],
                 most,
+                ratio > 1,
                 lambda text, count: count in degrees and bool(_OF_A_LEAF.fullmatch(text)),
             )
         if unsure := _uncounted(down):
             self._check_cells(unsure, _MOST_PORTS, known, is_short=False)
-            self._check_words(unsure[0], _MOST_PORTS, lambda text, _: bool(_ABOVE.search(text)))
+            self._check_words(
+                unsure[0], _MOST_PORTS, False, lambda text, _: bool(_ABOVE.search(text))
+            )
 
     def _check_cells(
         self, cables: list[Cable], most: float, known: KnownDevices, is_short: bool
@@ -108,25 +119,47 @@ class Remarks:
             for column in table.header.having("unknown", "note", "part", "harmless"):
                 role, title = table.header.roles[column], table.header.name(column).lower()
                 cells = {cable.row.cell(column): cable for cable in reversed(own)}
-                if title in ("label", "unit") and len(cells) == 1:  # So it labels nothing.
+                is_constant = len(cells) == 1
+                if title in ("label", "unit") and is_constant:  # So it labels nothing.
                     role = "note"
-                is_strict = is_short and role != "part" and len(cells) == 1
-                for cell, cable in reversed(cells.items()) if role != "harmless" else ():
-                    if cell.isdigit() and len(cells) > 1:  # Such as the rows' own numbers.
-                        continue
-                    is_count = _counts_in(cell, most) and not known.named_in(cell)
+                is_strict = is_short and role not in ("part", "harmless") and is_constant
+                for cell, cable in (
+                    reversed(cells.items()) if is_constant or role != "harmless" else ()
+                ):
+                    if cell.isdigit() and (role == "harmless" or not is_constant):
+                        continue  # Such as lengths, or the rows' own numbers.
+                    counts = _counts_in(cell, most, is_short, is_strict)
+                    is_count = counts and not known.named_in(cell)
                     if is_count or (is_strict and unknown_words(cell) and not has_number(cell)):
                         raise ask_count(cable, column, self._mapping)
 
-    def _check_words(self, cable: Cable, most: float, explains: Callable[[str, int], bool]) -> None:
+    def _check_words(
+        self, cable: Cable, most: float, is_short: bool, explains: Callable[[str, int], bool]
+    ) -> None:
         """`explains` tells whether a remark's number counts something other than such rows."""
         for text, place in reversed(self._places.items()):
-            is_about_links = re.search(_LINK, text, re.I) or len(text.split()) < 4
-            if is_about_links and not all(explains(text, each) for each in _counts_in(text, most)):
+            is_about_links = is_short or re.search(_LINK, text, re.I) or len(text.split()) < 4
+            counts = _counts_in(text, most, is_short) if is_about_links else []
+            if not all(explains(text, each) for each in counts):
                 raise question(
                     f"line {cable.line} has no ports, and {place} says {shown(text)}, which may "
                     "give its quantity. If so, put that in a column Quantity, or in DOT's `count`. "
                     "If each row is one cable, pass over such words",
+                    "skip_remarks",
+                    True,
+                )
+
+    def check_switches(self, upper: set[str]) -> None:
+        """Words about just a few of the `upper` switches, which have no GPU, may take them back."""
+        known = KnownDevices(upper)
+        named = {text: known.named_in(_UNSPACED.sub(" ", text)) for text in self._places}
+        are_few = 2 * len(frozenset().union(*named.values())) < len(upper)
+        for text, place in reversed(self._places.items()):
+            is_about = are_few and named[text] and _may_take_back(known.without(text))
+            if is_about or (upper and any(map(is_gone, _A_SPINE_IS.findall(text)))):
+                raise question(
+                    f"{place} says {shown(text)}, which may take a switch out of the fabric. "
+                    "If so, delete those words and its rows. If not, pass over them",
                     "skip_remarks",
                     True,
                 )
@@ -182,9 +215,24 @@ class Remarks:
                 )
 
 
-def _counts_in(text: str, most: float) -> list[int]:
-    words = _NAMING.sub(" ", text[:_LONGEST].lower())
-    return [count for count in _numbers_in(words) if 1 < count <= most]
+def _may_take_back(words: str) -> bool:
+    """Only an English sentence can be seen to do no such thing."""
+    if _ENGLISH.search(words) and not _NEGATION.search(words):
+        return is_gone(words)
+    return bool(unknown_words(words))
+
+
+def _counts_in(text: str, most: float, is_short: bool, is_strict: bool = False) -> list[int]:
+    """Where leaves are short of uplinks, a number counts before a word of any language.
+
+    If `is_strict`, it does so after one too.
+    """
+    words = _NAMING.sub(" ", _UNSPACED.sub(r" \g<0> ", text[:_LONGEST].lower()))
+    counts = [*_numbers_in(words)]
+    for found in _NUMBER.finditer(words := _IN_A_NAME.sub(" ", words)) if is_short else ():
+        if found["number"].isdigit() and (is_strict or _A_WORD.match(words, found.end())):
+            counts.append(int(found["number"]))
+    return [count for count in counts if 1 < count <= most]
 
 
 def _numbers_in(text: str) -> Iterator[int]:

@@ -16,7 +16,7 @@ _NUMBER = re.compile(r"[^\W\d]{0,8}[ #-]?([0-9]{1,9})(\.0)?")
 _A_GPU = re.compile(r"(?<![a-z])gpu[ #_-]?([0-9]{1,9})(?!.*gpu[ #_-]?[0-9])", re.I)
 _NUMBERED: tuple[Role, ...] = ("gpu", "rank", "unknown")
 _WORDED: tuple[Role, ...] = ("note", "part", "harmless", "network", "of a port")
-"""These count only where they name a GPU, as in `rail 3, GPU 3`."""
+"""These count only where they name a GPU, as in `rail 3, GPU 3`, or count up from 0 or 1."""
 
 Port = tuple[str, str]
 """A host and one of its ports, in their plain spelling."""
@@ -59,6 +59,7 @@ def columns_of(cables: list[Cable], hosts: set[str]) -> Iterator[Column]:
     wanted = cache(lambda table: table.header.having(*_NUMBERED, *_WORDED))
     gpu_in = cache(lambda cell: _A_GPU.search(cell[:200]))
     found: dict[tuple[str, bool], dict[Port, int]] = defaultdict(dict)
+    bare: dict[str, dict[Port, int]] = defaultdict(dict)
     rows: dict[Port, Cable] = {}
     for cable in cables:
         for device, at in cable.ends:
@@ -71,6 +72,12 @@ def columns_of(cables: list[Cable], hosts: set[str]) -> Iterator[Column]:
                     if number := number or gpu_in(cell.replace(device, " ")):
                         key = header.name(column), role in ("gpu", "rank")
                         found[key][name(device), port(at)] = int(number[1])
+                    elif cell.isdecimal() and len(cell) < 10:
+                        bare[header.name(column)][name(device), port(at)] = int(cell)
+    for title, numbers in bare.items():
+        values = set(numbers.values())
+        if min(values) <= 1 and max(values) - min(values) < len(values):
+            found.setdefault((title, False), numbers)
     for (title, is_stated), numbers in found.items():
         column = Column(title, is_stated, numbers)
         own = column.of_hosts()

@@ -25,6 +25,7 @@ from fabricsearch.fabric.sheets.tables import Cable, Table
 _PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
 _PORT_SPEEDS |= {"eighthundredgig": 800}
 _FAST_PORT = re.compile("|".join([*_PORT_SPEEDS, "([1248]00)g(?:b?e|ig)"]), re.I)
+_PER_LANE = re.compile(r"[^0-9]{0,40}(?:\b(?:per|pro|par|por|je|each) |/ ?)lane\W*", re.I)
 
 
 class StatedSpeeds:
@@ -41,6 +42,7 @@ class StatedSpeeds:
         self._amount, self._gbps, self._in = cache(amount_of), cache(gbps_of), cache(speeds_in)
         self._name, self._is_blank = cache(plain_name), cache(lambda cell: not plain_port(cell))
         self._is_generation, self._unit = cache(is_generation), cache(_bare_unit)
+        self._is_per_lane = cache(_PER_LANE.fullmatch)
         self._columns, self._other_columns = cache(_speed_columns), cache(_other_columns)
 
     def roughly(self, cable: Cable) -> Fraction | None:
@@ -133,6 +135,9 @@ class StatedSpeeds:
                     yield column, speeds
 
     def _check_lanes(self, cable: Cable, gbps: int, is_of_four: bool) -> None:
+        for column in self._other_columns(cable.table)[0]:
+            if self._is_per_lane(cable.row.cell(column)):
+                raise self._ask(cable, column, f"so the link may not run at {gbps}G")
         for column in cable.table.header.having("lanes"):
             if number := re.fullmatch(r"x?([0-9]{1,2}) ?x?", cable.row.cell(column), re.I):
                 lanes = int(number[1])

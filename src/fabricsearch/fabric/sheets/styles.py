@@ -9,14 +9,15 @@ from typing import NamedTuple
 from xml.parsers import expat
 
 from fabricsearch.fabric.sheets.looks import PLAIN, STRUCK, Look, together
-from fabricsearch.fabric.sheets.number_formats import has_words
+from fabricsearch.fabric.sheets.number_formats import has_words, how_shown
 
 _LONGEST_COMMENT = 2000
 _LISTS = {"fonts": "font", "fills": "fill", "borders": "border", "dxfs": "dxf"}
 _AUTOMATIC = {"index 64", "index 65"}
 _BLACK = {"000000", "theme 1", "index 0", "index 8", *_AUTOMATIC}
 _WHITE = {"FFFFFF", "theme 0", "index 1", "index 9", *_AUTOMATIC}
-_SHOWS_NOTHING = ";;;"
+_PAGE_CODE = re.compile(r'&(?:"[^"]*"|[0-9]+|K\w{6}|[A-Z])')
+_TINY = re.compile(r"[0-5](\.[0-9]*)?")
 
 
 class Rule(NamedTuple):
@@ -38,6 +39,8 @@ class Styles:
         """And each that shows words."""
         self.strings: dict[str, Look] = {}
         """By its number, each shared string of which some part has a look."""
+        self.with_margins: set[str] = set()
+        """The parts that are known to have a page's header or footer."""
         self._of_rules: list[Look] = []
         self.parts: dict[str, str] = {}
         """For each sheet's name, its part of the archive."""
@@ -71,6 +74,32 @@ class Styles:
             if kind == "comments":
                 self._read(part, start, add)
         return texts
+
+    def margins(self, sheet: str) -> dict[str, str]:
+        """The words of its text boxes, and of its page's header and footer, by what they are in."""
+        texts, within = dict[str, str](), ""
+
+        def start(tag: str, _: dict[str, str]) -> None:
+            nonlocal within
+            if tag == "txBody":
+                within = f"text box {len(texts) + 1}"
+            elif tag in ("oddHeader", "oddFooter"):
+                within = f"the page's {tag[3:].lower()}"
+            elif tag == "p" and within:
+                add(" ")
+            elif tag in ("from", "pos", "evenHeader", "firstHeader", "extLst"):
+                within = ""
+
+        def add(text: str) -> None:
+            if within:
+                texts[within] = (texts.get(within, "") + text)[:_LONGEST_COMMENT]
+
+        part = self.parts.get(sheet, "")
+        drawings = [name for kind, name in self._related(part).values() if kind == "drawing"]
+        for each in [*drawings, *[part] * (part in self.with_margins)]:
+            within = ""
+            self._read(each, start, add)
+        return {place: _PAGE_CODE.sub(" ", text).strip() for place, text in texts.items()}
 
     def has_filtered_table(self, part: str) -> bool:
         tags = set()
@@ -135,7 +164,7 @@ class Styles:
         for at, style in enumerate(styles):
             own = (_item(each, style.get(f"{_LISTS[name]}Id", "")) for name, each in lists.items())
             code = codes.get(style.get("numFmtId", ""), "")
-            if any(look := together(*own, Look(ink="invisible" * (code == _SHOWS_NOTHING)))):
+            if any(look := together(*own, Look(ink=how_shown(code)))):
                 self.looks[str(at)] = look
             if has_words(code):
                 self.number_formats[str(at)] = code
@@ -174,6 +203,8 @@ def look_of_tag(tag: str, attributes: dict[str, str]) -> Look:
             return Look(gone=STRUCK)
         case "i" if is_on:
             return Look(slant="in italics")
+        case "sz" if _TINY.fullmatch(attributes.get("val", "")):
+            return Look(slant="in tiny type")
         case "diagonal" if attributes.get("style", "none") != "none":
             return Look(slant="crossed out")
         case "patternFill" if attributes.get("patternType", "none") not in ("none", "solid"):

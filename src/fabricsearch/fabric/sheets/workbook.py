@@ -12,9 +12,10 @@ from xml.parsers import expat
 
 from python_calamine import CalamineError, CalamineWorkbook, SheetTypeEnum, SheetVisibleEnum
 
-from fabricsearch.fabric.cable_rows import refusal
+from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.sheets.cells import DATE_MARK, Merged
 from fabricsearch.fabric.sheets.looks import BY_A_RULE, HIDDEN, PLAIN, Look, Styled, together
+from fabricsearch.fabric.sheets.marks import is_gone
 from fabricsearch.fabric.sheets.number_formats import formatted
 from fabricsearch.fabric.sheets.styles import Rule, Styles, look_of_tag
 
@@ -41,6 +42,17 @@ class Sheet(NamedTuple):
     hidden: bool
     rows: list[list[str]]
     comments: dict[str, str]
+    margins: dict[str, str]
+
+    def remarks(self, devices: set[int]) -> Iterator[tuple[str, str]]:
+        """Each after its place. A comment may be about its row's `devices`, which are columns."""
+        yield from ((f"{at} of {shown(self.name)}", text) for at, text in self.margins.items())
+        for cell, text in self.comments.items():
+            if (place := _PLACE.fullmatch(cell)) and 0 < int(place[2]) <= len(self.rows):
+                own = devices if is_gone(text) else devices & {_column_number(place[1]) - 1}
+                row = enumerate(self.rows[int(place[2]) - 1])
+                text += "".join(f" ({name})" for at, name in row if at in own and name)
+            yield f"the comment on {cell} of {shown(self.name)}", text
 
 
 def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
@@ -49,7 +61,7 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
     A value has the words that its number format shows.
     """
     styles = Styles(archive)
-    shown = _Scan(styles).check(archive)
+    of_parts = _Scan(styles).check(archive)
     try:
         with CalamineWorkbook.from_filelike(io.BytesIO(data)) as book:
             for each in book.sheets_metadata:
@@ -59,7 +71,7 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
                 cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
                 rows = [[c if type(c) is str else _text(c) for c in row] for row in cells]
                 part = styles.parts.get(each.name, "")
-                looks, formats = shown.get(part) or (defaultdict(dict), [])
+                looks, formats = of_parts.get(part) or (defaultdict(dict), [])
                 for number, at, code in formats:
                     if 0 < number <= len(rows) and 0 <= at < len(row := rows[number - 1]):
                         row[at] = formatted(row[at], cells[number - 1][at], code)
@@ -70,7 +82,8 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
                         rows[number - 1] = row = Styled(rows[number - 1])
                         row.looks = own
                 is_hidden = each.visible != SheetVisibleEnum.Visible
-                yield Sheet(each.name, is_hidden, rows, styles.comments(each.name))
+                words = styles.comments(each.name), styles.margins(each.name)
+                yield Sheet(each.name, is_hidden, rows, *words)
     except CalamineError as error:
         raise refusal(f"the workbook cannot be read ({error}); save it again as .xlsx") from None
 
@@ -122,12 +135,12 @@ class _Scan:
 
     def check(self, archive: zipfile.ZipFile) -> dict[str, _Shown]:
         """Returns each part's. What a filter or a folded group hides is as any other row."""
-        shown: dict[str, _Shown] = {}
+        found: dict[str, _Shown] = {}
         for part in sorted(archive.infolist(), key=lambda part: part.filename != "xl/workbook.xml"):
             self._earlier_cells += self._rows * self._columns
             self._row = self._column = self._rows = self._columns = 0
             self._shown, self._hidden, self._is_filtered = _Shown(defaultdict(dict), []), [], False
-            self._type = ""
+            self._type, self._part = "", part.filename
             self._parser = expat.ParserCreate()
             self._parser.StartElementHandler = self._start
             try:
@@ -141,8 +154,8 @@ class _Scan:
             is_filtered = self._is_filtered or self._styles.has_filtered_table(part.filename)
             for row, column in () if is_filtered else self._hidden:
                 _add(self._shown.looks, row, column, Look(gone=HIDDEN))
-            shown[part.filename] = self._shown
-        return shown
+            found[part.filename] = self._shown
+        return found
 
     def _start(self, tag: str, attributes: dict[str, str]) -> None:
         match name := tag.rpartition(":")[2]:
@@ -158,7 +171,7 @@ class _Scan:
                     self._value = ""
                     self._parser.CharacterDataHandler = self._add_text
                     self._parser.EndElementHandler = self._end
-            case "strike" | "color" | "i" if self._type == "inlineStr":
+            case "strike" | "color" | "i" | "sz" if self._type == "inlineStr":
                 self._mark(look_of_tag(name, attributes))
             case "conditionalFormatting" | "extLst":
                 self._type = ""
@@ -172,6 +185,8 @@ class _Scan:
                 is_flat = attributes.get("ht", "").partition(".")[0] in ("0", "1")
                 is_hidden = is_flat or attributes.get("hidden") in ("1", "true")
                 self._is_hidden = is_hidden and not is_folded
+            case "oddHeader" | "oddFooter":
+                self._styles.with_margins.add(self._part)
             case "filterColumn":
                 self._is_filtered = True
             case "calcPr":

@@ -1,0 +1,242 @@
+"""Slips whose words are in no list, so that only the file's own pattern can show them."""
+
+import random
+import re
+
+import pytest
+
+from tests.fabric.offers import random_offer
+from tests.fabric.test_any_spelling import check, counted
+from tests.fabric.workbooks import as_csv, as_workbook
+
+CASES = []
+
+
+def spelt(*spellings):
+    """A slip returns the pattern of its cause, and a habit returns nothing."""
+    return lambda change: CASES.extend((change, each) for each in spellings)
+
+
+def spines(offer):
+    return list(dict.fromkeys(row["b"] for row in offer.up))
+
+
+def next_spine(offer, spelling="{}", **others):
+    name = spelling.format(offer.spine.format(len(spines(offer)) + 1))
+    return offer.to_each_leaf(name, offer.port.format, **others)
+
+
+def lose_last_spine(offer):
+    last = spines(offer)[-1]
+    offer.up = [row for row in offer.up if row["b"] != last]
+
+
+def with_line(offer, text, is_title=True):
+    table, line = offer.table(offer.down + offer.up), (text.split("|") + [""] * 5)[:5]
+    offer.saved = lambda _: as_csv([line, [], *table] if is_title else [*table, [], line])
+
+
+@spelt("spine?", "spine-xx", "Spine N", "to core", "no spine", "Ersatz-Spine")
+def word_for_a_free_port(offer, word):
+    offer.up += offer.to_each_leaf(word, lambda _: "")
+    return re.escape(word)
+
+
+@spelt(
+    *("spine1〜4", "spine1 à 4", "spine 1 bis 4", "spine1、spine2", "spine1至4", "spine1:4"),
+    *("spine#", "spineX", "Spine-Ebene", "spine A/B", "spine1 ff.", "spine (4)", "每台spine"),
+)
+def several_spines_in_a_cell(offer, cell):
+    offer.up = offer.to_each_leaf(cell, lambda _: "", a_port="", Qty=2)
+    return re.escape(cell)
+
+
+@spelt("{}?", "{}†", "{} ✗")
+def mark_after_a_name(offer, spelling):
+    offer.up += next_spine(offer, spelling)
+    return re.escape(spelling[-1])
+
+
+@spelt(
+    *(("Ports used", "{}"), ("Notes", "{}本"), ("Bemerkung", "je {}"), ("Cable type", "{}条")),
+    *(("Length", "{} Kabel"), ("Model", "{}*AOC"), ("Part number", "{}-fach")),
+)
+def quantity_in_a_cell(offer, spelling):
+    title, cell = spelling
+    counted(offer, title, lambda rows: cell.format(len(rows)))
+    return title
+
+
+@spelt("Jede Zeile steht für {} Kabel", "Chaque ligne = {} câbles", "每行{}根线缆", "各{}本")
+def quantity_in_a_title(offer, title):
+    title = title.format(len(offer.bundles()[0]))
+    offer.up = [rows[0] | {"a_port": "", "b_port": ""} for rows in offer.bundles()]
+    with_line(offer, title)
+    return title
+
+
+@spelt("Verkabelung Halle 2", "Hall 2 east", "3 m DAC", "Angebot vom 12.03.2027")
+def title_with_no_quantity(offer, title):
+    offer.up = [rows[0] | {"a_port": "", "b_port": ""} for rows in offer.bundles()]
+    offer.meant = "\n".join(dict.fromkeys(offer.meant.splitlines()))
+    with_line(offer, title)
+
+
+@spelt("Agg{}", "Bündel {}", "vPC{}", "聚合{}")
+def bonds_in_place_of_cables(offer, bond):
+    bundles = enumerate(offer.bundles())
+    offer.up = [
+        rows[0] | dict.fromkeys(("a_port", "b_port"), bond.format(n)) for n, rows in bundles
+    ]
+    return "bond"
+
+
+@spelt("{} à {}", "{}→{}", "{} und {}")
+def range_with_both_ends_written_out(offer, span):
+    offer.up = [
+        rows[0] | {end: span.format(rows[0][end], rows[-1][end]) for end in ("a_port", "b_port")}
+        for rows in offer.bundles()
+    ]
+    return "several ports|how many cables|a quantity"
+
+
+@spelt(
+    *(("Owner", "on hold"), ("Leg", "entfällt"), ("Cable type", "削除"), ("Colour", "存储")),
+    *(("Length", "取消 2026"), ("Serial", "X"), ("Price", "0")),
+)
+def status_among_other_values(offer, spelling):
+    title, mark = spelling
+    usual = ["30", "1300"] if title in ("Length", "Serial", "Price") else ["Anna", "Ben", "Chi"]
+    for at, row in enumerate(offer.down + offer.up):
+        row[title] = usual[at % len(usual)]
+    offer.up += next_spine(offer, **{title: mark})
+    return title
+
+
+@spelt("{} entfällt", "{}は削除", "We no longer offer {}", "The last spine is optional")
+def spine_taken_back_in_a_title(offer, title):
+    offer.up += (rows := next_spine(offer))
+    with_line(offer, title.format(rows[0]["b"]))
+    return "line 1 "
+
+
+@spelt(
+    *(({"font_size": 1}, 2), ({"font_strikeout": True}, 5), ({"font_color": "gray"}, 4)),
+    *(({"num_format": code}, 2) for code in ("(@)", ';;;"-"', "[Red]@", "**;**;**;**")),
+)
+def spine_marked_by_its_look(offer, spelling):
+    style, column = spelling
+    extra = next_spine(offer)
+    rows = offer.table([row | {"Length": "30 m"} for row in offer.down + offer.up + extra])
+
+    def touch(page):
+        for at in range(len(rows) - len(extra), len(rows)):
+            page.write(at, column, rows[at][column], page.book.add_format(style))
+
+    offer.saved = lambda _: as_workbook({"Cables": rows}, touch)
+    return "format="
+
+
+COUNTS = (
+    "{0}x spine",
+    "{0} x QM9700 spine",
+    "Total {1}",
+    "Summe|{1}",
+    "Gesamt: {1} Kabel",
+    "合計|{1}",
+)
+
+
+@spelt(*COUNTS)
+def count_of_lost_rows(offer, words):
+    words = words.format(len(spines(offer)), len(offer.down + offer.up))
+    lose_last_spine(offer)
+    with_line(offer, words, is_title=False)
+    return "lost"
+
+
+@spelt(*COUNTS, "Total length|3840 m", "Seite 1 von 1", "(c) 2027 Acme")
+def count_that_is_right(offer, words):
+    with_line(offer, words.format(len(spines(offer)), len(offer.down + offer.up)), is_title=False)
+
+
+@spelt("{}", "C{:04}")
+def numbered_rows_that_are_lost(offer, serial):
+    for at, row in enumerate(offer.down + offer.up, 1):
+        row["Cable ID"] = serial.format(at)
+    lose_last_spine(offer)
+    return "Cable ID"
+
+
+@spelt("{} runs the subnet manager", "Leaves' last ports are reserved for future spines")
+def remark_that_takes_nothing_back(offer, title):
+    with_line(offer, title.format(spines(offer)[0]))
+
+
+@spelt((2, "entfällt"), (2, "取消"), (4, "removed in rev B"))
+def spine_taken_back_in_a_comment(offer, spelling):
+    rows = offer.table(offer.down + offer.up + next_spine(offer))
+    data = as_workbook({"A": rows}, lambda page: page.write_comment(len(rows) - 1, *spelling))
+    offer.saved = lambda _: data
+    return "the comment on"
+
+
+@spelt("insert_textbox", "set_footer", "set_header")
+def quantity_outside_the_cells(offer, method):
+    words = f"Each uplink row is {len(offer.bundles()[0])} cables"
+    given = ("H2", words) if method == "insert_textbox" else (f"&C&12{words}&RPage &P",)
+    rows = offer.table(offer.down + [b[0] | {"a_port": "", "b_port": ""} for b in offer.bundles()])
+    offer.saved = lambda _: as_workbook({"A": rows}, lambda page: getattr(page, method)(*given))
+    return words
+
+
+@spelt("style=dashed", "color=gray", 'label="Reserve"', "count=4")
+def spine_set_apart_as_a_node(offer, attribute):
+    rows = offer.down + offer.up + next_spine(offer)
+    edges = ['"{a}":"{a_port}" -- "{b}":"{b_port}" [speed="{speed}"]'.format(**row) for row in rows]
+    text = "\n".join(["graph {", *edges, f'"{rows[-1]["b"]}" [{attribute}]', "}"])
+    offer.saved = lambda _: text.encode()
+    return "heading"
+
+
+@spelt("Qty")
+def sum_on_each_of_a_bundles_rows(offer, title):
+    bare = {"a_port": "", "b_port": ""}
+    offer.up = [row | bare | {title: len(rows)} for rows in offer.bundles() for row in rows]
+    return "their sum"
+
+
+@spelt("per lane", "Geschwindigkeit pro Lane")
+def note_that_speeds_are_a_lanes(offer, note):
+    for row in offer.up:
+        row |= {"speed": 100, "Notes": note}
+    return "Notes"
+
+
+@spelt("GPU position", "Device ID", "Slot")
+def gpus_under_a_harmless_title(offer, title):
+    for gpu, row in enumerate(offer.down):
+        row[title] = [0, 2, 1, 3][gpu % 4]
+    # The leaves are alike, so only a question shows that the column was seen.
+    offer.meant = offer.meant.replace("gpu0,leaf1,", "gpu0,leaf2,")
+    return title
+
+
+@spelt((1, 3), (2, 3, 4), (1, 2, 5, 6))
+def spines_numbers_with_gaps(offer, numbers):
+    rows = (
+        offer.to_each_leaf(f"spine{n}", offer.port.format, 21 + at) for at, n in enumerate(numbers)
+    )
+    offer.up = [row for each in rows for row in each]
+    return "follows no number"
+
+
+@pytest.mark.parametrize(
+    ("change", "spelling"), CASES, ids=[f"{each.__name__} {how}" for each, how in CASES]
+)
+def test_the_key_is_right_or_the_cause_is_named(change, spelling):
+    """Each leaf has fewer spines than hosts."""
+    offers = (random_offer(random.Random(seed)) for seed in range(40))
+    short = [each for each in offers if len(each.bundles()) < len(each.down)]
+    for seed, offer in enumerate(short[:5]):
+        check(offer, random.Random(seed), change(offer, spelling))
