@@ -349,3 +349,18 @@ def test_nics_whose_order_decides_the_wiring_are_asked_about():
     halves = [[a, p, f"lf{at // 12 * 2 + at % 4 // 2}", ""] for at, (a, p, *_) in enumerate(DOWN)]
     with pytest.raises(InputError, match="nics"):
         design_of(sheet(halves + UP))
+
+
+def test_a_module_that_only_one_end_needs_is_part_of_both_ends_ports():
+    rows = [[a, at % 4, 1, b, 1, q[3:]] for at, (a, _, b, q) in enumerate(DOWN)]
+    rows += [[a, 1, p[3:], b, 1, q[3:]] for a, p, b, q in UP]
+    data = sheet(rows, ["Device", "Slot", "Port", "Switch", "Module", "Port"])
+    assert built(design_of(data)) == built(design_of(sheet()))
+
+
+def test_a_larger_clusters_leaves_are_not_taken_for_hosts():
+    rows = [
+        [f"n{g // 4}", f"p{g % 4}", f"t{g // 64 * 4 + g % 4}", f"p{g // 4}"] for g in range(192)
+    ]
+    with pytest.raises(InputError, match="another cluster"):
+        design_of(sheet(rows, HEADER))

@@ -222,6 +222,48 @@ def gpus_under_a_harmless_title(offer, title):
     return title
 
 
+@spelt("{}A/B", "{}a,b", "{} (A+B)", "{}L/R", "OSFP{} P1/P2", "{}.1/.2")
+def two_lanes_in_a_cell(offer, cell):
+    ends = "a_port", "b_port"
+    offer.up = [
+        row | dict.fromkeys(ends, cell.format(n)) for n, row in enumerate(offer.up[::2], 30)
+    ]
+    return "how many cables"
+
+
+@spelt("800Gb/s twin-port OSFP", "800G-2xDR4", "800G Doppelport")
+def speed_of_a_cage_in_a_part(offer, part):
+    for row in offer.down:
+        row |= {"speed": "", "Cable type": "400G SR4"}
+    offer.up = [row for rows in offer.bundles() for row in rows[:2]]
+    for n, row in enumerate(offer.up):
+        lane = f"{n // 2 + 30}/{n % 2 + 1}"
+        row |= {"a_port": lane, "b_port": lane, "speed": "", "Cable type": part}
+    return "Cable type"
+
+
+@spelt("Rev B", "Variante 2", "2 to 1")
+def sheet_with_some_of_the_uplinks(offer, name):
+    fewer = [row for rows in offer.bundles() for row in rows[1:]]
+    offer.sheets[name] = offer.table(offer.down + fewer)
+    offer.meant = offer.meant.replace("gpu0,leaf1,", "gpu0,leaf2,")  # Neither is the reading.
+    return name
+
+
+@spelt(0)
+def sheet_for_each_spine(offer, _):
+    for at, spine in enumerate(spines(offer)):
+        offer.sheets[f"Part {at}"] = offer.table([row for row in offer.up if row["b"] == spine])
+
+
+@spelt([], [31000, 124000])
+def bill_with_more_spines(offer, prices):
+    bill = ["QM9700", "Spine switch", len(spines(offer)), *prices]
+    offer.sheets["BOM"] = [["Item", "Description", "Qty"], bill]
+    lose_last_spine(offer)
+    return "lost"
+
+
 @spelt((1, 3), (2, 3, 4), (1, 2, 5, 6))
 def spines_numbers_with_gaps(offer, numbers):
     rows = (

@@ -33,6 +33,10 @@ _TIMES = re.compile(
     r"|[ (][x\xd7] ?[0-9]+\)?$|\([0-9]+ ?[x\xd7]\)|\*|\bports\b",
     re.I,
 )
+_TWO_LANES = re.compile(
+    r"[0-9](?: ?\(?[a-z] ?[-/+,&] ?[a-z]\)?|\W?([a-z]+|\.)[0-9] ?[/+&] ?\1[0-9])$", re.I
+)
+"""As in `17A/B` and `17 P1/P2`."""
 _NUMBERED = re.compile(r"[^0-9]*\([0-9]+\)")
 _UNCHOSEN = re.compile(r"tb[acd]|n/?a|any|auto|none|null|unknown|x+", re.I)
 _LONGEST, _MOST_PORTS = 2000, 4096
@@ -131,6 +135,8 @@ def _ports_in(cell: str, split: set[str]) -> list[str]:
         others = [
             part.removeprefix(last[0]) if stem_of(part) == last[0] else part for part in others
         ]
+    if _TWO_LANES.search(text) and not (others and stem_of(others[0]) in ("", stem_of(first))):
+        return []
     if others and any(stem_of(part) not in ("", stem_of(first)) for part in others):
         return [text]  # Such as `Slot 1, Port 2`.
     head = (span[1] if (span := _RANGE.fullmatch(first)) else first).rstrip("0123456789")

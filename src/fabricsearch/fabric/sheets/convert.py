@@ -39,7 +39,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.sheets.cells import check_values, single_ports, with_one_spelling
-from fabricsearch.fabric.sheets.exported import with_gpus
+from fabricsearch.fabric.sheets.exported import check_labels, with_gpus
 from fabricsearch.fabric.sheets.files import (
     ZIP_MARK,
     Upload,
@@ -160,6 +160,7 @@ def _converted(
     other_columns.check(contents.tables)
 
     cables = cables if mapping.hosts or mapping.nics else with_gpus(cables)
+    check_labels(cables, campaign.cluster.gpus_per_server)
     hosts = None if is_plain else find_hosts(cables, campaign.cluster, mapping, speeds, notes)
     name = cache(plain_name)
     devices = {name(device) for cable in cables for device in (cable.a, cable.b)}
@@ -175,6 +176,7 @@ def _converted(
     )
     upper = {device for pair in pairs for device in pair} - lower
     other_rows.check_headings(upper)
+    other_rows.check_repeats(left_out.repeats, upper)
     check_places(cables, ends, upper, mapping)
     check_colours(cables, upper, mapping)
     other_columns.check_switches(upper)

@@ -12,12 +12,12 @@ from msgspec import Struct
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric import cable_list
-from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
+from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import DELIMITERS, refusal, shown
 from fabricsearch.fabric.cable_speeds import speeds_in
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import EXPORTED_RANK, headers_in
-from fabricsearch.fabric.sheets.exported import facts_in
+from fabricsearch.fabric.sheets.columns import headers_in
+from fabricsearch.fabric.sheets.exported import spread_comments
 from fabricsearch.fabric.sheets.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
 from fabricsearch.fabric.sheets.mapping import Mapping, question
 from fabricsearch.fabric.sheets.marks import is_gone
@@ -126,26 +126,11 @@ def _csv_contents(text: str, mapping: Mapping) -> Contents:
                     "marks"
                 ) from None
             contents = Contents()
-            _spread_comments(rows, contents)
+            spread_comments(rows, contents)
             contents.tables, contents.loose[""] = tables_in(rows, "", mapping)
             return contents
     widest = max(splits.values(), key=lambda rows: sum(map(len, rows)))
     raise _no_header([Line("", row) for row in widest])
-
-
-def _spread_comments(rows: list[list[str]], contents: Contents) -> None:
-    """Give what the NetBox export says in its last column, `comments`, columns of its own."""
-    header = rows[0]
-    if header[-1:] != ["comments"] or not {"side_a_device", "side_b_device"} <= set(header):
-        return
-    ends = {side: header.index(f"side_{side}_device") for side in "ab"}
-    for row in rows[1:]:
-        if len(row) == len(header):
-            facts = facts_in(row[-1])
-            row[-1:] = ["" if any(facts) else row[-1], facts.gbps, facts.gpu]
-            contents.switches += [row[at] for end, at in ends.items() if end in facts.known_switch]
-            contents.bare_gpus += [OTHER_GPUS] * bool(facts.uncabled_gpus)
-    header += ["gbps", EXPORTED_RANK]
 
 
 def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) -> Contents:
@@ -159,6 +144,7 @@ def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) 
             contents.unread.append(sheet.name)
             continue
         check_rows(total := total + sum(map(any, sheet.rows)))
+        spread_comments(sheet.rows, contents)
         tables, loose = tables_in(sheet.rows, sheet.name, mapping)
         for table in tables:
             _keep_numbers(table)

@@ -196,7 +196,11 @@ def _hosts_that_fit(
         if not any(peer in group for host in group for peer, _ in plugs[host].values())
     ]
     named = [fit for fit in fits if all(HOST_WORD.search(host) or "gpu" in host for host in fit)]
-    fits = named or [fit for fit in fits if _has_hosts_ports(fit, plugs, cluster.gpus)] or fits
+    fits = (
+        named
+        or [fit for fit in fits if _has_hosts_ports(fit, plugs, cluster.gpus)]
+        or [fit for fit in fits if not _are_leaves(fit, plugs, by_name)]
+    )
     if len(fits) == 1:
         hosts = [device for device in plugs if device in fits[0]]
         _check_alike(hosts, plugs)
@@ -223,6 +227,15 @@ def _has_hosts_ports(devices: frozenset[str], plugs: Plugs, gpus: int) -> bool:
         (len(plugs[each]), len({gbps for _, gbps in plugs[each].values()})) for each in devices
     }
     return max(kinds) in ((gpus // len(devices), 1), (2 * gpus // len(devices), 1))
+
+
+def _are_leaves(devices: frozenset[str], plugs: Plugs, kinds: list[list[str]]) -> bool:
+    """Of a larger cluster: a greater number of like devices are joined only to them."""
+    return any(
+        len(kind) > 2 * len(devices)
+        and all(peer in devices for each in kind for peer, _ in plugs[each].values())
+        for kind in kinds
+    )
 
 
 def _check_alike(hosts: list[str], plugs: Plugs) -> None:

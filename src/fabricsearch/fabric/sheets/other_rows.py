@@ -86,6 +86,22 @@ class OtherRows:
                     [*self._mapping.skip_rows, f"heading={cable.row.heading}"],
                 )
 
+    def check_repeats(self, repeats: list[tuple[Cable, Cable]], upper: set[str]) -> None:
+        """A table that repeats just some of every leaf's uplinks may be another offer."""
+        again = {id(one.row): (one, two) for one, two in repeats if one.table is not two.table}
+        leaves: dict[frozenset[str], set[bool]] = defaultdict(set)
+        pair = None
+        for cable in (cable for each in self._tables.values() for cable in each if again):
+            if len(lower := self._pair(cable) - upper) == 1:
+                leaves[lower].add(id(cable.row) in again)
+                pair = again.get(id(cable.row), pair)
+        if pair and not self._mapping.sheets and all(len(each) == 2 for each in leaves.values()):
+            raise self._ask_table(
+                pair[1].table,
+                f"{pair[0].table} and {pair[1].table} share only some of each leaf's uplinks, so "
+                "they may be two offers or revisions, of which either may be meant",
+            )
+
     def _marked(self, cables: list[Cable], marks: list[str], upper: set[str]) -> Cable | None:
         if len(kinds := dict.fromkeys(marks)) < 2:
             return None

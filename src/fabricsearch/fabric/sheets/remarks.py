@@ -46,6 +46,8 @@ _SPINES = re.compile(
     r"\b(?![ -](?:port|(?:up)?link|cable|[0-9]))|"
     r"^\W*(?:number of )?spine(?:s|[ -]switch(?:es)?)?[:= ]+[x\xd7]?([0-9]{1,4})\W*$"
 )
+_IN_A_BILL = re.compile(r"\bspine(?:s|[ -]switch(?:es)?) ([0-9]{1,4})(?: [$€£]?[0-9.,]+)*$")
+"""As in `QM9700, Spine switch, 4`, with any prices."""
 _IN_A_NAME = re.compile(
     r"\b(layer|tier|level|rack|row|pod|plane|hall|room|phase|gen|spectrum|quantum|tomahawk|trident|"
     r"jericho) [0-9]+"
@@ -181,12 +183,15 @@ class Remarks:
             _UPLINKS: (max(uplinks.values(), default=0), inf),
             _CABLES: (max(total, rows), inf),
         }
+        sizes[_IN_A_BILL], known = sizes[_SPINES], KnownDevices(upper)
         for text, place in reversed(self._places.items()):
             if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
                 continue
             words = _IN_A_NAME.sub("", text.lower())
             words = _COUNT_IN_WORDS.sub(lambda word: str(_IN_WORDS[word[0]]), words)
             for pattern, (size, most) in sizes.items():
+                if pattern is _IN_A_BILL and known.named_in(text):
+                    continue
                 said = (each[each.lastindex or 0] for each in pattern.finditer(words))
                 if size < min((int(each.replace(",", "")[:9]) for each in said), default=0) <= most:
                     raise question(

@@ -1,6 +1,7 @@
 """The speed that a row states, in whatever column. Nothing that is inferred may contradict it."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 from fractions import Fraction
 from functools import cache
@@ -25,6 +26,8 @@ from fabricsearch.fabric.sheets.tables import Cable, Table
 _PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
 _PORT_SPEEDS |= {"eighthundredgig": 800}
 _FAST_PORT = re.compile("|".join([*_PORT_SPEEDS, "([1248]00)g(?:b?e|ig)"]), re.I)
+_TWIN = re.compile(r"twin(?!ax)|break-?out|split|\b2 ?x ?[a-z]|\b2[dfls]r4", re.I)
+_LANE = re.compile(r"(.*[0-9])(?:\D+[0-2]|[ab])", re.I)
 _PER_LANE = re.compile(r"[^0-9]{0,40}(?:\b(?:per|pro|par|por|je|each) |/ ?)lane\W*", re.I)
 
 
@@ -61,7 +64,25 @@ class StatedSpeeds:
             again[id(first.row)] = gbps = self._of(second)
             if gbps and self._of(first) not in (gbps, None):
                 raise refusal(f"lines {first.line} and {second.line} give one cable two speeds")
-        return [self._of(cable) or again.get(id(cable.row)) for cable in cables]
+        speeds = [self._of(cable) or again.get(id(cable.row)) for cable in cables]
+        self._check_twins(cables, speeds)
+        return speeds
+
+    def _check_twins(self, cables: list[Cable], speeds: list[int | None]) -> None:
+        """A part's speed is its cage's, if the fastest rows have only that and two lanes a cage."""
+        if len(stated := set(filter(None, speeds))) < 2:
+            return
+        fastest = max(stated)
+        rows = [cable for cable, gbps in zip(cables, speeds, strict=True) if gbps == fastest]
+        if any(self.roughly(cable) for cable in rows) or not (said := [*self._mentions(rows[0])]):
+            return
+        lanes = Counter(
+            (device, lane[1] if (lane := _LANE.fullmatch(port[:200])) else None)
+            for cable in rows
+            for device, port in cable.ends
+        )
+        if all(cage and count == 2 for (_, cage), count in lanes.items()):
+            raise self._ask(rows[0], said[0][0], f"so the link may be half of a {fastest}G port")
 
     def _with_units(self, cable: Cable) -> list[tuple[int, Fraction | None]]:
         """The columns of speeds. A unit is in the title, or alone in the next cell."""
@@ -122,6 +143,8 @@ class StatedSpeeds:
             is_bare = cell(column).isdigit()
             is_speed = roles[column] == "part" or self._amount(cell(column))
             if is_speed and not is_bare and len(speeds) == 1 and min(speeds).denominator == 1:
+                if _TWIN.search(cell(column)[:200]):
+                    raise self._ask(cable, column, "so the link may be a part of that port")
                 return int(min(speeds))
         return None
 

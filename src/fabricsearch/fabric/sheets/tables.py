@@ -185,15 +185,16 @@ def _port_columns(table: Table) -> list[list[int]]:
     header, parts = table.header, table.header.having("of a port")
     if not parts or not header.has_ports:
         return []
-    sides = []
+    sides, is_needed = [], False
     for device, port in header.ends[:2], header.ends[2:]:
         both = sorted([port, *(at for at in parts if abs(at - port) == 1 and port >= 0)])
         alone, together = (
             len({tuple(map(line.cell, (device, *each))) for line in table.lines})
             for each in ([port], both)
         )
-        sides.append(both if together > alone else [port])
-    return sides
+        sides.append(both)
+        is_needed |= together > alone
+    return sides if is_needed else []
 
 
 def _ends_have_ports(table: Table) -> bool:

@@ -1,0 +1,49 @@
+"""An export that has been through somebody's hands is read as it now stands, or refused."""
+
+import csv
+import io
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.report.exports.formats import export
+from fabricsearch.report.exports.options import ExportOptions
+from tests.fabric.hall import DOWN, QUESTION, UP
+from tests.fabric.readings import built, design_of, sheet
+from tests.fabric.workbooks import as_csv, as_workbook
+
+HALVES = [[a, p, f"lf{at // 12 * 2 + at % 4 // 2}", ""] for at, (a, p, *_) in enumerate(DOWN)]
+DESIGN = design_of(sheet(HALVES + UP))
+
+
+def cables_of(format, **options):
+    files = export(QUESTION, DESIGN, format, ExportOptions(**options)).files
+    return (files.get("cables.csv") or files["topology.dot"]).decode()
+
+
+@pytest.mark.parametrize("host", ["server0", "server5"])
+@pytest.mark.parametrize(
+    ("format", "end"),
+    [("dot", '"{}":"{}"'), ("cables", "{}:{}"), ("netbox", "{},dcim.interface,{}")],
+)
+def test_ports_that_changed_places_and_kept_their_ranks_are_refused(format, end, host):
+    text = cables_of(format, server_name="server{server}", server_port="gpu{gpu}p{port}")
+    assert built(design_of(text.encode())) == built(DESIGN)
+    one, other = end.format("server0", "gpu0p0"), end.format(host, "gpu2p0")
+    edited = text.replace(one, "\0").replace(other, one).replace("\0", other)
+    with pytest.raises(InputError, match="do not go with their names"):
+        design_of(edited.encode())
+
+
+@pytest.mark.parametrize(
+    "save",
+    [
+        lambda rows: as_csv([[*row, "owner"] for row in rows]),
+        lambda rows: as_csv([row[::-1] for row in rows]),
+        lambda rows: b"sep=;\n" + as_csv([[*map(str.upper, rows[0])], *rows[1:]], ";"),
+        lambda rows: as_workbook({"cables": rows}),
+    ],
+)
+def test_the_ranks_in_netbox_comments_are_read_wherever_they_stand(save):
+    rows = [*csv.reader(io.StringIO(cables_of("netbox", nics=("p1", "p3", "p2", "p4"))))]
+    assert built(design_of(save(rows))) == built(DESIGN)
