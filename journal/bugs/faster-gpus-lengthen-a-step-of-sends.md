@@ -1,18 +1,26 @@
 # Faster GPUs make the screen's step longer where it mostly waits for pipeline sends
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
-Found by the tester of the mended model. It is what remains of [one fault](faster-gpus-lengthen-the-step.md) and [another](sends-hold-up-all-to-alls-within-servers.md).
-Of about 1,000 random jobs, three grew by over 1% in the screen, and at most by 6%. A case made for it grows by 14% on GPUs four times as fast.
+Found by the tester of the mended model. It is what remained of [one fault](faster-gpus-lengthen-the-step.md) and [another](sends-hold-up-all-to-alls-within-servers.md).
+Of about 1,000 random jobs, three grew by over 1% in the screen, and at most by 6%. A case made for it grew by 14% on GPUs four times as fast.
 
-Cause: with `pp_overlap`, sends are charged to the all-to-alls beside them. Faster GPUs raise that charge, and the longest path counts the sends again.
-A smaller cause, of up to 1.5%: faster GPUs shorten the lead that hides the later stages' all-reduce.
+Cause: only some chunks had experts. The share of a stage's time that all-to-alls fill counted the other chunks' computation, so faster GPUs raised it
+towards 1. A pass with experts was then charged the sends of every pass, and grew by more than its own computation shrank.
 
-Tried:
+Fix: the share is that of the passes that have the collective, times their share of all passes. A pass is thus charged only its own sends.
+Of 600 random jobs with small layers, at six speeds each, five grew by over 1% before, and at most by 9%. None does now, and three grow by 0.3 to 0.8%.
+In two that we traced, a floor hid the pass that shrank, or a shorter lead hid less of the all-reduce.
 
-- No charge. The law then held on 795 jobs, but on team 09's front the screen became 8 points faster, and it was too fast already.
-- A charge of at most the sends' time for as many bytes as the all-to-all has. It does not bind. A quarter of that leaves 5%, and has no reason.
+Wrong guesses:
 
-The law is not exact in the fine stage either. From 2,000 to 4,000 TFLOP/s the same case grows by 2.5% there, probably because transfers that start sooner meet others.
+- No charge for sends. The law then held on 795 jobs, but on team 09's front the screen became 8 points faster, and it was too fast already.
+- A charge of at most the sends' time for as many bytes as the all-to-all has. It does not bind.
+- That the lead is counted twice, in the mix and after it. Dividing it between them changed next to nothing.
 
-Test: `test_faster_gpus_do_not_lengthen_a_step_that_waits_for_its_sends` in `tests/attack/test_heavy_jobs.py`, expected to fail.
+The law is not one of the model itself. In the fine stage nine of the 600 grow by over 1%, and one by 13%. A replay of every flow with no short cut gave the same
+times for the six worst, so the step's graph really takes longer there. Transfers that start sooner probably meet others.
+
+Test: the last two of `tests/attack/test_heavy_jobs.py`.
+
+Cost: none.

@@ -12,6 +12,6 @@ The law still failed in the screen, by up to 3.4%, on jobs with two collectives 
 computation that the other hid. It counts only computation during which no other is under way.
 
 Test: `tests/attack/test_heavy_jobs.py`. The law held on 700 random jobs, within 0.1% in the screen and 0.5% in the fine stage.
-Other jobs showed [another cause](sends-hold-up-all-to-alls-within-servers.md), and [one that is open](faster-gpus-lengthen-a-step-of-sends.md).
+Other jobs showed [another cause](sends-hold-up-all-to-alls-within-servers.md), and [a third](faster-gpus-lengthen-a-step-of-sends.md).
 
 Cost: none.

@@ -1,18 +1,39 @@
-# With `pp` before `dp`, the fine step is far from the screen's
+# With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's
 
 Kind: wrong answer. Status: open.
 
 Found by the tester of scores, with `fsdp` or `cp`. On textbook builds of 256 GPUs we found 0.82 to 1.20 times.
 
-Cause: there are two. In that order the screen did not let the early all-reduce hold up the last passes' sends. And where traffic outweighs computation,
-its estimate of how many stages share a link at once is rough.
+We traced some 35 builds, by setting each collective's time in the screen beside the fine stage's time for it alone. In none did the fine stage look wrong.
+The screen had five mistakes that are mended, besides [one of its own file](stages-that-straddle-servers.md):
 
-Fix, of the first: on a sprayed non-blocking fabric the stages are within 2%, where they were up to 20% apart.
+| Cause | Fix |
+| --- | --- |
+| With `pp` before `dp`, the early all-reduce did not hold up the last passes' sends | It does |
+| A lane's pace is that of whole servers. A send that never left its server was charged the NIC time of another stage there. | Such a stage has only its time on the scale-up links |
+| The mix has the largest stage's sizes. A stage with little or no all-reduce got a floor of the largest one's. | A stage's mix takes no longer than its own parts in turn |
+| Stages were taken to meet for the share of the step that they spend in passes, even with one micro-batch, when they never do | They never do then. Side by side, a stage's own pass is left out of the count. |
+| Every stage counted as sending for as long as the heaviest, and stages that send nothing thinned the crowd | Each counts by its bytes, among those that send |
 
-Open: on thin uplinks or under ECMP it is 0.82 to 1.17 times. Counting the other collectives' time in a pass was rejected on paper, since it lets a step beat a shared link.
+On 1,800 small textbook builds with random pipelines, half in each order and a third on servers of 36:
 
-Stages that straddle servers had [a third cause](stages-that-straddle-servers.md).
+| Fine step over the screen's | Before the last four fixes and that of the other file | After |
+| --- | --- | --- |
+| Least | 0.69 | 0.81 |
+| Under 0.976, so that the screen may hide a good wiring | 228 | 97 |
+| Over 1.09 | 21 | 30 |
+| Most | 1.37 | 1.37 |
 
-Test: `tests/attack/test_interleaved_stages.py`, with an expected failure for the rest.
+On eight textbook builds for each example and benchmark campaign, the extremes moved by at most 0.007.
 
-Cost: none.
+Open: the screen routes each round of a collective by itself. Where one stage's round seems to meet another round of its neighbour's, it is up to 27% too fast.
+Routing every pair of rounds would multiply its loads. Such a wiring is re-checked, and its fine score is the one that counts.
+
+A wrong guess: to leave a stage's own pass out in the usual order too. A test of failures caught it. Only neighbours share links there, and on 100 wirings
+the error with a switch down rose from 3.3 to 5.3%.
+
+Rejected on paper: counting the other collectives' time in a pass, since it lets a step beat a shared link.
+
+Test: `tests/attack/test_interleaved_stages.py` and `tests/attack/test_uneven_stages.py`, which has an expected failure for the rest.
+
+Cost: none. No more is routed.

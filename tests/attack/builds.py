@@ -12,7 +12,7 @@ from validation.fine.cases import small_campaign
 STAGES_APART, SIDE_BY_SIDE = ["tp", "dp", "pp"], ["tp", "pp", "dp"]
 
 
-def built_job(seed, order=STAGES_APART, size=8, routing="spray"):
+def built_job(seed, order=STAGES_APART, size=8, routing="spray", light=False):
     """A campaign with servers of that size, and a genome that can run its job."""
     random = Random(seed)
     while True:
@@ -20,6 +20,8 @@ def built_job(seed, order=STAGES_APART, size=8, routing="spray"):
         cluster = {"gpus_per_server": size, "gpu_tflops": random.choice([250, 500, 1000])}
         try:
             workload, radix = _workload(random, gpus, size, order), random.choice([16, 32, 64])
+            if light:
+                _lighten(random, workload)
             campaign = small_campaign(gpus, workload, radix, routing, scattered_share=0, **cluster)
             genome = random.choice([*textbook_builds(campaign)]).genome
             Evaluator(campaign).prepare(genome)
@@ -43,6 +45,15 @@ def _workload(random, gpus, size, order):
         "parallel": parallel,
         "global_batch": replicas * random.choice([1, pp, 2 * pp, 8 * pp]),
     }
+
+
+def _lighten(random, workload):
+    """Small layers in many chunks, so that sends count for much. Few chunks may have experts."""
+    model, parallel = workload["model"], workload["parallel"]
+    parallel["virtual_stages"] = random.choice([1, 2, 3, 4])
+    model |= {"hidden": 1024, "vocab": 1000}
+    if "experts" in model:
+        model |= {"expert_hidden": 512, "moe_layers": random.choice([2, 4, 8, model["layers"]])}
 
 
 def steps_s(campaign, genome):

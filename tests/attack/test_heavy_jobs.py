@@ -1,11 +1,13 @@
 """Laws that both stages keep when a job's traffic outweighs its computation."""
 
+import numpy as np
 import pytest
 from msgspec.structs import astuple
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
+from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job
 from tests.attack.jobs import heavy_case, scored, through_ports_s, with_cluster
 from tests.fabric.campaigns import cable_list
 from validation.fine.cases import small_campaign, textbook
@@ -99,7 +101,6 @@ def test_all_to_alls_within_servers_wait_for_no_send(tflops):
     assert packed_s(*faster, "screen") <= packed_s(*case, "screen")
 
 
-@pytest.mark.xfail(strict=True, reason="the screen charges sends twice, and the step grows by 14%")
 def test_faster_gpus_do_not_lengthen_a_step_that_waits_for_its_sends():
     """The fine step falls by 2%."""
     model = {"layers": 24, "hidden": 1024, "seq_len": 4096, "vocab": 1000}
@@ -110,3 +111,14 @@ def test_faster_gpus_do_not_lengthen_a_step_that_waits_for_its_sends():
     graph = textbook("fat-tree:switch:1x400G:4:1", campaign).graph
     faster = with_cluster(campaign, gpu_tflops=4000)
     assert packed_s(faster, graph, "screen") <= 1.001 * packed_s(campaign, graph, "screen")
+
+
+@pytest.mark.parametrize("seed", [*range(30), 83, 224, 252, 309, 531, 544])
+def test_no_faster_gpu_lengthens_a_random_step_of_sends_by_a_hundredth(seed):
+    order = SIDE_BY_SIDE if seed % 3 == 2 else STAGES_APART
+    (campaign, genome), steps_s = built_job(seed, order, light=True), []
+    for factor in 0.5, 1, 2, 4, 8, 32:
+        tflops = factor * campaign.cluster.gpu_tflops
+        evaluator = Evaluator(with_cluster(campaign, gpu_tflops=tflops))
+        steps_s.append(evaluator.score(evaluator.prepare(genome), "screen").step_time_s)
+    assert (steps_s / np.minimum.accumulate(steps_s)).max() < 1.01

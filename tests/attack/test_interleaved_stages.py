@@ -3,6 +3,7 @@ import pytest
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
+from tests.attack.builds import SIDE_BY_SIDE, built_job, steps_s
 from validation.attack.shapes import DENSE
 from validation.fine.cases import small_campaign
 from validation.screen.cases import campaign_of
@@ -38,7 +39,13 @@ def test_the_all_reduce_holds_up_the_last_laps_of_stages_that_lie_side_by_side(t
     assert stages_gap("rail-optimized", {"tp": tp, "cp": cp}) == pytest.approx(1, abs=0.03)
 
 
-@pytest.mark.xfail(strict=True, reason="the screen has too many stages sending at once: 22% slow")
 def test_the_stages_agree_on_sharded_weights_that_share_thin_uplinks():
     gap = stages_gap("fat-tree:switch:1x400G:4:1", {"tp": 8, "fsdp": 8})
     assert gap == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("size", [8, 36])
+@pytest.mark.parametrize("seed", [*range(20), 152, 237])
+def test_the_stages_agree_on_random_jobs_whose_stages_lie_side_by_side(seed, size):
+    screen_s, fine_s = steps_s(*built_job(seed, SIDE_BY_SIDE, size))
+    assert fine_s / screen_s == pytest.approx(1, abs=0.12)
