@@ -1,13 +1,17 @@
 """A run's folder is whole, or says that it is not."""
 
 import json
+import resource
 import shutil
+import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from fabricsearch.cli.local import run
 from fabricsearch.client import InputError, Saved
+from fabricsearch.service.system.lifetime import module_command
 from tests.cli.support import spawn
 from tests.cli.test_client_commands import vendor_cable_list
 from tests.cli.test_destinations import first_run as first_run
@@ -99,3 +103,13 @@ def test_an_export_does_not_replace_the_mapping_that_it_reads(here, command):
     outcome = command("export", "c.yaml", cables, "--format", "bom", "--out", mapping)
     assert outcome.status == 2 and "this command's input" in outcome.err
     assert mapping.read_text() == "ignore: []\n"
+
+
+def test_a_new_quote_that_cannot_copy_the_store_says_so_and_can_be_repeated(here, command):
+    line = "run", "c.yaml", "--out", "new", "--from", "out"
+    short_of_room = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (2**14, 2**14))
+    program = module_command("fabricsearch", *line)
+    ended = subprocess.run(program, preexec_fn=short_of_room, capture_output=True, text=True)
+    assert ended.returncode == 1 and "Traceback" not in ended.stderr
+    assert "could not be copied to" in ended.stderr
+    assert command(*line, "--workers", 1, "--json").json["reuse"].startswith("All ")

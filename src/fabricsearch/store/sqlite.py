@@ -79,6 +79,18 @@ class SqliteStore:
         disk = shutil.disk_usage(self._path)
         return Usage(self._path.stat().st_size, disk.total, disk.free)
 
+    async def copy_to(self, file: Path) -> None:
+        """Write all that it holds into an empty file."""
+
+        def copy() -> None:
+            try:
+                self._db.execute("VACUUM INTO ?", [str(file)])
+            except sqlite3.OperationalError as error:
+                failure = f"{self._path} could not be copied to {file.parent}: {error}"
+                raise OSError(failure) from error
+
+        await self._run(copy)
+
     async def close(self) -> None:
         await self._run(self._db.close)
         self._thread.shutdown()

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import re
-import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -152,11 +151,16 @@ def _create_store(folder: Path, earlier: Path | None) -> None:
     with locked(earlier):
         if not check_nothing_lost(earlier):
             raise InputError(f"{earlier / STORE} does not hold the campaign of its {STATUS}.")
-        with (
-            atomic_path(folder / STORE) as partial,
-            contextlib.closing(sqlite3.connect(earlier / STORE)) as database,
-        ):
-            database.execute("VACUUM INTO ?", [str(partial)])
+        with atomic_path(folder / STORE) as partial:
+            asyncio.run(_copy_store(earlier / STORE, partial))
+
+
+async def _copy_store(path: Path, to: Path) -> None:
+    store = SqliteStore(path)
+    try:
+        await store.copy_to(to)
+    finally:
+        await store.close()
 
 
 def check_same(stored: Campaign, campaign: Campaign, folder: Path) -> None:
