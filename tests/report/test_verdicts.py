@@ -98,6 +98,14 @@ def test_a_proposal_that_was_only_screened_is_held_against_the_pick(said):
     assert "What beats 00000002 (yours)" in text
 
 
+@pytest.mark.parametrize(("rival_cost", "is_better"), [(40, False), (80, True)])
+def test_a_proposal_that_a_screened_wiring_beats_is_no_better_buy(said, rival_cost, is_better):
+    screens = [screened(2, 70, 2.0, 0.5, source="user"), screened(3, rival_cost, 2.0, 0.6)]
+    text = said("cancelled", [samples.result(1, 100, 2.0, 0.5)], screens)
+    assert ("it is the better buy" in text) == is_better
+    assert "What beats 00000002 (yours)" in text
+
+
 @pytest.mark.parametrize(
     ("stage", "status", "remedy"),
     [

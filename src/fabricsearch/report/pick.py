@@ -61,8 +61,13 @@ def risk(ranking: Ranking, point: Point) -> str:
 
 
 def order_with_screened(overview: Overview) -> list[Point]:
-    """The order if screened proposals counted beside fine scores. Empty if there are none."""
+    """The order if screened proposals counted beside fine scores. Empty if there are none.
+
+    One that is beaten by a wiring which still awaits its re-check does not count.
+    """
     screened = [point for point in overview.own_elsewhere() if point.result.stage == "screen"]
+    if screened and (contest := overview.contest()).unfinished:
+        screened = [point for point in screened if not contest.beating_elsewhere(point)]
     if not screened:
         return []
     wirings = overview.points(point.result for point in (*overview.ranking.wirings, *screened))
