@@ -176,3 +176,26 @@ def test_a_server_that_has_yet_to_be_upgraded_knows_of_no_proposals(serve):
         assert client.campaign("c1").proposals() == []
         with pytest.raises(ServiceError):
             client.campaign("c2").proposals()
+
+
+@pytest.mark.parametrize("ending", ["/#/", "/#/campaigns/c2", "?from=mail"])
+def test_an_address_may_be_copied_from_a_browser(serve, ending):
+    def respond(handler):
+        answer(200, STATUS if handler.path == "/v1/campaigns/c1" else b"<html>")(handler)
+
+    with Client(serve(respond) + ending, "token") as client:
+        assert client.campaign("c1").status().id == "c1"
+
+
+@pytest.mark.parametrize("call", ["status", "delete"])
+def test_a_web_page_is_no_answer(serve, call):
+    def sign_in_page(handler):
+        handler.send_response(200)
+        handler.send_header("Content-Type", "text/html; charset=utf-8")
+        handler.send_header("Connection", "close")
+        handler.end_headers()
+        handler.wfile.write(b"<html>")
+
+    client = Client(serve(sign_in_page), "token", patience_s=0.01)
+    with client, pytest.raises(Unreachable, match="a web page"):
+        getattr(client.campaign("c1"), call)()

@@ -25,6 +25,9 @@ _BAD_INPUT = (413, 422)
 _FULL = 507
 _QUIET_S = 3
 _MOST_RENEWALS = 5
+_TRUST_ADVICE = (
+    "Set FABRICSEARCH_CA to the cluster's ca.pem, and name the servers as its client.env does."
+)
 
 _log = logging.getLogger(__name__)
 
@@ -131,6 +134,8 @@ class Transport:
             ) as response:
                 if not response.is_success:
                     raise _refusal(response)
+                if response.headers.get("Content-Type", "").startswith("text/html"):
+                    raise Broken("a web page answered, such as a proxy's, and not the service")
                 yield from response.iter_bytes()
         except httpx.ReadTimeout:
             raise Broken(f"no answer yet after {timeout_s:g} s") from None
@@ -159,7 +164,7 @@ class Transport:
         spent = retries.count > len(self._servers) and time.monotonic() > retries.give_up_at_s
         if untrusted or spent:
             lines = [f"{server}: {reason}" for server, reason in retries.reasons.items()]
-            advice = ["Set FABRICSEARCH_CA to the cluster's ca.pem."] if untrusted else []
+            advice = [_TRUST_ADVICE] if untrusted else []
             raise Unreachable("\n".join(["No server would answer.", *lines, *advice]))
         if time.monotonic() > retries.warn_at_s:
             retries.warn_at_s = math.inf
@@ -197,7 +202,7 @@ def _checked_url(server: str) -> str:
         url = httpx.URL()
     if url.scheme not in ("http", "https") or not url.host:
         raise InputError(f"{server!r} is not a server's URL, such as https://host:7400.")
-    return str(url).rstrip("/")
+    return str(url.copy_with(query=None, fragment=None)).rstrip("/")  # A page's address has them.
 
 
 def _trust(ca: str | None) -> ssl.SSLContext:
