@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import numpy as np
 import pytest
+from ruamel.yaml import YAML
 
 from fabricsearch.client import Client, InputError, Saved
 from tests.cli.support import service_in, small
@@ -42,6 +43,18 @@ def test_numpy_and_decimal_numbers_are_numbers(client):
     campaign.delete()
 
 
+def test_a_yaml_library_s_own_numbers_and_text_are_taken(client):
+    yaml = YAML()
+    yaml.preserve_quotes = True
+    campaign = client.submit(
+        small(20) | yaml.load('{name: "Q1", cluster: {gpus: 0x40, gpu_price: 30_000.5}}')
+    )
+    campaign.cancel()
+    asked = campaign.input()
+    assert (asked.name, asked.cluster.gpus, asked.cluster.gpu_price) == ("Q1", 64, 30_000.5)
+    campaign.delete()
+
+
 @pytest.mark.parametrize("value", [np.float32("nan"), Decimal("NaN"), object()], ids=range(3))
 def test_a_value_that_no_file_could_hold_is_refused(value):
     with pytest.raises(InputError, match=r"^limits\.max_cost: "):
@@ -65,3 +78,11 @@ def test_an_archive_is_read_whatever_it_is_called(archive, command, tmp_path):
     assert outcome.status == 0 and bill.read_text().startswith("kind,")
     refused = command("score", archive, "fat-tree")
     assert refused.status == 2 and "is an archive" in refused.err
+
+
+def test_a_family_s_name_is_not_taken_for_the_build_that_a_table_shows(archive, command, tmp_path):
+    def notes(design):
+        return command("export", archive, design, "--format", "bom", "--out", tmp_path / "b").err
+
+    assert "give its key" in notes("rail-only")
+    assert "give its key" not in notes("fat-tree:3.2T:2x200G") + notes("recommended")

@@ -137,12 +137,18 @@ def open_priced(
     argument: str, campaign: "Campaign", source: "Source | None"
 ) -> "tuple[Campaign, Design]":
     """A DESIGN argument's design, after the quote that prices it."""
+    from fabricsearch.fabric.baselines import family_named
     from fabricsearch.fabric.resolve import read_design
     from fabricsearch.fabric.sheets.convert import inferred
 
     if saved := open_saved(argument, source):
         return priced_as_saved(campaign, *saved)
     design = read_design(argument, campaign)
+    if source and ":" not in argument and (family := family_named(argument)):
+        note(
+            f"{family} means that family's usual build. Tables mark all its builds ({family}),"
+            " so for one that a table shows, give its key."
+        )
     if lines := inferred(design):
         note("\n  ".join([f"How {argument} was read:", *lines]))
     return campaign, source.complete(design) if source else design

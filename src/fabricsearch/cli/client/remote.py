@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from decimal import Decimal
+from enum import Enum
 from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -306,9 +307,11 @@ def _read_campaign(path: Path) -> bytes:
 
 
 def _plain(value: Any, *place: object) -> Any:
-    """With numpy's numbers and decimals as Python's own."""
+    """With other libraries' numbers and text, such as numpy's, as Python's own."""
     value = value.tolist() if hasattr(value, "tolist") else value
-    value = float(value) if isinstance(value, Decimal) else value
+    value = float(value) if isinstance(value, Decimal | float) else value
+    if isinstance(value, int | str) and not isinstance(value, bool | Enum):
+        return int(value) if isinstance(value, int) else str(value)
     if isinstance(value, Mapping):
         return {_plain(name, *place): _plain(part, *place, name) for name, part in value.items()}
     if isinstance(value, list | tuple):
