@@ -7,9 +7,9 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node import decide, lone_keys, member
+from fabricsearch.service.node import lone_keys, member
 from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.disk import Disk
+from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
 from fabricsearch.service.node.remote import Remote
@@ -17,6 +17,8 @@ from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.upkeep import Upkeep
 from fabricsearch.store.base import Unavailable
 from tests.service.node import bare_node
+
+REFUSAL = "refuses its copy"
 
 
 def none():
@@ -42,13 +44,12 @@ def outrun():
     agreement = Remote.agreement
 
     def is_refusing():
-        return Path(f"{sys.argv[1]}.log").read_text().count("step: Hold") < member.COPIES_TO_REFUSE
+        return Path(f"{sys.argv[1]}.log").read_text().count(REFUSAL) < member.COPIES_TO_REFUSE
 
     async def later(remote, addresses):
         return None if is_refusing() else await agreement(remote, addresses)
 
-    Disk.is_receiving, Remote.agreement = lambda _: is_refusing(), later
-    decide.LONGEST_COPY_S = 0.1
+    CopyGate.is_receiving, Remote.agreement = lambda _: is_refusing(), later
 
 
 def out_of_tries():

@@ -11,7 +11,6 @@ from fabricsearch.service.node.decide import (
     COPY_S,
     LEARNER_ABSENT_S,
     LEARNER_TURN_S,
-    LONGEST_COPY_S,
     PATIENCE_S,
     Dismiss,
     Fence,
@@ -238,7 +237,7 @@ def test_an_added_node_joins_as_a_learner_once_it_has_fetched():
     learner = running("d")
     assert isinstance(beside(listed, learner), Wait)
     assert beside(listed, learner, caught_up=True) == Promote(listed.find("d"))
-    assert beside(listed, learner, copying_s=COPY_S) == Hold()
+    assert beside(listed, paused("d", 5, listed), outrun=True) == Fetch()
     assert beside(listed, learner, waited_s=CATCHING_UP_S) == Hold(damaged=True)
 
 
@@ -260,13 +259,15 @@ def test_a_retired_node_gets_no_vote_and_a_full_one_waits():
     assert "full" in beside(THREE, held("a", 5, short_of_disk=True)).reason
 
 
-@pytest.mark.parametrize(("members", "after_s"), [(THREE, LONGEST_COPY_S), (FIVE, COPY_S)])
-def test_a_voter_gives_a_copy_up_only_if_a_majority_serves_without_it(members, after_s):
-    me, *others = (serving(each.name, members) for each in members.members)
-    assert isinstance(beside(members, me, *others, copying_s=after_s - 1), Wait)
-    assert beside(members, me, *others, copying_s=after_s) == Hold()
-    assert isinstance(beside(members, me, *others[: members.majority - 1], copying_s=99), Wait)
-    assert isinstance(beside(members, me, *others, copying_s=99, may_refuse_copy=False), Wait)
+@pytest.mark.parametrize("members", [THREE, FIVE])
+def test_a_voter_takes_a_copy_only_if_it_cannot_fetch(members):
+    me = paused("a", 5, members)
+    assert beside(members, me) == Start()
+    assert beside(members, me, outrun=True) == Fetch()
+    assert isinstance(beside(members, me, outrun=True, fetched=True), Inherit)
+    assert beside(members, me, outrun=True, may_refuse_copy=False) == Start(takes_copy=True)
+    assert isinstance(steps_of(me, serving("b", members), outrun=True)[0], Wait)
+    assert steps_of(me, running("b", 10, members), outrun=True)[0] == Start(takes_copy=True)
 
 
 @pytest.mark.parametrize("sign", ["serving", "led"])

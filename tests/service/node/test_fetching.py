@@ -103,7 +103,7 @@ async def test_a_node_that_was_long_away_fetches_only_what_changed_and_is_the_sa
     assert await values_at(nodes, "n3", b"fill/69") == [bytes(1_000_000)]
     assert 9 <= fetched_mb(nodes, "n3") < 70
     assert (await own_status(nodes, "n3")).header.member_id == before.header.member_id
-    assert "step: Hold" not in nodes.log("n3")
+    assert not re.search("step: Hold|refuses its copy", nodes.log("n3"))
     nodes.kill()
     nodes.start("n2", "n3")
     await nodes.check()
@@ -168,11 +168,8 @@ async def test_a_follower_gives_up_a_copy_that_lasts_and_the_leader_s_pages_are_
     async with relayed(nodes, "n5", pause_for):
         nodes.start("n5")
         await nodes.check()
-        assert re.findall("step: (Start|Hold|Inherit)", nodes.log("n5"))[:3] == [
-            "Start",
-            "Hold",
-            "Inherit",
-        ]
+        steps = re.findall("Start|refuses its copy|Inherit", nodes.log("n5"))
+        assert steps[:3] == ["Start", "refuses its copy", "Inherit"]
         async with nodes.store() as store:
             await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"fill/")])))
 

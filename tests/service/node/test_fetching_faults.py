@@ -15,6 +15,7 @@ from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable
 from tests.service.node.links import relayed
 from tests.service.node.nodes import Nodes
+from tests.service.node.odd_node import REFUSAL
 from tests.service.node.test_fetching import (
     PAST_THE_LOG,
     PRICE,
@@ -158,7 +159,8 @@ async def test_a_node_that_is_always_outrun_takes_the_leader_s_copy_in_the_end(c
     odd("outrun")
     nodes.start("n3")
     await nodes.check()
-    assert nodes.log("n3").count("step: Hold") == COPIES_TO_REFUSE
+    assert nodes.log("n3").count(REFUSAL) == COPIES_TO_REFUSE
+    assert "takes_copy=True" in nodes.log("n3")
 
 
 async def test_even_the_last_copy_is_given_up_once_it_crowds_the_leader_s_store(cluster, odd):

@@ -17,7 +17,7 @@ from fabricsearch.store.base import Guard, Transaction, Unavailable
 from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.test_audit import BLAME, damage, is_mended, own_copy
 from tests.service.node.test_damage_in_outages import hide_a_record
-from tests.service.node.test_fetching import PAST_THE_LOG, flush, leader_first, put
+from tests.service.node.test_fetching import flush
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
@@ -30,7 +30,7 @@ async def with_a_header(nodes):
     await nodes.save(100)
     for name in nodes.processes:
         await flush(nodes, name)
-    return await own_copy(nodes, "n1", KEY)
+    return await own_copy(nodes, min(nodes.processes), KEY)
 
 
 def change_the_key(nodes, name):
@@ -95,23 +95,6 @@ async def test_an_empty_node_sides_against_a_peer_that_a_broken_value_led_astray
     await nodes.serving("n3")
     await is_mended(nodes, "n1", KEY, sound)
     assert BLAME not in nodes.log("n2") + nodes.log("n3")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd takes that copy by itself")
-async def test_a_changed_key_does_not_spread_by_the_leader_s_copy(cluster):
-    nodes = await cluster()
-    sound = await with_a_header(nodes)
-    leader, other, late = await leader_first(nodes)
-    nodes.kill(late)
-    await put(nodes, PAST_THE_LOG, b"small")
-    await nodes.save()
-    await flush(nodes, leader)
-    change_the_key(nodes, leader)
-    nodes.start(late)
-    await nodes.serving(late)
-    if "step: Hold" in nodes.log(late) or (await leader_first(nodes))[0] == other:
-        pytest.skip("the copy did not come from the damaged node")
-    assert await own_copy(nodes, late, KEY) == sound
 
 
 def holding(*revisions, compacting=0, compacted=0):

@@ -2,6 +2,9 @@
 
 It goes page by page, each at a revision of its own. etcd's hash would hold up every write while it
 ran, and could not say where two stores differ, or which of them passes its checksums.
+
+A store that came as a leader's copy repeats the leader's damage. So it counts against no other
+until it has been compared with a majority besides itself, and is given up if they dispute it.
 """
 
 import asyncio
@@ -16,7 +19,9 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import campaign_needing, note_damage
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.node.address import ETCD, Member
+from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import majority_of
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Span, StoreFull, Unavailable, prefix
 from fabricsearch.store.etcd import DOUBTED, EtcdStore
@@ -48,10 +53,11 @@ class Audit:
         self,
         site: Site,
         remote: Remote,
+        disk: Disk,
         is_serving: Callable[[], bool],
         discard: Callable[[str], Awaitable[None]],
     ) -> None:
-        self._site, self._remote = site, remote
+        self._site, self._remote, self._disk = site, remote, disk
         self._is_serving, self._discard = is_serving, discard
         members = Members(site.plan.etcd_cluster_id, site.tls)
         self._own = Failover(members, [site.nearest.url(ETCD, site.plan.tls)])
@@ -61,6 +67,8 @@ class Audit:
         self._suspect: bytes | None = None
         """The start of a page that differed, until it no longer does or is given up."""
         self._said = ""
+        self._copy_checked: dict[tuple[int, int], bytes] = {}
+        """By the copy's mark, the key before which it has been confirmed."""
 
     async def run(self) -> None:
         """Until the process ends."""
@@ -75,6 +83,9 @@ class Audit:
                     elif time.monotonic() >= watch_at:
                         watch_at = time.monotonic() + WATCH_S * random.uniform(0.5, 1.5)
                         await self._watch()
+                        continue
+                    elif mark := self._disk.gate.marked():
+                        await self._check_copy(mark)
                         continue
                     elif time.monotonic() >= self._pass_at:
                         await self._pass_on()
@@ -103,6 +114,43 @@ class Audit:
         elif began > self._pass_at + SPRINT_S:
             await asyncio.sleep(min(WATCH_S, (time.monotonic() - began) * (1 / SHARE - 1)))
 
+    async def _check_copy(self, mark: tuple[int, int]) -> None:
+        """One more page of it. The mark goes after the last."""
+        span = Span(self._copy_checked.get(mark, b"\0"), _NO_MORE, PAGE_ENTRIES)
+        own = await self._read(span)
+        assert own.pages
+        if await self._disputing(own, span):
+            await self._mend(own, span, self._disputing)
+            raise Unavailable("the leader's copy is in dispute")
+        pairs, more = own.pages[0]
+        if more:
+            self._copy_checked = {mark: max(span.start, pairs[-1].key) + b"\0"}
+        elif self._disk.gate.marked() == mark:
+            log.info("the leader's copy has been compared with the other nodes' stores")
+            with contextlib.suppress(OSError):
+                self._disk.gate.unmark()
+
+    async def _disputing(self, own: Copy, span: Span) -> list[int]:
+        """The other members that answered if they dispute a copy, and none if they confirm it."""
+        copies = await self._witnesses.poll([own], [span], own.revision, hears_all=True)
+        voters = len(await self._witnesses.others(own.member)) + 1
+        verdict, agreeing = judge(copies, is_whole), 0
+        if verdict and own.member not in verdict.parted:
+            agreeing = len(copies) - len(verdict.parted) - 1
+        if agreeing >= min(majority_of(voters), voters - 1):
+            return []
+        if len(copies) == agreeing + 1:
+            raise Unavailable("too few nodes answer to confirm the leader's copy")
+        self._say(f"the leader's copy differs from another node's store after {span.start!r}")
+        return [copy.member for copy in copies[1:]]
+
+    async def _without_copies(self, copies: list[Copy]) -> list[Copy]:
+        """Its own, and those of the members whose nodes say that they hold no unchecked copy."""
+        at = {each.id: each.address for each in self._disk.roster.members}
+        reports = await self._remote.reports(at[x.member] for x in copies[1:] if x.member in at)
+        own = {address for address, report in reports.items() if not report.copied}
+        return [copies[0], *(each for each in copies[1:] if at.get(each.member) in own)]
+
     async def _compare(self, start: bytes) -> Page:
         """This member's page from that key on. Raises Unavailable if it has been given up."""
         span = Span(start, _NO_MORE, PAGE_ENTRIES)
@@ -114,20 +162,21 @@ class Audit:
         is_in_doubt = (other and other.pages != own.pages) or broken(own.pages, is_whole)
         if is_in_doubt and await self._outvoted_by(own, span):
             self._suspect = start
-            await self._mend(own, span)
+            await self._mend(own, span, self._outvoted_by)
         return own.pages[0]
 
-    async def _outvoted_by(self, own: Copy, span: Span, rivals: Sequence[int] = ()) -> list[int]:
-        """If its page is wrong, the other members that answered, unless a rival is among them."""
+    async def _outvoted_by(self, own: Copy, span: Span) -> list[int]:
+        """If its page is wrong, the other members that answered."""
         copies = await self._witnesses.poll([own], [span], own.revision, hears_all=True)
+        if any(copy.pages != own.pages for copy in copies):
+            copies = await self._without_copies(copies)
         if not (verdict := judge(copies, is_whole)) and len(copies) == 1:
             await self._note_lost(own.pages, copies)
         elif not verdict:
             self._say(f"the nodes' stores differ after {span.start!r}, and none has a majority")
         elif own.member in verdict.differing:
             self._say(f"this node's store is damaged at {verdict.differing[own.member]!r}")
-            others = [copy.member for copy in copies if copy.member != own.member]
-            return [] if {*others} & {*rivals} else others
+            return [copy.member for copy in copies[1:]]
         else:
             await self._note_lost(verdict.pages, copies)
         return []
@@ -148,14 +197,18 @@ class Audit:
         finally:
             await store.close()
 
-    async def _mend(self, own: Copy, span: Span) -> None:
+    async def _mend(
+        self, own: Copy, span: Span, against: Callable[[Copy, Span], Awaitable[list[int]]]
+    ) -> None:
         """Only if the others are a majority, and none of them is about to stop too."""
         with contextlib.suppress(StoreFull):
             await self._write([{"request_put": {"key": _keys_of(own.member)[1]}}])
         asking = _values_in(await self._read(prefix(MENDING)))
         voters = await self._witnesses.others(own.member)
         rivals = [voter.id for voter in voters if _keys_of(voter.id)[1] in asking]
-        others = await self._outvoted_by(own, span, rivals)
+        others = await against(own, span)
+        if {*others} & {*rivals}:
+            others = []
         if 2 * len(others) > len(voters) + 1:
             reason, self._said = self._said, ""
             self._suspect, self._next_key = None, b"\0"

@@ -23,15 +23,12 @@ from fabricsearch.service.node.report import Report, Roster
 PATIENCE_S = 10.0
 """How long to wait for a node that is not strictly needed."""
 COPY_S = 2.0
-"""A copy from the leader that is not done by then is slower than fetching what changed."""
-LONGEST_COPY_S = 30.0
-"""The leader's file grows for as long as it sends one, and the backlog may outrun the member."""
+"""The leader's file grows for as long as it sends a copy. One that is done by then is harmless."""
 CATCHING_UP_S = 60.0
 """Damaged data may never catch up, so after this long it is given up."""
 LEARNER_ABSENT_S = 4.0
 LEARNER_TURN_S = 120.0
 """etcd has one learner at a time, so no added node may keep the next waiting for longer."""
-_VOTERS_TO_SPARE_ONE = 5
 _FOUNDING_TERM = 1
 
 
@@ -56,6 +53,8 @@ class View:
     """It is one of a new cluster's first nodes, and has never started."""
     fetched: bool = False
     """The draft of its store has just been made equal to a peer's."""
+    outrun: bool = False
+    """Its member was stopped because the leader, whose log begins too late, sent it a copy."""
     copying_s: float = 0.0
     """For how long the leader has been sending its member a copy of the store."""
     may_refuse_copy: bool = True
@@ -74,6 +73,8 @@ class View:
 @dataclass(frozen=True)
 class Start:
     """Start the member on the disk as it is."""
+
+    takes_copy: bool = False
 
 
 @dataclass(frozen=True)
@@ -112,7 +113,7 @@ class Fetch:
     """Bring a draft of the store up to date.
 
     From a majority it is made of the node's own file, since they hold all that this does. From one
-    `donor` it is made of a copy.
+    `donor`, or while the disk is proven, it is made of a copy.
     """
 
     donor: Address | None = None
@@ -185,7 +186,7 @@ def decide(view: View) -> Step:
         return _with_majority(view, view.agreed)
     if any(each.serving or each.led for each in (me, *view.peers)):
         slow = Wait("the other nodes have a majority, but are slow to answer")
-        return Start() if me.paused else slow
+        return Start() if me.paused and not view.outrun else slow
     return _without_majority(view, Sight([*view.peers, me]))
 
 
@@ -226,11 +227,10 @@ def _with_majority(view: View, agreed: Roster) -> Step:
         return _FORKED
     if me.paused:
         is_member = member is not None and member.peer_url == me.peer_url
-        return (
-            Start()
-            if is_member and not me.failing
-            else Hold(damaged=is_member and view.has_refetched)
-        )
+        if me.failing or not is_member:
+            return Hold(damaged=is_member and view.has_refetched)
+        if not (view.outrun and view.may_refuse_copy):
+            return Start(takes_copy=view.outrun)
     if me.short_of_disk:
         return _FULL
     if not view.fetched:
@@ -268,10 +268,6 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     voters = {each.name for each in agreed.voters}
     others = [peer for peer in view.peers if peer.name in voters and not peer.stopped]
     if member.learner or sum(peer.serving for peer in others) >= agreed.majority:
-        # A voter that is sent a copy commits nothing meanwhile, but could if another were lost.
-        is_spare = member.learner or len(others) + 1 >= _VOTERS_TO_SPARE_ONE
-        if view.may_refuse_copy and view.copying_s >= (COPY_S if is_spare else LONGEST_COPY_S):
-            return Hold()
         if view.is_leader_crowded and view.copying_s >= COPY_S:
             return Hold()
         if view.waited_s >= CATCHING_UP_S and not view.copying_s:
@@ -302,8 +298,8 @@ def _without_majority(view: View, sight: Sight) -> Step:
         return _FORKED
     if sight.needs_gathering:
         return _gather(view, sight) if me.stopped else Pause()
-    if me.paused:
-        return Start()
+    if me.paused:  # There is nobody to fetch from, and the others may need it for a majority.
+        return Start(takes_copy=view.outrun)
     return Wait(_why_held(me, sight) if me.held else _why_leaderless(sight))
 
 

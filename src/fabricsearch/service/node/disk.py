@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.address import Member
+from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.etcd_log import segments, store_file
 from fabricsearch.service.node.proof import MARKS_VARIABLE as MARKS_VARIABLE
 from fabricsearch.service.node.proof import Proof, identity
@@ -32,7 +33,6 @@ BALLAST_BYTES = 128 * 2**20
 _LAST_BEFORE_3_6 = (3, 5, 26)
 _MOST_AHEAD = 50_000
 """A store can be some seconds ahead of its log. etcd applies no entry up to the place it notes."""
-_ARRIVING = "member/snap/tmp*"
 _READ_BYTES, _READERS = 8 * 2**20, 4
 log = logging.getLogger(__name__)
 
@@ -61,6 +61,7 @@ class Disk:
         self.folder = folder = site.data
         self.etcd, self._draft, self._aside = (folder / f"etcd{x}" for x in ("", ".next", ".old"))
         self._damaged = self.etcd / "damaged"
+        self.gate = CopyGate(self.etcd)
         self._ballast = folder / "ballast"
         self._record_path, self._spare_path = folder / "member.json", site.folder / "members.json"
         self._record = _Record(cluster=site.plan.cluster, name=site.name, roster=roster)
@@ -146,11 +147,10 @@ class Disk:
         self._save(replace(self._record, peer_url=member.peer_url))
 
     def draft(self, *, in_place: bool) -> Path:
-        """The folder to fetch into. It goes on from an earlier draft, or from the node's store."""
+        """The folder to fetch into. It goes on from an earlier draft, or the node's own store."""
         ours, new = store_file(self.etcd), store_file(self._draft)
-        for folder in reversed(new.parents[:3]):
-            folder.mkdir(mode=0o700, exist_ok=True)
-        if self.whole and not new.exists():
+        _make_folders(self._draft)
+        if self.whole and not new.exists() and not self.gate.marked():
             if in_place:
                 self.whole = False
                 sync(ours.rename(new).parent)
@@ -182,15 +182,11 @@ class Disk:
         """Make room for a founder's first data."""
         shutil.rmtree(self.etcd, ignore_errors=True)
 
-    def is_receiving(self) -> bool:
-        """Whether the leader's copy of the store is on its way in. etcd deletes a broken one."""
-        return any(self.etcd.glob(_ARRIVING))
-
-    def drop_leftovers(self) -> None:
-        """The draft, and the partial copies that a killed etcd has left."""
+    def prepare(self) -> None:
+        """For a start of the member."""
         self.drop_draft()
-        for path in self.etcd.glob(_ARRIVING):
-            path.unlink()
+        self.gate.drop_leftovers()
+        _make_folders(self.etcd)
 
     def drop_draft(self) -> None:
         shutil.rmtree(self._draft, ignore_errors=True)
@@ -307,6 +303,11 @@ class Disk:
     def _save(self, record: _Record) -> None:
         write_private(self._record_path, pretty_json(record.sealed()))
         self._record = record
+
+
+def _make_folders(etcd_folder: Path) -> None:
+    for folder in reversed(store_file(etcd_folder).parents[:3]):
+        folder.mkdir(mode=0o700, exist_ok=True)
 
 
 def _read_record(path: Path) -> _Record | None:

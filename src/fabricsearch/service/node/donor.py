@@ -17,6 +17,7 @@ import google_crc32c
 import msgspec
 from aiohttp import web
 from google.protobuf.message import DecodeError
+from msgspec.structs import replace
 
 from fabricsearch.service.node import bolt, etcd_log
 from fabricsearch.service.node.address import ETCD
@@ -51,6 +52,8 @@ class Contents(msgspec.Struct, frozen=True):
     """The others, whole."""
     snapshot: Snapshot | None
     """One of Raft's that is no later than the commit."""
+    copied: bool = False
+    """It may be another member's copy, so the two together outvote nobody."""
 
     @property
     def position(self) -> int:
@@ -128,7 +131,8 @@ class Donor:
         else:
             snapshot = await asyncio.to_thread(etcd_log.newest_snapshot, self._folder)
         async with self._turn:
-            return await asyncio.to_thread(contents_of, await self._hold_anew(), snapshot)
+            found = await asyncio.to_thread(contents_of, await self._hold_anew(), snapshot)
+        return replace(found, copied=bool(self._keeper.disk.gate.marked()))
 
     async def _values(self, body: bytes) -> list[Pair]:
         """Those that it has. Others were compacted, or have not arrived here yet."""

@@ -101,7 +101,7 @@ class Fetcher:
         self._ends = {peer: held.last for peer, held in lists.items()}
         try:
             contents = own or await self._agreed_list(via, lists)
-            await self._compare_kept(contents, [via, *witnesses])
+            await self._compare_kept(contents, [via] if _have_a_copy(lists) else [*lists])
             await self._fetch_lacking(contents, via, witnesses, began)
         except Disputed:
             await self._look_for_damage(lists)
@@ -112,6 +112,10 @@ class Fetcher:
         if self._original:  # It may be the only other store that is recent enough to tell.
             missed |= await self._original.missed_by(lists[via])
         witnesses = [held for peer, held in lists.items() if peer != via]
+        if _have_a_copy(lists) and self._draft.sizes():  # The peers count as one against its own.
+            drafted = await asyncio.to_thread(OwnStore, store_file(self._folder))
+            if lost := await drafted.missed_by(lists[via]):
+                missed, witnesses = missed | lost, []
         return await asyncio.to_thread(
             second_opinion.agreed_list, lists[via], witnesses, self._draft.sizes(), missed
         )
@@ -286,6 +290,10 @@ class Fetcher:
         finally:
             ended.set_result(None)
             await task
+
+
+def _have_a_copy(lists: Mapping[Address, Contents]) -> bool:
+    return any(each.copied for each in lists.values())
 
 
 def _log_begins(contents: Contents) -> int:

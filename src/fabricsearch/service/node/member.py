@@ -77,7 +77,7 @@ class MemberKeeper:
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
         self._led = self._is_touched = self._is_in_upkeep = self._has_refetched = False
-        self._has_served = False
+        self._is_outrun = self._has_served = False
         """Since its member last started."""
         self._copying_since: float | None = None
         self._reading: asyncio.Task[None] | None = None
@@ -103,6 +103,7 @@ class MemberKeeper:
             peer_url=disk.peer_url,
             held=stopped and not disk.proven,
             paused=stopped and disk.proven,
+            copied=bool(disk.gate.marked()),
             reached=max(disk.proof.reached, disk.roster.position),
             may_have_left=disk.is_of_older_release,
             failing=self._failures >= FAILURES_TO_REJOIN,
@@ -231,6 +232,11 @@ class MemberKeeper:
             return
         if self._is_touched or not self.disk.proof.has_same_files():
             log.error("the data folder was changed under a running member")
+        elif self.disk.gate.is_shut and (self._copying_since or self.disk.gate.was_sent_one()):
+            log.warning("the leader's log begins too late for this node, which refuses its copy")
+            self._is_outrun, self._refusals_left = True, self._refusals_left - 1
+            await self._stop()
+            await asyncio.to_thread(self.disk.gate.drop_leftovers)
         elif self._etcd.poll() is not None:
             log.warning("etcd ended with status %d", self._etcd.returncode)
             was_killed = self._etcd.returncode in (0, -signal.SIGKILL, -signal.SIGTERM)
@@ -241,6 +247,8 @@ class MemberKeeper:
         await self._stop()
 
     async def _serve(self, own: Agreement) -> None:
+        assert self._etcd
+        self.disk.gate.shut(self._etcd.pid)
         self._stepped_at, known = time.monotonic(), self.disk.roster
         self.numbering = await self._standing.follow(own, self.presence.peers)
         if self.disk.roster != known:
@@ -279,6 +287,7 @@ class MemberKeeper:
             caught_up=bool(agreement) and await self._member_answers(),
             seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
             fetched=fetched,
+            outrun=self._is_outrun,
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
             may_refuse_copy=self._refusals_left > 0,
@@ -333,8 +342,8 @@ class MemberKeeper:
                 self._recovery.is_at_work = False
                 self._await(reason)
                 self._read_ahead()
-            case decide.Start(), _:
-                await self._start()
+            case decide.Start(takes_copy), _:
+                await self._start(takes_copy=takes_copy)
             case decide.Found(), _:
                 await self._found()
             case decide.Pause(), _:
@@ -365,7 +374,6 @@ class MemberKeeper:
                 await _change_members(self._remote.remove(via, member))
 
     async def _hold(self, *, damaged: bool) -> None:
-        self._refusals_left -= bool(self._copying_since)
         await self._stop()
         self._failures, self._has_refetched = 0, self.report().failing
         await asyncio.to_thread(self.disk.doubt, damaged=damaged)
@@ -403,7 +411,7 @@ class MemberKeeper:
         voters = (voter for roster in (self.disk.roster, *own) for voter in roster.voters)
         return any(voter.peer_url == self.disk.peer_url for voter in voters)
 
-    async def _start(self, founders: Sequence[Member] = ()) -> None:
+    async def _start(self, founders: Sequence[Member] = (), *, takes_copy: bool = False) -> None:
         site, default = self._site, self.disk.roster.find(self._site.name)
         me = Member(self.disk.peer_url) if self.disk.peer_url else default
         assert me
@@ -416,17 +424,22 @@ class MemberKeeper:
             await asyncio.to_thread(keys.save, keys.serials)
             command += etcd_command.refusing(keys.path)
         self._recovery.close()
-        await asyncio.to_thread(self.disk.drop_leftovers)
+        await asyncio.to_thread(self.disk.prepare)
+        if takes_copy:
+            await asyncio.to_thread(self.disk.gate.mark)
         await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())
         await asyncio.to_thread(self.disk.vouch)
-        self._has_served = False
+        self._is_outrun = self._has_served = False
         self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
+        if not takes_copy:
+            self.disk.gate.shut(self._etcd.pid)
 
     async def _stop(self) -> None:
         """It counts as running until its log has been read again."""
         self.serving = False
         if self._etcd:
             await children.stop(self._etcd)
+            self.disk.gate.release()
             if self._is_lone():
                 await asyncio.to_thread(self._lone_keys.note_new)
             self._led, self._is_touched, self._copying_since = False, False, None
@@ -461,7 +474,7 @@ class MemberKeeper:
         while True:
             await asyncio.sleep(MARK_S)
             since = self._copying_since or time.monotonic()
-            self._copying_since = since if self._etcd and self.disk.is_receiving() else None
+            self._copying_since = since if self._etcd and self.disk.gate.is_receiving() else None
 
     def _await(self, reason: str) -> None:
         if reason != self._awaiting:

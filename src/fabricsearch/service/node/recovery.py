@@ -57,7 +57,8 @@ class Recovery:
             if not self._fetcher:
                 if agreement:
                     await self._remote.note_place(agreement.via)
-                folder = await asyncio.to_thread(self._disk.draft, in_place=bool(agreement))
+                in_place = bool(agreement) and not self._disk.proven
+                folder = await asyncio.to_thread(self._disk.draft, in_place=in_place)
                 kept = None if agreement else await asyncio.to_thread(self._own_store)
                 self._fetcher = Fetcher(self._remote, folder, kept)
             try:
@@ -77,7 +78,8 @@ class Recovery:
         disk = self._disk
         with contextlib.suppress(OSError, ValueError, LookupError, struct.error):
             own = OwnStore(store_file(disk.etcd))
-            if disk.whole and disk.log and own.contents.position <= disk.log.end.position:
+            is_own = disk.whole and not disk.gate.marked()
+            if is_own and disk.log and own.contents.position <= disk.log.end.position:
                 return own
         return None
 
@@ -113,7 +115,7 @@ class Recovery:
         if not agreement:
             raise Unavailable("the other nodes have lost their majority")
         self.is_at_work = True
-        folder = await asyncio.to_thread(self._disk.draft, in_place=True)
+        folder = await asyncio.to_thread(self._disk.draft, in_place=not self._disk.proven)
         try:
             before = await self._remote.confirm(donor)
             await copy_whole(self._site, self._remote, before, folder, member)

@@ -66,6 +66,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The members by this log, and then those after its last change if that may not commit."""
     whole: bool = True
     """Neither the log nor the store that goes with it is known to be damaged or missing."""
+    copied: bool = False
+    """Its store may be a leader's copy, and has yet to be compared with the other voters'."""
     committed: int = 0
     """The position up to which this log is known to be committed."""
     place: int = 0

@@ -62,7 +62,7 @@ async def _supervise(site: Site, lock: int, etcd_version: tuple[int, ...]) -> No
             tasks.create_task(upkeep.run())
             if keeper.withdrawn_keys:
                 tasks.create_task(keeper.withdrawn_keys.run())
-            audit = Audit(site, remote, lambda: keeper.serving, keeper.give_up_store)
+            audit = Audit(site, remote, keeper.disk, lambda: keeper.serving, keeper.give_up_store)
             tasks.create_task(audit.run())
             tasks.create_task(succeed(site, remote, lambda: keeper.serving))
             tasks.create_task(yield_while_slow(site, remote, keeper.report))
