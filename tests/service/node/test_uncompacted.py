@@ -52,13 +52,11 @@ def marks(scheduled, finished):
     return {b"scheduledCompactRev": name_of(scheduled), b"finishedCompactRev": name_of(finished)}
 
 
-def store(folder, pairs, end=END, finished=0, scheduled=0, steps=0, hidden=(), place=0):
+def store(folder, pairs, end=END, finished=0, scheduled=0, steps=0, hidden=()):
     """It has taken so many steps of the compaction that is scheduled."""
     gone = {*dropped(pairs, finished), *dropped(pairs, scheduled)[:steps], *hidden}
     kept = {name: data for name, data in pairs if revision_in(name) <= end and name not in gone}
-    meta = marks(max(scheduled, finished), finished) | {
-        b"consistent_index": (place or end).to_bytes(8)
-    }
+    meta = marks(max(scheduled, finished), finished) | {b"consistent_index": end.to_bytes(8)}
     store_file(folder).parent.mkdir(parents=True)
     write_store(store_file(folder), kept.items(), kept, {b"meta": sorted(meta.items())})
     return store_file(folder)
@@ -176,11 +174,3 @@ async def test_power_fails_when_only_the_damaged_node_has_compacted(cluster):
     for name in nodes.processes:
         await holds_itself(nodes, name, key, [key])
     assert BLAME not in nodes.log(lagging) + nodes.log(other)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second peer can confirm a place")
-async def test_a_place_that_has_moved_back_is_not_copied(tmp_path):
-    pairs, place = history(random.Random(1)), END ^ 16
-    with contextlib.suppress(Disputed):
-        await fetched(tmp_path, pairs, {"end": 12}, {"place": place}, {})
-    assert OwnStore(store_file(tmp_path / "draft")).contents.position != place

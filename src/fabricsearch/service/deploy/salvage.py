@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import struct
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -20,25 +21,10 @@ from fabricsearch.service.node import etcd_log
 from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.deposed import last_acknowledged
+from fabricsearch.service.node.log_entries import MESSAGES, covers, entries_after, request_in
 from fabricsearch.service.node.raft_log import RaftLog, read_log
-from fabricsearch.store.etcd_messages import Message, classes_of
+from fabricsearch.store.etcd_messages import Message
 
-_MESSAGES = classes_of(
-    {
-        "Entry": "int32 type=1, uint64 index=3, bytes data=4",
-        "Request": "Put put=4, Span delete=5, Txn txn=6, Alarm alarm=10",
-        "Announcement": "bytes path=3",
-        "Put": "bytes key=1, bytes value=2",
-        "Span": "bytes key=1, bytes range_end=2",
-        "Txn": "Compare[] compare=1, Operation[] success=2, Operation[] failure=3",
-        "Compare": "int32 result=1, int32 target=2, bytes key=3, int64 version=4,"
-        " int64 create_revision=5, int64 mod_revision=6, bytes value=7",
-        "Operation": "Put put=2, Span delete=3",
-        "Alarm": "int32 action=1, uint64 member=2",
-        "Raised": "uint64 member=1",
-    }
-)
-"""Numbered as in etcd's `raft.proto`, `raft_internal.proto` and `rpc.proto`."""
 _TARGETS = "version", "create_revision", "mod_revision", "value"
 _ACTIVATE, _DEACTIVATE = 1, 2
 
@@ -64,7 +50,7 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             tree = tree_in(file)
             changes = [spool.add(name, value) for name, value in history.history_in(tree)]
             copy = Copy(str(data), changes, history.tables_in(tree))
-            entries, doubts = _entries_after(folder, copy)
+            entries, doubts = _unapplied(folder, copy)
             term = log.end.term if log else 0
             last_kept = _Replay(copy, spool).run(entries, last_acknowledged(folder, term))
         except (ValueError, LookupError, struct.error, DecodeError) as error:
@@ -91,29 +77,19 @@ def _check_owner(plan: Plan, data: Path, log: RaftLog | None) -> None:
     raise InputError(f"{data} holds the data of {whose}, and --data names {plan.cluster}")
 
 
-def _entries_after(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
+def _unapplied(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
     """Those that the store's file has yet to apply, and why they may not be all."""
     applied = int.from_bytes(copy.noted(b"consistent_index"))
-    place, entries, has_more = etcd_log.LogPlace(applied), list[Message](), True
+    entries = list[Message]()
     try:
-        while has_more:
-            records, place, has_more = etcd_log.read_on(folder, place)
-            for entry in (
-                _MESSAGES["Entry"].FromString(r) for kind, r in records if kind == etcd_log.ENTRY
-            ):
-                if entry.index > applied + len(entries) + 1:
-                    raise ValueError(f"it lacks entry {applied + len(entries) + 1}")
-                entries[entry.index - applied - 1 :] = [entry]  # A later leader's replace the rest.
+        for entry in entries_after(folder, applied):
+            if entry.index > applied + len(entries) + 1:
+                raise ValueError(f"it lacks entry {applied + len(entries) + 1}")
+            entries[entry.index - applied - 1 :] = [entry]  # A later leader's replace the rest.
         doubts = []
     except (ValueError, FileNotFoundError) as error:
         doubts = [f"the node's log cannot be read to its end, as {error}"]
     return entries, doubts
-
-
-def _request_in(entry: Message) -> Message:
-    """Changes of members, and announcements in the manner of etcd 2, leave the store as it is."""
-    is_for_the_store = not entry.type and not _MESSAGES["Announcement"].FromString(entry.data).path
-    return _MESSAGES["Request"].FromString(entry.data if is_for_the_store else b"")
 
 
 class _Replay:
@@ -131,8 +107,8 @@ class _Replay:
 
         The file's alarms may be newer than its place in the log, so they are wound back.
         """
-        requests, last_kept = list(map(_request_in, entries)), None
-        raised = [_MESSAGES["Raised"].FromString(key) for key, _ in self._copy.tables[b"alarm"]]
+        requests, last_kept = list(map(request_in, entries)), None
+        raised = [MESSAGES["Raised"].FromString(key) for key, _ in self._copy.tables[b"alarm"]]
         alarms = {each.member for each in raised}
         for request in reversed(requests):
             _switch(alarms, request.alarm, raising=_DEACTIVATE)
@@ -182,8 +158,8 @@ class _Replay:
                 version=old.version + 1,
             )
         elif operation.HasField("delete"):
-            start, end = operation.delete.key, operation.delete.range_end
-            within = [key for key in self._live if start <= key < end] if end else [start]
+            span = operation.delete
+            within = filter(partial(covers, span), self._live) if span.range_end else [span.key]
             yield from (KeyValue(key=key) for key in sorted(within) if key in self._live)
 
 

@@ -20,6 +20,7 @@ from fabricsearch.service.node import bolt
 from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.etcd_log import segments, store_file
+from fabricsearch.service.node.place import mend_place
 from fabricsearch.service.node.proof import MARKS_VARIABLE as MARKS_VARIABLE
 from fabricsearch.service.node.proof import Proof, identity
 from fabricsearch.service.node.raft_log import RaftLog, raise_term, read_log
@@ -280,10 +281,12 @@ class Disk:
                     sync(received.replace(path).parent)
             with path.open("rb", buffering=0) as file:
                 tree = bolt.tree_in(file)
-                place = int.from_bytes(dict(tree.pairs(b"meta")).get(b"consistent_index", b""))
-                self.place = place
+                self.place = place = mend_place(tree, self.etcd, self.log)
                 if place > self.log.end.position + _MOST_AHEAD:
                     raise ValueError(f"it claims entry {place}, far past the end of its log")
+                if place > self.log.end.position and len(self.log.rosters[0].voters) == 1:
+                    # A lone member applies an entry only once that is in its log.
+                    raise ValueError(f"it has applied entry {place}, which its log has lost")
                 for table in tree.tables if thoroughly else ():
                     all(tree.nodes(table))
         except (OSError, ValueError, LookupError, struct.error) as error:

@@ -1,5 +1,6 @@
 """What a member's log says of the cluster, as etcd would find it on starting."""
 
+import contextlib
 import json
 import os
 from collections.abc import Iterator
@@ -17,6 +18,8 @@ from fabricsearch.service.node.report import Roster
 _ADD, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
 _SECTOR_BYTES = 512
 _LARGEST_RECORD_BYTES = 10 * 2**20
+_LARGEST_STATE_BYTES = 64
+_STATE_BEGINS = etcd_log.numbers(etcd_log.STATE, 0)[:-1]
 _NONE = LogEnd(0, 0)
 
 
@@ -113,7 +116,8 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
                 if numbers[1] == etcd_log.CHANGE:
                     changes[position] = body
         tail = path, offset, running
-        if not _ends_at(content, offset, may_be_torn=path == paths[-1]):
+        is_at_end = _ends_at(content, offset, may_be_torn=path == paths[-1])
+        if not is_at_end or _was_synced_past(content, offset, start.position + len(terms)):
             tail = None
             break
     if not is_noted or not state[1] or state[3] < start.position:
@@ -138,6 +142,24 @@ def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:
     edges = [start, *range(start + -start % _SECTOR_BYTES, end, _SECTOR_BYTES), end]
     sectors = (content[low:high] for low, high in pairwise(edges) if low < high)
     return end > len(content) or any(not sector.strip(b"\0") for sector in sectors)
+
+
+def _was_synced_past(content: bytes, offset: int, position: int) -> bool:
+    """Whether what seems a torn end is a hole in what had been on disk.
+
+    etcd writes entries and then a state, and syncs those before it writes more. So it is, if a
+    state after the hole commits later entries, and another record follows that state.
+    """
+    while (offset := content.find(_STATE_BEGINS, offset + 1)) >= 0:
+        end = offset + (size := etcd_log.record_size(content, offset - 8)) + -size % 8
+        if offset % 8 == 0 and size < _LARGEST_STATE_BYTES:
+            with contextlib.suppress(LookupError):
+                fields, state = etcd_log.leading_numbers(content[offset : offset + size])
+                if etcd_log.leading_numbers(state)[0][3] > position and any(
+                    etcd_log.records(content[end : end + _LARGEST_RECORD_BYTES], fields[2])
+                ):
+                    return True
+    return False
 
 
 def _rosters(
