@@ -34,12 +34,12 @@ that was asked answers alone. Testers changed single bits on one node of three a
 
 A commit takes one more call, and a glance two calls. A read takes two rounds: the read beside a tiny call to another voter, and then a second copy.
 If that voter was further on, the second round fetches two copies of its revision at once. So what is read crosses the network two or three times.
-In the model of `tests/store/test_overload.py`, overloaded machines save 446 commits where they saved 668. A lone node pays nothing.
+In the model of `tests/store/test_overload.py`, overloaded machines save 446 commits where they saved 668. A lone node pays only for the check of its keys.
 With every sync held for 0.2 s, while those two copies were still read in turn, the median read took 2.1 s where it took 1.2 s, and the median commit 1.05 s where it took 0.9 s.
 With one node down and one other parted from the third, requests get 503 until the first is back.
 
 ## What is left
 
 - A changed bit in a key that no checksum covers shows only by comparison. A fetch [compares two peers](bugs/fetched-damage-outvotes-the-whole-copy.md).
-  [The leader's copy does not](bugs/leader-s-copy-spreads-its-damage.md), so a node that takes one can side with its damage.
-- A lone node compares its keys with [notes of its own](bugs/lone-node-misses-a-changed-position.md), but not at each read.
+  The leader's copy [is refused](bugs/leader-s-copy-spreads-its-damage.md), unless [the majority needs it](bugs/needed-copy-confirms-the-leader-s-damage.md).
+- A lone node compares its keys with [notes of its own](bugs/lone-node-misses-a-changed-position.md), and at each read with [etcd's index](bugs/lone-node-gives-a-changed-key-for-a-while.md).

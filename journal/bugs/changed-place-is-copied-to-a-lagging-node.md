@@ -1,17 +1,19 @@
 # After a loss of power, a lagging node copies a changed place in the log
 
-Kind: loss. Status: open.
+Kind: loss. Status: fixed.
 
 Found by reading, by the author of [the fix for lagging nodes](lagging-node-can-side-with-a-damaged-one.md). One node is behind the others' last snapshot when they lose power.
 On the node with the newest log, a bit changes in the number that says how far its store has applied the log. The number stays within the log. The lagging node copies it,
-so two members would apply some entries twice, or skip them, and outvote the third. The test shows the copying. The outvoting was not run on real nodes.
+so two members apply some entries twice, or skip them, and outvote the third. A lone node does the same by itself. `python -m validation.damaged_leader place` tries it on real nodes.
 
-Cause: The number has no checksum, and sound stores differ in it, so a second peer cannot confirm it. An entry need not make a revision, so revisions only bound it.
+Cause: The number has no checksum, and sound stores differ in it, so a second peer cannot confirm it.
 
-Two fixes were weighed, and neither was built:
+Fix: The node's own log confirms it (`service/node/place.py`). The entry that made the store's last revision is there, under a checksum. The place lies from that entry to just before the next write,
+and a stopped node puts it back there before it starts or gives anything out. The revision before the last tells entries apart that write the same.
+A place stays as it is if the log does not reach back to the last write. Servers write every second, so it nearly always does.
 
-- Refuse a place that does not fit the second peer's place and revision. That misses a change in the lowest bits, and does not say which peer is wrong.
-- Have a node that cannot keep its own store wait for the other two to start. A wrong place then shows as a difference between their stores. But they may need it to start,
-  and a report does not yet say whether a node can keep its store.
+Wrong guess: that it is enough to give the lagging node the right place. The other two may start first, and the one with the wrong place then parts from the other. The lagging node takes neither side, and nothing is saved any more.
 
-Test: `tests/service/node/test_uncompacted.py`, expected to fail.
+Cost: Each stop or start reads the log's last file once more.
+
+Test: `tests/service/node/test_places.py`.

@@ -19,6 +19,6 @@ Cost: In a round in which two peers have compacted differently, one reads the hi
 A node that never had the entry takes neither copy, and waits. If an old entry's key changes on one peer just before its compaction, that looks the same as a loss on the other,
 so a node that still has the entry keeps it.
 
-A place that has moved back, or ahead by less than the log's last entries, [is still copied](changed-place-is-copied-to-a-lagging-node.md).
+A place that has moved back, or ahead by less than the log's last entries, [was still copied](changed-place-is-copied-to-a-lagging-node.md).
 
 Test: `tests/service/node/test_uncompacted.py`, `test_damage_in_outages.py` and `test_decide.py`.

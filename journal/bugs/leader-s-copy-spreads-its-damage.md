@@ -1,26 +1,23 @@
 # Damage that no checksum covers wins if the leader sends its copy first
 
-Kind: loss. Status: open.
+Kind: loss. Status: fixed.
 
 Found by the author of [the check of fetches](fetched-damage-outvotes-the-whole-copy.md). A node of three is away for over 5,000 commits, with no reboot. Meanwhile a bit changes in a key on the leader.
-When the node returns, etcd sends it the leader's file, and the two outvote the whole copy.
+When the node returns, etcd sends it the leader's file, and the two outvote the whole copy. `python -m validation.damaged_leader key` shows it on real nodes.
 
 Cause: etcd takes that copy by itself, and the member votes as soon as it has. A small one arrives before the supervisor sees it.
 
-Two fixes were weighed, and neither was built:
+Fix: The member cannot take a copy. etcd renames the file when it has arrived, before Raft hears of it (`SaveDBFrom`), and renames nothing else in that folder as it runs.
+The supervisor has the kernel kill it at that rename (`service/node/copy_gate.py`), so this holds even while the supervisor is paused. The member's store and log are untouched, and its disk stays proven.
+The node then fetches into a copy of its own store, checked against a second peer. If the majority is lost meanwhile, it starts again on its own disk.
 
-- Fetch everything again after each copy. The member has voted and confirmed reads by then, so this only shortens the chance, at twice the time to recover.
-- Never start a member that is far behind, and fetch instead. That gives up the proof of its disk, so one more lost node then needs `cluster trust`. It does nothing for a node that was paused or cut off.
+It takes the leader's copy only if there is no majority to fetch from, or after eight fetches that were outrun. The store is marked first. A marked store counts against no other, in a comparison or a fetch.
+The mark goes once every key has been compared with a majority besides that node. If they dispute one, the copy is given up. So the whole store is never outvoted,
+but [such a copy can still confirm the leader's damage](needed-copy-confirms-the-leader-s-damage.md).
 
-A third was worked out later, and not built either: a store that came as a copy is no witness until it has been compared. It needs all of these:
+Wrong guesses: that a copy can only be noticed after it is in use, and that fetching in its place has to give up the proof of the disk.
 
-- A mark that survives a crash, and is there before the member answers. The log's snapshot record could serve, but etcd writes the same for its own snapshots.
-- A comparison with every other voter, since the node does not know who sent the copy. Today's pass asks one, which may be the sender.
-- A way for servers to leave that member out when they confirm an answer. They ask etcd directly, and never its supervisor.
+Cost: A node that was that far behind restarts its member once, and compares all of its values. Where the majority needs the copy, saving resumes later by that restart and an election.
+A kernel without dnotify leaves only the supervisor's look every 0.1 s, and the node logs that.
 
-The first two alone would keep the whole copy from being given up, but the other two members would still confirm each other's wrong answers.
-With all three, a cluster whose third node is down would answer nothing after a copy, although it is sound.
-
-The sound fix is a checksum of every key, in a format that release 0.4.0 cannot read: see [two-copies.md](../two-copies.md).
-
-The test is in `tests/service/node/test_second_opinions.py`.
+Test: `tests/service/node/test_leaders_copies.py` and `test_decide.py`.

@@ -70,3 +70,10 @@ def test_processes_that_an_interrupted_up_did_not_note_are_known(command, folder
         assert not group(node["pid"])
     finally:
         noted.write_text(json.dumps(running))
+
+
+def test_up_notes_the_admin_token_that_is_in_use(command, folder):
+    first, settings = up(command, folder).json["token"], folder / "client.env"
+    settings.write_text(settings.read_text().replace(first, "'another one'  # since May"))
+    assert up(command, folder).json["token"] == "another one"
+    assert first not in (folder / "cluster.json").read_text()

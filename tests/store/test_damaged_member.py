@@ -1,7 +1,11 @@
 """One member's file changes while it runs, and no answer is wrong, even through that member."""
 
 import contextlib
+import os
 import random
+import re
+from functools import partial
+from itertools import product
 
 import pytest
 
@@ -147,11 +151,43 @@ async def test_a_lone_member_gives_no_result_at_a_changed_position(tmp_path):
                 cluster.damage(1, cluster.entries, "revision", seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checksum covers a header's key")
 async def test_a_lone_member_gives_no_changed_key(tmp_path):
+    """Some of the changes give another key that is stored."""
+    keys = [layout.named(layout.HEADERS, name) for name in "0123"]
+    headers = Span(layout.HEADERS, layout.HEADERS + b"~")
     with contextlib.closing(Stocked(tmp_path / "cluster", 1, tls=False)) as cluster:
-        await cluster.stock({layout.named(layout.HEADERS, "campaign"): encode("header")})
-        cluster.damage(1, cluster.entries, "key")
+        await cluster.stock({key: encode(key) for key in keys})
+        path = store_file(cluster.folder / "n1/etcd")
         async with cluster.through(1) as store:
-            [found] = (await patiently(lambda: store.read(EVERYTHING))).spans
-        assert found == cluster.entries or not is_whole(*found[0][:2])
+            for key, bit in product(keys, range(8 * len(keys[0]))):
+                record = re.compile(re.escape(b"\n%c%b\x10" % (len(key), key)))
+                places = [
+                    each.start() + 2 + bit // 8 for each in record.finditer(path.read_bytes())
+                ]
+                spans = headers, Span(key), headers._replace(limit=keys.index(key) + 1)
+                with flipped(path, places, 1 << bit % 8):
+                    for span, read in product(spans, (store.read, store.glance)):
+                        with pytest.raises(Unavailable, match="key has changed"):
+                            await past_other_trouble(partial(read, span))
+            assert (await patiently(lambda: store.read(headers))).spans == [cluster.entries]
+
+
+@contextlib.contextmanager
+def flipped(path, places, mask):
+    def flip():
+        with path.open("r+b", buffering=0) as file:
+            for at in places:
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ mask]), at)
+
+    flip()
+    yield
+    flip()
+
+
+async def past_other_trouble(call):
+    while True:
+        try:
+            return await call()
+        except Unavailable as error:
+            if "no majority" not in str(error):
+                raise

@@ -26,6 +26,7 @@ from fabricsearch.store.base import (
 from fabricsearch.store.etcd_copies import Copy, IsWhole, Page, Pages, Verdict, broken
 from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_lone import check_keys
 from fabricsearch.store.etcd_member import EtcdConfig, out_of_space
 from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
 from fabricsearch.store.etcd_witnesses import Witnesses, drop
@@ -100,7 +101,7 @@ class EtcdStore:
     def __init__(self, config: EtcdConfig, is_whole: IsWhole = lambda key, value: True) -> None:
         self._config = config
         members = Members(config.cluster_id, config.tls, config.last_term)
-        self._failover = Failover(members, config.endpoints)
+        self._failover = Failover(members, config.endpoints, config.follows_voters)
         self._witnesses = Witnesses(members, self._failover, is_whole)
         self._confirmed = 0
         """The newest revision that a caller has been given."""
@@ -239,6 +240,8 @@ class EtcdStore:
         """The pages at its revision. A second copy of that revision may be at hand."""
         if not second or second.member == first.member:
             second = await self._witnesses.second(first.member, spans, first.revision)
+        if not second:
+            await check_keys(self._failover, spans, first)
         pages = first.pages
         if second and (second.pages != pages or broken(pages, self._witnesses.is_whole)):
             verdict = await self._verdict([first, second], spans, first.revision)

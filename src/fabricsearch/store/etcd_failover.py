@@ -44,9 +44,9 @@ class _Route(NamedTuple):
 class Failover:
     """Make it inside a running event loop. The first endpoint is used until it fails."""
 
-    def __init__(self, members: Members, endpoints: Sequence[str]) -> None:
-        self._members = members
-        self._endpoints = endpoints
+    def __init__(self, members: Members, endpoints: Sequence[str], follows: bool = False) -> None:
+        self._members, self._follows = members, follows
+        self._endpoints = self._given = endpoints
         self._loop = asyncio.get_running_loop()
         self._route = _Route(endpoints[0], 0)
         self._found = asyncio.Event()
@@ -104,6 +104,11 @@ class Failover:
     def limit_s(self) -> float:
         """When a call is given up. A fixed time would let no call through on slower machines."""
         return min(max(LONGEST_S, CALLS_AHEAD * self.slowest_s, 2 * self._probed_s), STARVED_S)
+
+    def hear_of(self, voters: Sequence[str]) -> None:
+        """Their endpoints, as just listed."""
+        if self._follows:
+            self._endpoints = [*dict.fromkeys([*self._given, self.endpoint, *filter(None, voters)])]
 
     def shun(self, member: int, confirmed: int) -> None:
         """Leave a member whose store is not the others'. Only `confirmed` is surely a revision."""

@@ -24,6 +24,8 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True):
 
     endpoints: tuple[str, ...]
     """Client URLs, nearest first."""
+    follows_voters: bool = False
+    """Whether the voters that they list may be used too, as nodes are replaced."""
     cluster_id: int
     quota_bytes: int
     folder: str

@@ -18,8 +18,9 @@ _MESSAGES = {
     "Header": "uint64 cluster_id=1, uint64 member_id=2, int64 revision=3, uint64 raft_term=4",
     "KeyValue": "bytes key=1, int64 create_revision=2, int64 mod_revision=3, int64 version=4,"
     " bytes value=5",
-    "Range": "bytes key=1, bytes range_end=2, int64 limit=3, int64 revision=4, bool serializable=7",
-    "Page": "KeyValue[] kvs=2, bool more=3",
+    "Range": "bytes key=1, bytes range_end=2, int64 limit=3, int64 revision=4, bool serializable=7,"
+    " bool count_only=9",
+    "Page": "KeyValue[] kvs=2, bool more=3, int64 count=4",
     "Put": "bytes key=1, bytes value=2",
     "Compare": "int32 target=2, bytes key=3, bytes value=7",
     "Operation": "Range request_range=1, Put request_put=2, Range request_delete_range=3",
@@ -41,9 +42,11 @@ def bounds(span: Span) -> dict[str, object]:
     return {"key": span.start, "range_end": span.end}
 
 
-def reading(spans: Sequence[Span], revision: int, serializable: bool) -> dict[str, object]:
+def reading(
+    spans: Sequence[Span], revision: int, serializable: bool, *, count_only: bool = False
+) -> dict[str, object]:
     """A transaction that reads at that revision, or for 0 at the newest."""
-    options = {"revision": revision, "serializable": serializable}
+    options = {"revision": revision, "serializable": serializable, "count_only": count_only}
     ranges = (bounds(span) | options | {"limit": span.limit} for span in spans)
     return {"success": [{"request_range": each} for each in ranges]}
 

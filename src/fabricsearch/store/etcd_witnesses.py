@@ -143,6 +143,7 @@ class Witnesses:
         self.listing_s, self._timed_at = self._loop.time() - began, began
         listed = [each for each in reply.members if not each.is_learner]
         voters = [Voter(each.id, next(iter(each.client_urls), "")) for each in listed]
+        self._failover.hear_of([voter.endpoint for voter in voters])
         ranks = {voter: rank for rank, voter in enumerate(self._voters)}
         self._voters = sorted(voters, key=lambda voter: ranks.get(voter, len(ranks)))
 

@@ -7,7 +7,7 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node import lone_keys, member
+from fabricsearch.service.node import lone_keys, member, withdrawn_keys
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.donor import Donor
@@ -15,6 +15,7 @@ from fabricsearch.service.node.etcd_command import TUNING
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.upkeep import Upkeep
+from fabricsearch.service.system.files import write_private
 from fabricsearch.store.base import Unavailable
 from tests.service.node import bare_node
 
@@ -85,6 +86,17 @@ def cut_off_from_n2():
         return url(address, *arguments)
 
     Address.url = url_unless_cut
+
+
+def with_a_full_folder():
+    """It can write no list of withdrawn keys while the file `full` lies in its folder."""
+
+    def write(path, data):
+        if path.with_name("full").exists():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        write_private(path, data)
+
+    withdrawn_keys.write_private = write
 
 
 def unreadable():

@@ -9,6 +9,7 @@ import pytest
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.address import ETCD, PEER, SUPERVISOR
+from tests.service.node.test_fetching_faults import odd as odd
 from tests.waiting import eventually
 
 
@@ -79,3 +80,16 @@ async def test_a_list_that_is_lost_under_a_running_node_is_written_again(cluster
     (nodes.folder / "n2/withdrawn.crl").write_bytes(b"garbled")
     for name in nodes.plan.nodes:
         await is_shut_out(nodes, nodes.folder / "n3", name)
+
+
+async def test_a_node_that_cannot_write_its_first_list_serves_and_refuses_later(cluster, odd):
+    nodes = await cluster(5, tls=True)
+    nodes.kill("n1")
+    (nodes.folder / "n1/withdrawn.crl").unlink()
+    (nodes.folder / "n1/full").touch()
+    odd("with_a_full_folder")
+    nodes.start("n1")
+    await nodes.check()
+    (nodes.folder / "n1/full").unlink()
+    await nodes.admin(Admin.remove, "n5")
+    await is_shut_out(nodes, nodes.folder / "n5", "n1")

@@ -121,6 +121,16 @@ def update(folder: Path, plan: Plan, added: str = "") -> None:
     _publish(folder, plan, *_tokens_in_use(folder, plan))
 
 
+def admin_token_in_use(folder: Path, plan: Plan) -> str:
+    """As the last line of `client.env` that sets one has it."""
+    token = plan.admin_token
+    for line in _tokens_in_use(folder, plan)[1]:
+        with contextlib.suppress(ValueError):
+            words = (word.partition("=") for word in shlex.split(line.decode(), comments=True))
+            token = next((new for name, _, new in words if name == "FABRICSEARCH_TOKEN"), token)
+    return token
+
+
 def check_authority(folder: Path, plan: Plan) -> None:
     """Refuse a folder that could not write a node's."""
     for path in (folder / "ca.pem", folder / "ca.key") if plan.tls else ():

@@ -129,7 +129,9 @@ def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Runni
             RunningAgent(pids.get(name) or _launch(folder, name, "worker", f"--workers={n}"), n)
             for name, n in zip(_agent_names(len(shares)), shares, strict=True)
         ]
-        running = Running(plan.server_urls(), plan.admin_token, nodes, agents)
+        running = Running(
+            plan.server_urls(), layout.admin_token_in_use(folder, plan), nodes, agents
+        )
         write_private(folder / RUNNING_FILE, pretty_json(running))
     _wait_for_service(folder, running, timeout_s)
     return running

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import ClassVar, Literal, Self
 
+import google_crc32c
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
@@ -26,6 +27,8 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
     """The one JSON file that says what its folder is."""
 
     FILE: ClassVar[str]
+    IS_SEALED: ClassVar[bool] = True
+    """Whether it is written with a checksum. 0.4.0 wrote none, and ignores it."""
     format: Literal[1, 2, 3] = 1
     """2 for a plan with jumps, which 0.3.0 would ignore. 3 for a node whose store has some."""
 
@@ -33,16 +36,25 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
     def load(cls, folder: Path) -> Self:
         path = folder / cls.FILE
         try:
-            return msgspec.json.decode(path.read_bytes(), type=cls)
+            found = msgspec.json.decode(data := path.read_bytes(), type=cls)
+            fields = msgspec.json.decode(data)
         except OSError as error:
             raise InputError(
                 f"{path}: {error.strerror}. Name a folder that `cluster init` or `cluster up` wrote"
             ) from error
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"{path}: {error}") from error
+        if (checksum := fields.pop("checksum", None)) not in (None, _checksum(fields)):
+            raise InputError(
+                f"{path} does not match its checksum {checksum}: put a sound copy in its place. "
+                "If you changed it on purpose, delete its field `checksum`"
+            )
+        return found
 
     def save(self, folder: Path) -> None:
-        write_private(folder / self.FILE, pretty_json(self))
+        fields = msgspec.to_builtins(self)
+        seal = {"checksum": _checksum(fields)} if self.IS_SEALED else {}
+        write_private(folder / self.FILE, pretty_json(seal | fields))
 
 
 class Plan(_File, frozen=True, kw_only=True):
@@ -116,6 +128,13 @@ class NodeBundle(_File, frozen=True, kw_only=True):
     plan: Plan
 
     @classmethod
+    def seal(cls, folder: Path) -> None:
+        """Give a checksum to a file that has none."""
+        with contextlib.suppress(OSError):
+            if "checksum" not in msgspec.json.decode((folder / cls.FILE).read_bytes()):
+                cls.load(folder).save(folder)
+
+    @classmethod
     def shut_out_older_releases(cls, folder: Path) -> None:
         """0.4.0 would ignore the jumps in the store, and answer wrongly."""
         if (bundle := cls.load(folder)).format != _STORE_HAS_JUMPS:
@@ -127,6 +146,7 @@ class WorkerBundle(_File, frozen=True, kw_only=True):
     """All that a worker machine needs. It holds no key, so it cannot open etcd."""
 
     FILE = "worker.json"
+    IS_SEALED = False  # Operators put other tokens in it.
     servers: tuple[str, ...]
     token: str
     tls: bool
@@ -134,6 +154,10 @@ class WorkerBundle(_File, frozen=True, kw_only=True):
     def config(self, folder: Path, evaluators: int) -> WorkerConfig:
         ca = str(folder.resolve() / "ca.pem") if self.tls else None
         return WorkerConfig(servers=self.servers, token=self.token, ca=ca, evaluators=evaluators)
+
+
+def _checksum(fields: object) -> int:
+    return int(google_crc32c.value(msgspec.json.encode(fields, order="sorted")))
 
 
 def sha256_of(path: Path) -> str:

@@ -79,6 +79,8 @@ class MemberKeeper:
         self._led = self._is_touched = self._is_in_upkeep = self._has_refetched = False
         self._is_outrun = self._has_served = False
         """Since its member last started."""
+        self._lacks_list = False
+        """Its member was started without the list of withdrawn keys."""
         self._copying_since: float | None = None
         self._reading: asyncio.Task[None] | None = None
         self._timer = SyncTimer(site.data)
@@ -237,6 +239,8 @@ class MemberKeeper:
             self._is_outrun, self._refusals_left = True, self._refusals_left - 1
             await self._stop()
             await asyncio.to_thread(self.disk.gate.drop_leftovers)
+        elif self._lacks_list and (keys := self.withdrawn_keys) and keys.is_due():
+            log.warning("the member is restarted, to refuse the keys of removed nodes")
         elif self._etcd.poll() is not None:
             log.warning("etcd ended with status %d", self._etcd.returncode)
             was_killed = self._etcd.returncode in (0, -signal.SIGKILL, -signal.SIGTERM)
@@ -421,8 +425,8 @@ class MemberKeeper:
             *etcd_command.serving(me, site.listen, site.plan, site.tls, new=bool(founders)),
         ]
         if keys := self.withdrawn_keys:
-            await asyncio.to_thread(keys.save, keys.serials)
-            command += etcd_command.refusing(keys.path)
+            self._lacks_list = not await asyncio.to_thread(keys.prepare)
+            command += [] if self._lacks_list else etcd_command.refusing(keys.path)
         self._recovery.close()
         await asyncio.to_thread(self.disk.prepare)
         if takes_copy:

@@ -69,7 +69,11 @@ class Site:
         plan = self.plan
         etcd = plan.etcd_config(self.folder, [self.nearest, *others])
         etcd = msgspec.structs.replace(
-            etcd, folder=str(self.data), jumps=numbering.jumps, last_term=numbering.last_term
+            etcd,
+            follows_voters=True,
+            folder=str(self.data),
+            jumps=numbering.jumps,
+            last_term=numbering.last_term,
         )
         return [
             ServerConfig(

@@ -34,6 +34,7 @@ class Standing:
         site, plan = self._site, self._site.plan
         await self._check_is_no_offshoot(own, peers)
         if self._numbering is None:
+            await asyncio.to_thread(NodeBundle.seal, site.folder)
             await self._ledger.note_knows_eras(site.name)
         if self._lacks_record(own):
             own = await self._begin_era(own)

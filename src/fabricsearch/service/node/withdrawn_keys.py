@@ -52,6 +52,16 @@ class WithdrawnKeys:
             self._write(serials := frozenset(serials))
             self.serials = serials
 
+    def prepare(self) -> bool:
+        """Whether the file is whole. A full disk keeps no member from starting."""
+        with contextlib.suppress(OSError):
+            self._mend()
+        return self._read() is not None
+
+    def is_due(self) -> bool:
+        """Whether the file is whole, and lists a key."""
+        return bool(self._read())
+
     def _mend(self) -> None:
         with self._turn:
             self._write(self.serials)
