@@ -2,7 +2,7 @@
 
 Kind: loss. Status: open.
 
-Found by the tester of the operator's tools. It lacked 1,112 of 1,367 results, and nothing said so.
+Found by the tester of the operator's tools. It lacked 1,112 of 1,367 results, and nothing said so then.
 
 Cause: Unused seeds on new machines look just like a first start. Nothing that survived says otherwise.
 
@@ -12,6 +12,6 @@ from before any such command. A founding command that the operator must run woul
 manual would then hang, so it was not done.
 
 The tester of the new recovery looked again, and found no other way: the two starts have the very same files. Seeds that expire would rest on clocks, and
-would not help within their time.
+would not help within their time. Each node now logs a warning when it forms a cluster from a backup, since it cannot tell a second time from the first.
 
 Test: `tests/service/node/test_members.py`, expected to fail.

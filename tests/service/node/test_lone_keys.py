@@ -10,6 +10,7 @@ from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.lone_keys import LoneKeys
 from fabricsearch.store.base import Span, Unavailable
 from tests.service.node.test_audit import damage, stock
+from tests.service.node.test_fetching import flush
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
@@ -77,3 +78,16 @@ def test_notes_that_are_damaged_or_of_another_history_change_nothing(tmp_path):
     other = write(tmp_path, b"two", b"other")
     LoneKeys(tmp_path).mend(is_lone=True)
     assert store_file(tmp_path).read_bytes() == other
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log has that key")
+async def test_a_key_that_the_crash_left_without_a_note(cluster):
+    nodes = await cluster(1)
+    await flush(nodes, "n1")
+    saved = await all_in(nodes)
+    nodes.cut_power()
+    notes = nodes.data("n1") / "etcd/keys"
+    notes.write_bytes(notes.read_bytes().partition(saved[-1].key)[0] if notes.exists() else b"")
+    damage(nodes, "n1", *saved[-1][:2], "key")
+    nodes.start()
+    assert await all_in(nodes) == saved

@@ -231,6 +231,7 @@ async def test_seeds_that_are_used_twice_give_no_position_twice(restored, tmp_pa
     last = await form_again(restored, tmp_path)
     await restored.serving()
     assert was_jumped_over((await restored.agreement()).jumps, last)
+    assert any("formed from its backup" in restored.log(name) for name in restored.processes)
 
 
 @pytest.mark.xfail(strict=True, reason="unused seeds on new disks look just like a first start")

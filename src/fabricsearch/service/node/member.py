@@ -405,6 +405,10 @@ class MemberKeeper:
         await asyncio.to_thread(self.disk.clear)
         await asyncio.to_thread(self.disk.become, me)
         if site.seed.stat().st_size:
+            log.warning(
+                "the cluster is formed from its backup. If it has run before, on disks that are "
+                "gone, it lacks all that it saved then: restore a later backup, if there is one"
+            )
             arguments = (site.seed, self.disk.etcd, me, self._founders, site.plan)
             await asyncio.to_thread(etcd_command.restore, *arguments)
         await self._start(self._founders)
