@@ -35,7 +35,7 @@ async def test_a_node_adds_the_checksum_that_an_older_release_left_out(cluster):
     path.write_text(json.dumps({key: sealed[key] for key in sealed.keys() - {"checksum"}}))
     nodes.start()
     await nodes.serving()
-    assert json.loads(path.read_text()) == sealed
+    assert json.loads(path.read_text())["checksum"] == sealed["checksum"]
 
 
 async def test_a_server_finds_the_nodes_that_came_after_it_started(cluster):

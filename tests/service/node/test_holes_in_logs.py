@@ -42,7 +42,8 @@ async def test_the_node_refuses_to_serve_less(cluster, odd, shown_by):
         store_file(nodes, "n1").write_bytes(earlier)
         path.write_bytes(harmed := zeroed(content, content.index(b"t/00050")))
     else:
-        path.write_bytes(harmed := content[: content.index(b"t/00050")].ljust(len(content), b"\0"))
+        end = next(end for _, data, _, end in etcd_log.records(content) if b"t/00050" in data)
+        path.write_bytes(harmed := content[:end].ljust(len(content), b"\0"))
     nodes.start()
     report = await nodes.reaches("n1", lambda each: each.serving or "restore" in each.awaiting)
     assert report.held and path.read_bytes() == harmed
