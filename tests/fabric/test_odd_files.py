@@ -364,3 +364,9 @@ def test_a_larger_clusters_leaves_are_not_taken_for_hosts():
     ]
     with pytest.raises(InputError, match="another cluster"):
         design_of(sheet(rows, HEADER))
+
+
+@pytest.mark.parametrize("name", ["sw9", "spine", "ib-spine", "superspine", "main switch"])
+def test_a_plain_lists_only_spine_may_have_any_name(name):
+    text = re.sub(r",sp[01],", f",{name},", plain().replace("lf", "sw"))
+    assert design_of(text.encode()) == CableList(text)

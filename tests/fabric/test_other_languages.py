@@ -75,7 +75,9 @@ def quantity_in_a_title(offer, title):
     return title
 
 
-@spelt("Verkabelung Halle 2", "Hall 2 east", "3 m DAC", "Angebot vom 12.03.2027")
+@spelt(
+    "Verkabelung Halle 2", "Hall 2 east", "3 m DAC", "Lead time 6 weeks", "Angebot vom 12.03.2027"
+)
 def title_with_no_quantity(offer, title):
     offer.up = [rows[0] | {"a_port": "", "b_port": ""} for rows in offer.bundles()]
     offer.meant = "\n".join(dict.fromkeys(offer.meant.splitlines()))

@@ -47,3 +47,9 @@ def test_ports_that_changed_places_and_kept_their_ranks_are_refused(format, end,
 def test_the_ranks_in_netbox_comments_are_read_wherever_they_stand(save):
     rows = [*csv.reader(io.StringIO(cables_of("netbox", nics=("p1", "p3", "p2", "p4"))))]
     assert built(design_of(save(rows))) == built(DESIGN)
+
+
+@pytest.mark.parametrize("format", ["dot", "netbox"])
+def test_a_lone_uplink_that_had_no_port_reads_back(format):
+    design = design_of(sheet(DOWN + [[f"lf{low}", "", "spine1", ""] for low in range(8)]))
+    assert built(design_of(export(QUESTION, design, format).packed()[1])) == built(design)

@@ -178,7 +178,7 @@ class _Switches:
 
     def after_gaps(self, mentioned: Iterable[str]) -> Iterator[tuple[int, str]]:
         """Those above the leaves whose number follows one that their like skip."""
-        named = set(map(parts_of, mentioned))
+        named = set(map(parts_of, (*mentioned, *self._names.values())))
         for tier, families in self._tiers.items():
             for nodes in (nodes for nodes in families.values() if tier > 1 and len(nodes) > 1):
                 parts = {node: parts_of(self._names[node][:200]) for node in nodes}

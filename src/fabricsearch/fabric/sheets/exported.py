@@ -10,6 +10,8 @@ from fabricsearch.fabric.sheets.columns import EXPORTED_RANK
 from fabricsearch.fabric.sheets.tables import ROWS_BEFORE_HEADER, Cable, Contents
 
 COMMENT_MARK = "fabricsearch:"
+UNNAMED_PORT = "unnamed"
+"""With a number, a port that has no name beside some that have."""
 
 _FACT = re.compile(r"(\w+)=(\w+)")
 _NETBOX = "side_a_device", "side_b_device", "comments"

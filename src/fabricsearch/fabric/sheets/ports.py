@@ -10,6 +10,7 @@ from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import speeds_in
 from fabricsearch.fabric.sheets.cells import NIC_STEMS, Merged, links_of, stem_of
+from fabricsearch.fabric.sheets.exported import UNNAMED_PORT
 from fabricsearch.fabric.sheets.leaving_out import LeftOut
 from fabricsearch.fabric.sheets.marks import unknown_words
 from fabricsearch.fabric.sheets.tables import Cable
@@ -161,7 +162,7 @@ def odd_ports(cables: list[Cable], speeds: list[int | None], hosts: set[str]) ->
     for cable in cables:
         for (device, at), (peer, _) in cable.ends, cable.ends[::-1]:
             if name(device) not in hosts and not GPU.fullmatch(name(device)):
-                stem = stem_of(at) if at else None
+                stem = stem_of(at) if at and not at.startswith(UNNAMED_PORT) else None
                 if is_a_switchs(at):
                     with_switch_ports.add(name(device))
                 stems[name(device)][stem] += 1

@@ -21,6 +21,7 @@ _IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 
 _IN_WORDS |= {"sixteen": 16}
 _LINK = r"(?:up)?links?|cables?|connections?|parallel|per|each|every"
 _THING = r"spine|lea[fv]|switch|host|node|server|rack|gpu|rail|plane|pod|tier|unit|port|fib|lane"
+_THING += r"|sus?\b|day|week|month|year"
 _UNSPACED = re.compile(r"[\u3040-\u9fff\uac00-\ud7af]+")
 """Chinese, Japanese and Korean set no number apart from its words."""
 _NUMBER = re.compile(

@@ -15,6 +15,7 @@ from fabricsearch.fabric.sheets.ports import SWITCH_PORT
 from fabricsearch.fabric.sheets.ranks import natural, varying
 from fabricsearch.fabric.sheets.tables import Cable
 
+_COUNT = re.compile(r"[0-9]+ ")
 _SIGN = re.compile(r"[^\w .-]")
 
 
@@ -32,6 +33,8 @@ class Uplinks:
     ) -> None:
         self._name, self._port = name, port = cache(plain_name), cache(plain_port)
         self._upper, self._with_ports = upper, set[str]()
+        self._names_gpus = "gpu0" in hosts
+        """As a user's own list does, whose only spine may have any name."""
         self._down: dict[str, list[_Plug]] = defaultdict(list)
         self._up: dict[str, list[_Plug]] = defaultdict(list)
         for cable, gbps in zip(cables, speeds, strict=True):
@@ -70,9 +73,10 @@ class Uplinks:
         is_worded = sum(not SWITCH_WORD.fullmatch(word) for word in words) <= (
             not any(map(SWITCH_WORD.search, words))
         )
-        is_first = not has_number(name) or not {"0", "1"}.isdisjoint(own) or len(own) > 2
         has_signs = set(_SIGN.findall(name)) - set(_SIGN.findall(leaf))
-        return is_counted and is_worded and is_first and not has_signs
+        return (
+            is_counted and (is_worded or self._names_gpus) and not (has_signs or _COUNT.match(name))
+        )
 
     def _are_short(self) -> bool:
         """Whether every leaf has uplinks, but less than its hosts could fill."""

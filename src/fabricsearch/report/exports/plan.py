@@ -18,6 +18,7 @@ from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.catalogue import cages_of
 from fabricsearch.fabric.installation import Installation, Link
 from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.sheets.exported import UNNAMED_PORT
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.report.exports.options import ExportOptions
@@ -158,7 +159,7 @@ class Plan:
                 lost[why].append(host)
                 continue
             taken = {plain_port(name) for name, _ in cables}
-            spare = (name for n in count(1) if (name := f"unnamed{n}") not in taken)
+            spare = (name for n in count(1) if (name := f"{UNNAMED_PORT}{n}") not in taken)
             for node, at, _ in ends:
                 named[node][at] = found[node][at] or next(spare)
             if len(cables) < len(ends):
