@@ -155,3 +155,13 @@ def test_the_knee_of_an_unfinished_search_comes_with_a_warning(tmp_path, capfd):
     assert "its re-check is unfinished" in capfd.readouterr().err
     read.front(str(folder), "fine")
     assert "its re-check is unfinished" in capfd.readouterr().out
+
+
+def test_the_front_shows_a_proposal_by_its_name(tmp_path, capfd):
+    from fabricsearch.cli.commands import read
+
+    folder = folder_of(tmp_path, "done", [OURS], [])
+    named = [{"key": OURS.key, "name": "acme.xlsx", "scored_at": 1}]
+    (folder / "proposals.json").write_bytes(msgspec.json.encode(named))
+    read.front(str(folder))
+    assert "00000009 (yours: acme.xlsx)" in " ".join(capfd.readouterr().out.split())

@@ -113,11 +113,16 @@ class Overview:
 
     @cached_property
     def _names(self) -> dict[str, str]:
-        names: dict[str, list[str]] = {}
-        for proposal in self.proposals:
-            if proposal.name:
-                names.setdefault(proposal.key, []).append(proposal.name)
-        return {key: ", ".join(given[:NAMES_SHOWN]) for key, given in names.items()}
+        return given_names(self.proposals)
+
+
+def given_names(proposals: Iterable[Proposal]) -> dict[str, str]:
+    """By key, the latest names that users gave each wiring."""
+    names: dict[str, list[str]] = {}
+    for proposal in proposals:
+        if proposal.name:
+            names.setdefault(proposal.key, []).append(proposal.name)
+    return {key: ", ".join(given[:NAMES_SHOWN]) for key, given in names.items()}
 
 
 def weighs_all(status: Status, stage: Stage) -> bool:

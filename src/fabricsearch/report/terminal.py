@@ -12,7 +12,7 @@ from rich.text import Text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.outdated import outdated_notes
-from fabricsearch.report.overview import Overview, benchmark_sections
+from fabricsearch.report.overview import Overview, benchmark_sections, given_names
 from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.report.progress import (
     progress_line,
@@ -21,7 +21,7 @@ from fabricsearch.report.progress import (
     unfinished_notes,
     unscored_sections,
 )
-from fabricsearch.report.records import Front, Status
+from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.report.rivals import rivals_section
 from fabricsearch.report.text import printable
 from fabricsearch.simulate.result import Result
@@ -33,9 +33,12 @@ HIGHLIGHTS = 40
 _LESSER_COLUMNS = ("Family", "Power", "Worst switch down", "Cost change", "Time change")
 
 
-def front_view(front: Front, warnings: Iterable[str] = ()) -> RenderableType:
+def front_view(
+    front: Front, warnings: Iterable[str] = (), proposals: Iterable[Proposal] = ()
+) -> RenderableType:
     """Every member, cheapest first."""
-    table = Table(COLUMNS, [point.cells() for point in points(front.members)], words=(0, 1))
+    members = points(front.members, given_names(proposals))
+    table = Table(COLUMNS, [point.cells() for point in members], words=(0, 1))
     return sections_view([Section("Front", [stage_note(front), *warnings], table)])
 
 

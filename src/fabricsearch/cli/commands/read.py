@@ -72,7 +72,7 @@ def front(
     else:
         from fabricsearch.report.terminal import front_view
 
-        show(front_view(kept, warnings))
+        show(front_view(kept, warnings, campaign.proposals()))
 
 
 @app.command()
