@@ -2,12 +2,14 @@
 
     python -m validation.damaged_leader key|place|none [PORT]
 
-With `key`, the late node comes back to a running leader. With `place`, all lose power first.
+With `key`, the late node comes back to a running leader. With `place`, all lose power first,
+and the leader's store is set back, so that its log has a campaign that it has yet to apply.
 It exits with 1 if a campaign is not listed, or its results do not read back the same.
 """
 
 import json
 import os
+import signal
 import sys
 import tempfile
 import time
@@ -16,19 +18,28 @@ from http.client import IncompleteRead
 from pathlib import Path
 
 from fabricsearch.service.node import bolt, etcd_log
+from fabricsearch.service.node.raft_log import read_log
 from validation.damage_in_an_outage import AUDIT_S, change_a_bit
 from validation.history.load.inputs import make_spec
 from validation.history.rig.cluster import Cluster
 from validation.history.rig.programs import Unclear, until
 
 
-def move_its_place_back(node):
+def store_as_it_is(node):
+    node.signal(signal.SIGSTOP)
+    time.sleep(0.05)
+    data = node.store_file.read_bytes()
+    node.signal(signal.SIGCONT)
+    return data
+
+
+def move_its_place_ahead(node):
     with node.store_file.open("r+b", buffering=0) as file:
         tree = bolt.tree_in(file)
         entries = {each.key: each for leaf in tree.nodes(b"meta") for each in leaf.entries}
         place = int.from_bytes(tree.value(entry := entries[b"consistent_index"]))
-        begins = etcd_log.newest_snapshot(node.data / "etcd").end.position
-        moved = min(at for bit in range(64) if (at := place & ~(1 << bit)) >= begins)
+        end = read_log(node.data / "etcd").end.position
+        moved = max(at for bit in range(64) if (at := place | 1 << bit) <= end)
         os.pwrite(file.fileno(), moved.to_bytes(8), entry.offset)
 
 
@@ -50,12 +61,14 @@ def survives(cluster, harm):
     late.kill()
     while not etcd_log.newest_snapshot(leader.data / "etcd"):  # Each read adds an entry.
         until("a read", lambda: call("/v1/tokens"))
+    earlier = store_as_it_is(leader) if harm == "place" else b""
     submit("meanwhile")
     if harm == "place":
         for node in sorted(cluster.nodes, key=lambda node: node is leader):
             time.sleep(0.3 * (node is leader))
             node.power_off()
-        move_its_place_back(leader)
+        leader.store_file.write_bytes(earlier)
+        move_its_place_ahead(leader)
     elif harm == "key":
         change_a_bit(leader, harm, first)
     for node in cluster.nodes:
