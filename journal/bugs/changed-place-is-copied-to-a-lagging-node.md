@@ -4,7 +4,8 @@ Kind: loss. Status: fixed.
 
 Found by reading, by the author of [the fix for lagging nodes](lagging-node-can-side-with-a-damaged-one.md). One node is behind the others' last snapshot when they lose power.
 On the node with the newest log, a bit changes in the number that says how far its store has applied the log. The number stays within the log. The lagging node copies it,
-so two members apply some entries twice, or skip them, and outvote the third. A lone node does the same by itself. `python -m validation.damaged_leader place` tries it on real nodes.
+so two members apply some entries twice, or skip them, and outvote the third. A lone node does the same by itself. `python -m validation.damaged_leader place` shows it on real nodes, with a place that has moved ahead.
+One that moved back did no harm there, since the servers guard their writes.
 
 Cause: The number has no checksum, and sound stores differ in it, so a second peer cannot confirm it.
 
