@@ -35,6 +35,7 @@ QUOTA_MIB = 8192
 
 @cluster.command()
 def up(
+    context: typer.Context,
     data: Data,
     nodes: Nodes = None,
     workers: Workers = None,
@@ -54,8 +55,14 @@ def up(
     settings = layout.Settings(
         local=True, servers=servers, partitions=partitions, quota_mib=quota_mib
     )
+    plan = local.prepare(data, nodes, port, settings)
+    for name in ("servers", "partitions", "quota_mib"):
+        source, kept = context.get_parameter_source(name), getattr(plan, name)
+        if source and source.name != "DEFAULT" and getattr(settings, name) != kept:
+            option = name.replace("_", "-")
+            note(f"The cluster keeps its --{option} {kept}: only --workers can change.")
     with _failing_if_unavailable():
-        running = local.up(data, local.prepare(data, nodes, port, settings), workers, timeout)
+        running = local.up(data, plan, workers, timeout)
     with _admin(data) as admin:
         for node in admin.status().nodes:
             if node.state != "serving":

@@ -14,8 +14,10 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.deploy import certificates
+from fabricsearch.service.node import children
 from fabricsearch.service.node.address import Address, etcd_cluster_id, port_count
 from fabricsearch.service.node.bundle import (
+    DATA,
     SEED,
     NodeBundle,
     Plan,
@@ -30,6 +32,9 @@ from fabricsearch.store.jumps import Jump
 SIZES = (1, 3, 5)
 WORKER_FOLDER = "worker"
 CLIENT_FILE = "client.env"
+_DRAFT = ".unfinished"
+"""Holds a new cluster's plan until all else is written."""
+_LOCK_PATIENCE_S = 60.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,9 +64,6 @@ def create(
     """Write a new cluster, with a new identity, that starts empty or from an etcd snapshot."""
     check_size(len(addresses))
     _check_addresses(addresses, settings.servers, settings.tls and not settings.local)
-    for name in (Plan.FILE, WORKER_FOLDER, "n[0-9]*", "ca.*", "node.*"):
-        for found in folder.glob(name):
-            raise InputError(f"{found} is in the way: a new cluster needs a folder of its own")
     cluster = secrets.token_hex(8)
     nodes = {f"n{number}": address for number, address in enumerate(addresses, 1)}
     plan = Plan(
@@ -77,17 +79,40 @@ def create(
         **vars(settings),
     )
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with children.locked(folder, _LOCK_PATIENCE_S):
+        _discard_unfinished(folder)
+        for name in (Plan.FILE, WORKER_FOLDER, "n[0-9]*", "ca.*", "node.*"):
+            for found in folder.glob(name):
+                raise InputError(f"{found} is in the way: a new cluster needs a folder of its own")
+        plan.save(draft := folder / _DRAFT)
+        _write_first(folder, plan, snapshot)
+        (draft / Plan.FILE).replace(folder / Plan.FILE)
+        shutil.rmtree(draft)
+        sync(folder)
+    return plan
+
+
+def _discard_unfinished(folder: Path) -> None:
+    """What an interrupted `create` wrote, unless a node has run from it."""
+    has_run = any(folder.glob(f"n[0-9]*/{DATA}")) or (folder / Plan.FILE).exists()
+    if (folder / _DRAFT / Plan.FILE).exists() and not has_run:
+        for name in (*Plan.load(folder / _DRAFT).nodes, WORKER_FOLDER):
+            shutil.rmtree(folder / name, ignore_errors=True)
+        for name in ("ca.pem", "ca.key", "node.pem", "node.key"):
+            (folder / name).unlink(missing_ok=True)
+
+
+def _write_first(folder: Path, plan: Plan, snapshot: Path | None) -> None:
     if plan.tls:
-        certificates.create_authority(folder, cluster)
+        certificates.create_authority(folder, plan.cluster)
         certificates.issue(folder, folder, "operator", ["operator.invalid"])
-    for name in nodes:
+    for name in plan.nodes:
         _write_node(folder, plan, name, is_new=True)
         seed = folder / name / SEED
         write_private(seed, b"")
         if snapshot:
             sync(shutil.copyfile(snapshot, seed))
     _publish(folder, plan, plan.worker_token, ())
-    return plan
 
 
 def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
@@ -119,6 +144,7 @@ def update(folder: Path, plan: Plan, added: str = "") -> None:
         if name == added or (folder / name).exists():
             _write_node(folder, plan, name, is_new=name == added)
     _publish(folder, plan, *_tokens_in_use(folder, plan))
+    plan.save(folder)
 
 
 def admin_token_in_use(folder: Path, plan: Plan) -> str:
@@ -178,7 +204,7 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
 
 
 def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:
-    """Write what workers and clients read, and last the plan itself."""
+    """Write what workers and clients read."""
     urls = plan.server_urls()
     workers = folder / WORKER_FOLDER
     workers.mkdir(mode=0o700, exist_ok=True)
@@ -189,7 +215,6 @@ def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[
         shutil.copy(folder / "ca.pem", workers)
         lines.append(_export("CA", str(folder.resolve() / "ca.pem")))
     write_private(folder / CLIENT_FILE, b"".join(line + b"\n" for line in lines))
-    plan.save(folder)
 
 
 def _export(name: str, value: str) -> bytes:

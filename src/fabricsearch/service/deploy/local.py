@@ -89,7 +89,11 @@ def prepare(folder: Path, nodes: int | None, port: int | None, settings: layout.
     """The plan in `folder`, which is made if there is none."""
     etcd_command.check_installed()
     if not (folder / Plan.FILE).exists():
-        return layout.create(folder, first_addresses(nodes, settings.servers, port), settings)
+        try:
+            return layout.create(folder, first_addresses(nodes, settings.servers, port), settings)
+        except InputError:
+            if not (folder / Plan.FILE).exists():  # Or another `up` has just made it.
+                raise
     plan = Plan.load(folder)
     if not plan.local:
         raise InputError(f"{folder} is for other machines: run `fabricsearch node` on each")
@@ -98,8 +102,8 @@ def prepare(folder: Path, nodes: int | None, port: int | None, settings: layout.
             f"the cluster in {folder} has {len(plan.nodes)} nodes, not {nodes}: leave out --nodes, "
             "or change them with `cluster add` and `cluster remove`"
         )
-    if port not in (None, first := next(iter(plan.nodes.values())).port):
-        raise InputError(f"the cluster in {folder} was made with --port {first}, and keeps it")
+    if (first := plan.nodes.get("n1")) and port not in (None, first.port):
+        raise InputError(f"the cluster in {folder} was made with --port {first.port}, and keeps it")
     return plan
 
 

@@ -1,0 +1,86 @@
+"""A command that makes a cluster's folder can be typed again, whatever became of the first."""
+
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+from unittest import mock
+
+import pytest
+
+from fabricsearch.service.deploy import certificates, layout, local
+from fabricsearch.service.node.bundle import NodeBundle, Plan
+
+HOSTS = "a.invalid", "b.invalid", "c.invalid"
+SETTINGS = layout.Settings(local=True, servers=1)
+
+
+def init(command, folder, *hosts):
+    return command("cluster", "init", *(hosts or HOSTS), "--data", folder)
+
+
+def interrupt(command, folder, owner=layout.WorkerBundle, step="save"):
+    with mock.patch.object(owner, step, side_effect=OSError("No space left on device")):
+        assert init(command, folder).status == 1
+
+
+def check_whole(folder):
+    plan = Plan.load(folder)
+    assert {path.name for path in folder.glob("n[0-9]*")} == plan.nodes.keys()
+    for name in plan.nodes:
+        assert NodeBundle.load(folder / name).plan == plan
+        assert (folder / name / "ca.pem").read_bytes() == (folder / "ca.pem").read_bytes()
+
+
+@pytest.mark.parametrize("step", [(certificates, "issue"), (NodeBundle, "save"), ()])
+def test_what_an_interrupted_one_wrote_is_not_in_the_way(command, tmp_path, step):
+    interrupt(command, tmp_path, *step)
+    assert init(command, tmp_path, "d.invalid").status == 0
+    check_whole(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["n2/data/store", "node.txt", "n7/notes"])
+def test_nothing_else_is_cleared_away(command, tmp_path, name):
+    interrupt(command, tmp_path)
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).touch()
+    assert "in the way" in init(command, tmp_path).err
+    assert (tmp_path / name).exists()
+
+
+def test_a_cluster_that_has_lost_its_plan_keeps_its_keys(command, tmp_path):
+    init(command, tmp_path)
+    key = (tmp_path / "ca.key").read_bytes()
+    (tmp_path / Plan.FILE).unlink()
+    assert "in the way" in init(command, tmp_path).err
+    assert (tmp_path / "ca.key").read_bytes() == key
+
+
+def test_two_at_once_share_one_cluster(tmp_path, monkeypatch):
+    both_found_none, addresses = Barrier(2), local.first_addresses(3, 1, None)
+    monkeypatch.setattr(local.etcd_command, "check_installed", lambda: None)
+    monkeypatch.setattr(local, "first_addresses", lambda *_: (both_found_none.wait(), addresses)[1])
+    with ThreadPoolExecutor(2) as threads:
+        plans = threads.map(lambda _: local.prepare(tmp_path, 3, None, SETTINGS), range(2))
+    assert list(plans) == [Plan.load(tmp_path)] * 2
+    check_whole(tmp_path)
+
+
+@pytest.fixture
+def up(command, tmp_path, monkeypatch):
+    """It starts nothing."""
+    monkeypatch.setattr(local.etcd_command, "check_installed", lambda: None)
+    monkeypatch.setattr(local, "_is_free", lambda _: True)
+    monkeypatch.setattr(local, "up", lambda *_: local.Running(["url"], "", [], []))
+    monkeypatch.setattr(local.Admin, "status", lambda _: mock.Mock(nodes=[]))
+    return lambda *options: command("cluster", "up", "--data", tmp_path, *options)
+
+
+def test_the_first_command_works_after_the_first_node_has_gone(up, tmp_path):
+    assert up("--port", 7400).status == 0
+    assert "made with --port 7400" in up("--port", 7500).err
+    layout.update(tmp_path, layout.without_node(Plan.load(tmp_path), "n1"))
+    assert up("--port", 7400).status == 0
+
+
+def test_a_setting_that_cannot_change_is_not_ignored_in_silence(up):
+    assert up("--quota-mib", 8).err == up("--quota-mib", 8).err == up().err == ""
+    assert "keeps its --quota-mib 8" in up("--quota-mib", 16).err
