@@ -12,7 +12,7 @@ Fix: The count now only makes a task a suspect, which keeps its place in the bud
 on a worker that has lived without it: for 3 s, and then for twice as long as the last one had to, with the time that it lasted under the task. While workers are
 killed at any steady pace none lives long enough, and the campaign waits and says so. One that fails all three gets a fourth if anything is saved afterwards.
 Each wait is stretched by lot, up to twice, or a sound wiring would share every trial with another campaign's fatal one.
-It does not hold for [evaluators that are killed under a living worker](killed-evaluators-cost-a-sound-wiring.md). The code is `service/common/suspects.py`.
+At first that did not hold for [evaluators that are killed under a living worker](killed-evaluators-cost-a-sound-wiring.md). The code is `service/common/suspects.py`.
 
 Wrong guess: Leaving it out as before, and offering it again just before `done`. By then the budget has no room for a screen.
 

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from collections import Counter
 from dataclasses import dataclass, field
+from weakref import WeakSet
 
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.task import Task
@@ -47,21 +48,18 @@ class UserEvaluations:
         self._numbers = itertools.count()
         self._load: Counter[str] = Counter()
         self._terms = Terms()
+        self._on_trial: WeakSet[Suspects[str, Task]] = WeakSet()
 
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
-        tries, cut_off = Tries(), set()
+        tries = Tries()
         while worker := self._choose(able := await self._able(campaign, header), tries):
             if not tries.count:
                 await note_asked(self._context.store, campaign, header, task.stage, task.design)
             report, _ = await self._try(worker, campaign, header, task)
             if not report.setback:
                 return _key_in(report)
-            tries.add(worker, report)
-            if report.setback == "cut off":
-                cut_off.add(worker)
-                if len(cut_off) >= min(len(able), _MOST_CUT_OFF):
-                    raise Unavailable(f"this server's workers {report.problem}: try another")
+            _count(tries, worker, report, len(able))
         if not tries.blames_the_task and (
             last := await self._trials(campaign, header, task, tries)
         ):
@@ -82,6 +80,11 @@ class UserEvaluations:
 
     def left(self, worker: str) -> None:
         self._terms.left(worker, self._context.clock.now())
+        self.stumbled(worker)
+
+    def stumbled(self, worker: str) -> None:
+        for suspects in self._on_trial:
+            suspects.stumbled(worker)
 
     async def _trials(
         self, campaign: str, header: Header, task: Task, tries: Tries
@@ -89,6 +92,7 @@ class UserEvaluations:
         """For one that keeps losing its workers. None if it fails them all."""
         suspects = Suspects[str, Task](f"{self._context.settings.run}-{next(self._numbers)}")
         suspects.add(campaign, task, tries.problem)
+        self._on_trial.add(suspects)
         while not list(suspects.convict(lambda _: True)):
             able = [each.worker for each in await self._able(campaign, header)]
             now = self._context.clock.now()
@@ -98,7 +102,7 @@ class UserEvaluations:
                 report, alive_at = await self._try(worker, campaign, header, task)
                 if not report.setback:
                     return report
-                tries.add(worker, report)
+                _count(tries, worker, report, len(able))
                 suspects.stumbled(worker)
                 suspects.lost(campaign, worker, fault_in(report), alive_at)
             elif await self._is_closed(campaign):
@@ -160,6 +164,12 @@ class UserEvaluations:
         control = Span(layout.named(layout.CONTROLS, campaign))
         [entries] = (await self._context.store.read(control)).spans
         return not entries or decode(entries[0], Control).archived
+
+
+def _count(tries: Tries, worker: str, report: Report, workers: int) -> None:
+    tries.add(worker, report)
+    if report.setback == "cut off" and len(tries.cut_off) >= min(workers, _MOST_CUT_OFF):
+        raise Unavailable(f"this server's workers {report.problem}: try another")
 
 
 def _key_in(report: Report) -> str | None:

@@ -75,6 +75,7 @@ class Hub:
         self.turnstile = Turnstile()
         self.refusals = RationedLog(log, "workers that were refused")
         self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
+        self._kills: dict[str, int] = {}
         self._refused: dict[tuple[str, str], float] = {}
 
     async def serve(self, request: web.Request) -> web.WebSocketResponse:
@@ -111,6 +112,9 @@ class Hub:
             return
         worker, partitions = connection.hello.worker, self._context.settings.partitions
         self._context.workers.connections[worker] = connection
+        if frame.kills > self._kills.get(worker, 0):
+            self._kills[worker] = frame.kills
+            self._stumbled(worker)
         by_partition: dict[int, list[ToPartition]] = defaultdict(list)
         by_campaign: dict[str, list[ToBreeder]] = defaultdict(list)
         for message in frame.messages:
@@ -142,7 +146,13 @@ class Hub:
         if worker not in self._fetches[need][1]:
             self._fetches[need][1].append(worker)
 
+    def _stumbled(self, worker: str) -> None:
+        self._evaluations.stumbled(worker)
+        for breeder in self._ownership.campaigns.shells.values():
+            breeder.stumbled(worker)
+
     def _left(self, worker: str) -> None:
+        self._kills.pop(worker, None)
         self._evaluations.left(worker)
         for partition in self._ownership.partitions.shells.values():
             partition.left(worker)

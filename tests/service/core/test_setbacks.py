@@ -338,12 +338,56 @@ async def test_an_evaluation_that_waits_for_a_steady_worker_ends_with_its_campai
         request.result()
 
 
-@pytest.mark.xfail(strict=True, reason="a worker whose idle evaluators are killed looks steady")
-@simulated(servers=1, workers=1, screen_s=0.4)
-async def test_no_wiring_is_left_out_however_long_evaluators_are_killed(world):
-    campaign = await world.submit(campaign_named("unlucky", 1))
-    for _ in range(300):
-        await asyncio.sleep(1)
+async def kill_evaluators(world, count, life_s):
+    for _ in range(count):
+        await asyncio.sleep(life_s)
         for evaluator in world.workers[0].pool.evaluators.values():
             evaluator.kill()
-    assert not (await world.finished(campaign, within_s=3600)).search.left_out
+
+
+@pytest.mark.parametrize(("life_s", "is_busy"), [(1, False), (1, True), (9, False)])
+def test_no_wiring_is_left_out_however_long_evaluators_are_killed(life_s, is_busy):
+    @simulated(servers=1, workers=1, screen_s=0.4 * life_s)
+    async def scenario(world):
+        campaign = await world.submit(campaign_named("unlucky", 1))
+        if is_busy:
+            other = await world.submit(campaign_named("other", 10**5), "other")
+        await kill_evaluators(world, 300 if life_s == 1 else 170, life_s)
+        if is_busy:
+            await api_of(world).delete(None, other)
+        status = await world.status(campaign)
+        assert status.state == "running" and "a worker that has stayed up" in status.message
+        assert not (await world.finished(campaign, within_s=3600)).search.left_out
+
+    scenario()
+
+
+@pytest.mark.parametrize("life_s", [1, 9])
+def test_a_users_sound_wiring_is_not_refused_however_long_evaluators_are_killed(life_s):
+    @simulated(servers=2, workers=1)
+    async def scenario(world):
+        campaign = await put_away(world, 3)
+        world.physics.seconds_for = lambda key, stage: 1.2 * life_s
+        request = asyncio.create_task(api_of(world).evaluate(None, campaign, DESIGN, "fine"))
+        await kill_evaluators(world, 300 if life_s == 1 else 170, life_s)
+        assert not request.done()
+        async with asyncio.timeout(3600):
+            assert json.loads(await request) in world.store.results[campaign]
+
+    scenario()
+
+
+@simulated(workers=1)
+async def test_wirings_that_get_their_evaluators_killed_do_not_excuse_each_other(world):
+    pool = world.workers[0].pool
+
+    def kill_at_a_recheck(job):
+        for seat, evaluator in pool.evaluators.items():
+            if job.step == "fine" and seat.sent and seat.sent[0].job.task == job.task:
+                evaluator.kill()
+
+    pool.on_step = kill_at_a_recheck
+    campaigns = [await world.submit(campaign_named(name, 1), name) for name in "abcd"]
+    for campaign in campaigns:
+        status = await world.finished(campaign, within_s=900)
+        assert [each.stage for each in status.search.left_out] == ["fine"]

@@ -2,10 +2,12 @@
 
 import asyncio
 import errno
+from unittest.mock import patch
 
 import pytest
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.log.records import Presence
 from fabricsearch.service.ownership.plan import ALONE_S, Reach, sample_of
 from fabricsearch.store.base import Unavailable
@@ -69,6 +71,17 @@ async def test_a_server_whose_workers_can_save_nothing_leaves_an_evaluation_to_a
         with pytest.raises(Unavailable, match="could not reach"):
             await api_of(world, "server-0").evaluate(None, campaign, design, "screen")
         assert await api_of(world, "server-1").evaluate(None, campaign, design, "screen")
+
+
+@simulated(servers=3, partitions=3)
+async def test_so_does_one_whose_workers_are_cut_off_during_an_evaluations_trials(world):
+    campaign, design = await put_away(world), CableList(csv="own")
+    with patch.object(Tries, "next_workers", return_value=[]):
+        _split_the_workers(world)
+        await asyncio.sleep(3 * ALONE_S)
+        async with asyncio.timeout(40):
+            with pytest.raises(Unavailable, match="could not reach"):
+                await api_of(world, "server-0").evaluate(None, campaign, design, "screen")
 
 
 @simulated(servers=3, workers=3, partitions=3)

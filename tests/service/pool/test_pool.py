@@ -136,6 +136,17 @@ async def test_a_task_whose_evaluator_was_pre_empted_is_not_blamed(start, tmp_pa
     assert isinstance(await driver.outcome("fine"), Scored)
 
 
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+async def test_an_idle_evaluator_that_is_killed_or_stopped_is_counted(start, number):
+    driver = await start()
+    assert isinstance(await driver.outcome("fine"), Scored) and not driver.pool.kills
+    next(iter(driver.pool._evaluators.values()))._child.process.send_signal(number)
+    async with asyncio.timeout(60):
+        while not driver.pool.kills:
+            await asyncio.sleep(0.02)
+    assert isinstance(await driver.outcome("fine"), Scored) and driver.pool.kills == 1
+
+
 async def test_a_slow_task_is_left_alone_and_its_processor_time_is_counted(start):
     event = await (await start()).outcome("work 1")  # Twenty-five checks of the watchdog.
     assert isinstance(event, Scored)

@@ -147,6 +147,8 @@ class _Evaluator:
     def is_orphan(self):
         return False
 
+    is_stopped = is_orphan
+
     async def verdict(self):
         return msgspec.structs.replace(self._verdict, cpu_s=self._cpu_s)
 

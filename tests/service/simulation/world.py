@@ -10,6 +10,7 @@ from random import Random
 from unittest import mock
 
 import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign
@@ -20,7 +21,6 @@ from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.wire.protocol import (
     VERSION,
     Hello,
-    ServerFrame,
     Stored,
     Submit,
     WorkerFrame,
@@ -231,7 +231,7 @@ class World:
                 if not closed.is_set():
                     deliver(msgspec.json.decode(data, type=kind))
 
-            up = (lambda m: ServerFrame(agent.cluster, m), lambda f: hub.receive(connection, f))
+            up = (agent.frame, lambda f: hub.receive(connection, f))
             down = (lambda m: WorkerFrame(server.cluster, m), lambda f: agent.receive(url, f))
             tasks = [
                 self.group.create_task(carry(upward, *up, worker, server)),
@@ -253,7 +253,7 @@ class World:
         for message in hit:
             for _ in range(random.choice([0, 1, 2])):
                 deliveries.append((random.choice([0.002, 0.05, random.uniform(0, 8)]), [message]))
-        return [(s, msgspec.json.encode(type(frame)(frame.cluster, m))) for s, m in deliveries]
+        return [(s, msgspec.json.encode(replace(frame, messages=m))) for s, m in deliveries]
 
     def witness(self, frame):
         self._trace.update(b"%r %b" % (now(), msgspec.json.encode(frame)))

@@ -27,6 +27,7 @@ class Driver:
         self.ran_short = asyncio.Event()
         self.wants_earlier = asyncio.Event()
         self.left: list[str] = []
+        self.stumbled: set[str] = set()
         self.reported = asyncio.Event()
         self._context = context
         self._stepper = stepper
@@ -75,13 +76,14 @@ class Driver:
                 results=results,
                 messages=self._messages,
                 left=self.left,
+                stumbled=sorted(self.stumbled),
                 caught_up=self.caught_up,
                 wants_progress=wants_progress,
                 wants_handover=wants_handover,
                 earlier=earlier,
                 own=list(own),
             )
-            self._messages, self.left = [], []
+            self._messages, self.left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)
             if outcome.error:
                 self._failure = outcome

@@ -115,6 +115,8 @@ class Breeder:
         for worker in step.left:
             self._terms.left(worker, step.now)
             self._setbacks.gone(worker)
+        for worker in step.stumbled:
+            self._setbacks.stumbled(worker)
         self._sweep(step.now)
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._reuse, self._backlog = self._backlog.outcome(self._seeds.own_keys), None

@@ -59,6 +59,9 @@ class Setbacks:
         self._heard_at.pop(worker, None)
         self._suspects.stumbled(worker)
 
+    def stumbled(self, worker: str) -> None:
+        self._suspects.stumbled(worker)
+
     def add(self, task: Leased, worker: str, report: Report, alive_at: float) -> None:
         """`alive_at` is when the worker was last known to have the task."""
         name = _name(task)

@@ -92,6 +92,10 @@ class BreederShell:
         if self._driver:
             self._driver.left.append(worker)
 
+    def stumbled(self, worker: str) -> None:
+        if self._driver:
+            self._driver.stumbled.add(worker)
+
     async def run(self) -> None:
         """Returns when the campaign needs no owner, or has been deleted."""
         with contextlib.suppress(NotFound):

@@ -59,6 +59,8 @@ class Step(Struct, frozen=True, kw_only=True):
     messages: list[tuple[str, ToBreeder]]
     left: list[str]
     """Workers whose connections have closed."""
+    stumbled: list[str] = []
+    """Workers that have had an evaluator killed or stopped."""
     caught_up: bool
     """Whether it has been given all that the log held when it started."""
     wants_progress: bool

@@ -53,7 +53,7 @@ class Suspects(Generic[Name, Work]):
         self._steady_since.setdefault(worker, now)
 
     def stumbled(self, worker: str) -> None:
-        """It has gone, or has lost a task."""
+        """It has gone, or has lost a task or an evaluator."""
         self._steady_since.pop(worker, None)
 
     def add(self, name: Name, task: Work, problem: str) -> None:

@@ -24,6 +24,8 @@ class Tries:
         self.count = 0
         self.problem = ""
         """The last try's."""
+        self.cut_off: set[str] = set()
+        """The workers that could not reach its partition."""
         self._weight = 0
         self._workers: set[str] = set()
         self._wants_memory = False
@@ -41,6 +43,8 @@ class Tries:
         self._weight += _WEIGHTS[report.setback]
         self._interruptions += report.setback == "interrupted"
         self._workers.add(worker)
+        if report.setback == "cut off":
+            self.cut_off.add(worker)
         self._wants_memory |= report.setback != "crash"
 
     def next_workers(self, present: Iterable[str]) -> list[str]:

@@ -50,6 +50,8 @@ class Pool(Protocol):
     """The evaluators. These calls only give orders: outcomes come back later as events."""
 
     processes: int
+    kills: int
+    """How many evaluators, busy or idle, something else has killed or stopped."""
 
     @property
     def room(self) -> int: ...

@@ -51,6 +51,7 @@ class EvaluatorPool:
         check_interval_s: float = 1,
     ) -> None:
         self.processes = processes
+        self.kills = 0
         self._on_event = on_event
         limit_bytes = memory_limit_bytes or default_memory_limit_bytes()
         self._forks = Forks(_TEMPLATE, settings=[engine, limit_bytes])
@@ -130,7 +131,7 @@ class EvaluatorPool:
         if (dropped := self._tasks.pop(task, None)) and (home := dropped.home):
             home.forget.append(task)
             if home.holds is dropped:
-                self._evaluators[home].kill()
+                self._dismiss(home)
                 self._release(home)
 
     async def close(self) -> None:
@@ -231,7 +232,7 @@ class EvaluatorPool:
         if self._tasks.get(event.task) is not task:
             seat.forget.append(event.task)
             if isinstance(event, Paused):
-                self._evaluators[seat].kill()
+                self._dismiss(seat)
             return
         task.home = seat
         if isinstance(event, Paused):
@@ -249,6 +250,10 @@ class EvaluatorPool:
             self._on_event(event)
         except Exception as error:  # It would otherwise only close this evaluator's socket.
             self._errors.put_nowait(error)
+
+    def _dismiss(self, seat: Seat) -> None:
+        seat.is_dismissed = True
+        self._evaluators[seat].kill()
 
     def _release(self, seat: Seat) -> None:
         if seat.holds:
@@ -281,7 +286,9 @@ class EvaluatorPool:
         for orphan in [each for each in self._free if self._evaluators[each].is_orphan()]:
             self._free.remove(orphan)  # Or the next step would be lost to the same death.
             self._evaluators[orphan].kill()
-        if task is None or self._tasks.get(task.job.task) is not task:
+        is_dropped = task is not None and self._tasks.get(task.job.task) is not task
+        self.kills += isinstance(event, Interrupted) and not (seat.is_dismissed or is_dropped)
+        if task is None or is_dropped:
             return
         if isinstance(event, Crashed):
             design = msgspec.json.encode(task.job.design).decode()
@@ -318,7 +325,9 @@ class EvaluatorPool:
                 if seat.sent:
                     job = seat.sent[0].job
                     evaluator.check(job.task in self._tasks or job.step == "proof")
+                elif not seat.holds and evaluator.is_stopped():
+                    evaluator.kill()
             surplus = [seat for seat in self._free[self.processes + 1 :] if not seat.sent]
             surplus_checks = surplus_checks + 1 if surplus else 0
             if surplus_checks > _SURPLUS_CHECKS:
-                self._evaluators[surplus[-1]].kill()
+                self._dismiss(surplus[-1])

@@ -116,6 +116,9 @@ class EvaluatorProcess(asyncio.Protocol):
                 self._deadlocked = self._watch.status == psutil.STATUS_SLEEPING
                 self.kill()
 
+    def is_stopped(self) -> bool:
+        return self._watch.is_stopped()
+
     def is_orphan(self) -> bool:
         """Whether its template has died, which ends it too."""
         with contextlib.suppress(psutil.NoSuchProcess):

@@ -39,6 +39,8 @@ class Seat:
     holds: Task | None = None
     last_piece: Job | None = None
     forget: list[int] = field(default_factory=list)
+    is_dismissed: bool = False
+    """Whether the pool has ended its evaluator for having no use for it."""
 
     def has_room(self) -> bool:
         return not self.sent or (self.ahead_s < AHEAD_S and len(self.sent) < _MOST_AHEAD)

@@ -28,6 +28,11 @@ class Watch:
         self._process = process
         self._cpu_s: list[float] = []
 
+    def is_stopped(self) -> bool:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return self._process.status() in _STOPPED
+        return False
+
     def look(self, with_children: bool = False) -> None:
         """Raises NoSuchProcess if it has ended."""
         self.status, cpu_s = self._process.status(), [sum(self._process.cpu_times()[:2])]

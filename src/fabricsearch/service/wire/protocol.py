@@ -253,11 +253,13 @@ Answer = Go | Busy | Stored | Closed | Invalid
 ToWorker = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke
 
 
-class ServerFrame(Struct, frozen=True):
+class ServerFrame(Struct, frozen=True, omit_defaults=True):
     """A frame from a worker. A server ignores one that is meant for another cluster."""
 
     cluster: str
     messages: list[ToServer]
+    kills: int = 0
+    """How many of its evaluators have been killed or stopped. A rise is told at once."""
 
 
 class WorkerFrame(Struct, frozen=True):

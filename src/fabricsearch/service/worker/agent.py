@@ -11,7 +11,7 @@ from random import Random
 
 from fabricsearch.service.pool.events import Event
 from fabricsearch.service.pool.job import Pool
-from fabricsearch.service.wire.protocol import ToServer, WorkerFrame
+from fabricsearch.service.wire.protocol import ServerFrame, ToServer, WorkerFrame
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.service.worker.reconnection import Reconnection
 
@@ -28,6 +28,7 @@ class Agent:
 
     def __init__(self, pool: Pool, seeds: Sequence[str], first_attempt: int) -> None:
         self.cluster = ""
+        self._kills = 0
         self._pool = pool
         self._seeds = seeds
         self._attempts = itertools.count(first_attempt)
@@ -84,6 +85,9 @@ class Agent:
             self._reconnection.routed(self._worker.routes)
         self._advance_soon()
 
+    def frame(self, messages: list[ToServer]) -> ServerFrame:
+        return ServerFrame(self.cluster, messages, self._kills)
+
     def evaluated(self, event: Event) -> None:
         self._worker.evaluated(event, self._loop.time())
         self._advance_soon()
@@ -110,6 +114,9 @@ class Agent:
         self._exchange_is_due, now = False, self._loop.time()
         self._worker.ask(now)
         frames: dict[str, list[ToServer]] = defaultdict(list)
+        if self._kills != self._pool.kills:
+            self._kills = self._pool.kills
+            frames.update((url, []) for url in self._senders)
         for url, message in self._worker.outgoing:
             frames[url].append(message)
         self._worker.outgoing.clear()

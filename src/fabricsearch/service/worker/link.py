@@ -22,7 +22,6 @@ from fabricsearch.service.wire.protocol import (
     PATH,
     VERSION,
     Hello,
-    ServerFrame,
     ToServer,
     WorkerFrame,
 )
@@ -98,7 +97,7 @@ class Links:
         agent = self._agent
 
         def send(messages: list[ToServer]) -> None:
-            channel.send(packed(ServerFrame(agent.cluster, messages)))
+            channel.send(packed(agent.frame(messages)))
 
         def receive(data: bytes) -> None:
             agent.receive(url, _FRAME.decode(unpacked(data)))
