@@ -7,7 +7,7 @@ from enum import Enum, auto
 import msgspec
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.search.task import Task
 from fabricsearch.service.pool.job import Earlier
 from fabricsearch.service.wire.protocol import USER_LEASE, Claim, Hold, Submit, ToPartition
@@ -70,6 +70,12 @@ class Job:
     def weight(self) -> Stage:
         """What it counts as among a worker's tasks. Pricing a re-check again is no long work."""
         return "screen" if self.earlier else self.task.stage
+
+    @property
+    def missing_cables(self) -> str:
+        """The hash of the cable list that it still lacks, if any."""
+        design = self.design
+        return design.sha256 if isinstance(design, CableList) and not design.csv else ""
 
     def message(self) -> ToPartition | None:
         """What its partition must hear, again and again until the job moves on."""

@@ -1,9 +1,8 @@
 """A worker agent's decisions, within one cluster. It has no sockets and no clock."""
 
-import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 import zstandard
 from msgspec.structs import replace
@@ -50,19 +49,15 @@ from fabricsearch.service.wire.protocol import (
 from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.service.worker.nursery import Nursery
-from fabricsearch.service.worker.reserve import LONG_S, Reserve
 from fabricsearch.service.worker.runs import Runs
+from fabricsearch.service.worker.schedule import Schedule
 from fabricsearch.service.worker.shares import Account
-from fabricsearch.simulate.pieces import PIECE_S
 from fabricsearch.simulate.result import SIMULATOR
 
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 INTERRUPTIONS = 3
 """A job whose evaluator is killed or stopped so often is handed back."""
-_URGENT_ROOM = 2
-"""For each evaluator, in a pool that is full."""
-_WANTING = Phase.WAITING, Phase.KEYING, Phase.SCORING
 _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
@@ -82,11 +77,6 @@ class Worker:
         self._pool = pool
         self._attempts = attempts
         self._demand = Demand(pool.processes)
-        self._reserve = Reserve(self._demand.shares, pool.processes)
-        self._usual_s = 0.0
-        """Half of the evaluators have work that is at least this long."""
-        self._slow: set[Account] = set()
-        """Those whose work that is."""
         self._nursery = Nursery(next(attempts))
         self._connected: set[str] = set()
         self._lost_at: dict[str, float] = {}
@@ -94,8 +84,7 @@ class Worker:
         post = Post(self.outgoing.append, self._connected, next(attempts))
         self._pieces = Pieces(pool, attempts, self._demand.shares, self._account, post)
         self._runs = Runs(pool, attempts, self._pieces)
-        self._urgent: list[Job] = []
-        """Users' jobs, trickles and those that hold a claim go before any campaign's queue."""
+        self._schedule = Schedule(pool, self._demand, self._runs, self._pieces)
         self._renewed_at = -math.inf
 
     def connection(self, url: str, is_open: bool, now: float) -> None:
@@ -165,7 +154,7 @@ class Worker:
         evaluated = {job.campaign for job in self._jobs.values() if job.is_users}
         teams = {campaign: self._demand.supplies[campaign].account.team for campaign in evaluated}
         self._demand.host(dict(sorted(teams.items())) | self._pieces.campaigns())
-        self._take_stock(now)
+        self._schedule.take_stock(self._jobs.values(), now)
         for job in self._jobs.values():
             if job.phase is Phase.CLAIMING and now > job.sent_at + PARK_S:
                 self._runs.drop(job)
@@ -177,21 +166,21 @@ class Worker:
 
     def advance(self, now: float) -> None:
         """Fill the pool."""
-        while job := self._next_job():
+        while job := self._schedule.next_job():
             if job.is_users and not job.charged_s:
                 self._charge_a_user(job)
             _, team, campaign_json, _ = self._subject(job)
-            self._runs.begin(job, campaign_json, team, self._is_urgent(job))
-        self._pieces.advance(self._short_work, now, self._may_go_on)
+            self._runs.begin(job, campaign_json, team, self._schedule.is_urgent(job))
+        self._pieces.advance(self._schedule.short_work, now, self._schedule.may_go_on)
 
     def ask(self, now: float) -> None:
         """For as many tasks as will last until the next exchange has been answered."""
-        supplies, jobs = self._demand.supplies, self._unhindered(self._jobs.values())
+        supplies, jobs = self._demand.supplies, self._schedule.unhindered(self._jobs.values())
         if len(jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
             rechecks = (job for job in jobs if job.weight == "fine" and not job.is_settled)
             fine_held = Counter(supplies[job.campaign].account.team for job in rechecks)
             self.outgoing += self._demand.asks(
-                len(self._runs.jobs), fine_held, now, self._backed_up()
+                len(self._runs.jobs), fine_held, now, self._schedule.backed_up()
             )
 
     def abandon(self) -> None:
@@ -243,8 +232,8 @@ class Worker:
             if job.earlier and task.key and task.source == "user":  # Its user may ask for it too.
                 job.key, job.phase = task.key, Phase.CLAIMING
                 self._tell_partition(job, now)
-            elif tasks.ask is None or turn is Turn.TRICKLE or _missing_cables(job):
-                self._urgent.append(job)
+            elif tasks.ask is None or turn is Turn.TRICKLE or job.missing_cables:
+                self._schedule.urgent.append(job)
             else:
                 supply.queue.append(job)
             self._ask_for_texts(job, now)
@@ -258,7 +247,7 @@ class Worker:
         if supply.text is None and now >= supply.needed_at + RENEW_S / 2:
             supply.needed_at = now
             self.outgoing.append((url, Need(job.campaign)))
-        if (sha256 := _missing_cables(job)) and now >= job.needed_at + RENEW_S:
+        if (sha256 := job.missing_cables) and now >= job.needed_at + RENEW_S:
             job.needed_at = now
             self.outgoing.append((url, Need(job.campaign, sha256, len(job.cable_parts))))
 
@@ -268,13 +257,13 @@ class Worker:
             supply.text = text.text.encode()
             return
         for job in list(self._jobs.values()):
-            is_its_own = job.campaign == text.campaign and text.sha256 in ("", _missing_cables(job))
+            is_its_own = job.campaign == text.campaign and text.sha256 in ("", job.missing_cables)
             if is_its_own and text.text is None:
                 self._end_closed(job)
 
     def _take_cables(self, cables: CablePart, now: float) -> None:
         for job in self._jobs.values():
-            wanted = job.campaign, _missing_cables(job), len(job.cable_parts)
+            wanted = job.campaign, job.missing_cables, len(job.cable_parts)
             if wanted == (cables.campaign, cables.sha256, cables.part):
                 job.cable_parts.append(zstandard.decompress(cables.zstd))
                 job.needed_at = -math.inf
@@ -328,120 +317,9 @@ class Worker:
     def _account(self, campaign: str, team: str) -> Account:
         return self._demand.supply(campaign, team).account
 
-    def _backed_up(self) -> set[str]:
-        teams = {held.subject.team for held in self._pieces.held.values()}
-        return set(filter(self._pool.is_backed_up, teams))
-
-    def _unhindered(self, jobs: Iterable[Job]) -> list[Job]:
-        """Those that have not paused, and do not wait for one that has. Only they want a core."""
-        supplies, paused = self._demand.supplies, self._pieces.held
-        if not paused:
-            return list(jobs)
-        backed_up = self._backed_up()
-        return [
-            job
-            for job in jobs
-            if job.number not in paused and supplies[job.campaign].account.team not in backed_up
-        ]
-
-    def _short_work(self) -> list[Account]:
-        jobs = self._unhindered(self._runs.jobs.values())
-        return [self._demand.supplies[job.campaign].account for job in jobs]
-
     def _start_again(self, job: Job) -> None:
         job.phase = Phase.WAITING
-        self._urgent.append(job)
-
-    def _next_job(self) -> Job | None:
-        """A full pool still has a little room for urgent jobs."""
-        room = self._pool.room
-        if room <= -_URGENT_ROOM * self._pool.processes:
-            return None
-
-        within_share: dict[str, bool] = {}
-
-        def is_within_share(account: Account) -> bool:
-            if account.team not in within_share:
-                within_share[account.team] = self._users_are_within_share(account)
-            return within_share[account.team]
-
-        def fits(job: Job) -> bool:
-            account = self._demand.supplies[job.campaign].account
-            return (
-                (room > 0 or self._is_urgent(job))
-                and not self._pool.is_backed_up(account.team)
-                and (
-                    is_within_share(account)
-                    if job.is_users
-                    else self._may_go_on(account, self._task_s(job))
-                )
-            )
-
-        for job in filter(fits, self._urgent):
-            if self._demand.supplies[job.campaign].text is not None and not _missing_cables(job):
-                self._urgent.remove(job)
-                return job
-        return self._demand.next_job(fits)
-
-    def _users_are_within_share(self, account: Account) -> bool:
-        """Evaluations go before every search, until their team has its evaluators and its time.
-
-        A part of an evaluator is had as a whole one for part of the time, or while it is idle.
-        """
-        supplies, team, rank = self._demand.supplies, account.team, self._demand.shares.rank
-        wanting = [each.account for each in supplies.values() if each.breeder]
-        wanting += [supplies[job.campaign].account for job in self._urgent]
-        others = {other.team: other for other in wanting if other.team != team}
-        running = sum(
-            job.is_users and supplies[job.campaign].account.team == team
-            for job in self._unhindered(self._runs.jobs.values())
-        )
-        share = self._pool.processes / (1 + len(others))
-        if self._is_busy() and self._demand.shares.is_in_debt(account):
-            share = math.floor(share)
-        return running < share or all(rank(account) < rank(other) for other in others.values())
-
-    def _is_busy(self) -> bool:
-        return len(self._steps_s()) >= self._pool.processes
-
-    def _is_urgent(self, job: Job) -> bool:
-        """Whether it is a user's, or would wait far longer for the usual task than it takes.
-
-        It passes only those who have had more, or a stream of quick tasks could starve a long one.
-        """
-        shares, account = self._demand.shares, self._demand.supplies[job.campaign].account
-        is_quick = self._task_s(job) < self._usual_s / (2 if shares.is_owed(account) else 8)
-        if is_quick and not self._pieces.cores:
-            is_quick = any(shares.rank(account) < shares.rank(other) for other in self._slow)
-        return is_quick or job.is_users
-
-    def _task_s(self, job: Job) -> float:
-        """Its campaign's first may be long."""
-        expected = self._demand.supplies[job.campaign].account.expected[job.weight]
-        return expected.seconds if expected.samples else max(expected.seconds, LONG_S)
-
-    def _steps_s(self) -> list[float]:
-        """The likely length of each task, turn and piece in the pool."""
-        jobs = self._unhindered(self._runs.jobs.values())
-        return [*map(self._task_s, jobs), *[PIECE_S] * self._pieces.cores]
-
-    def _may_go_on(self, account: Account, task_s: float = PIECE_S) -> bool:
-        """Whether one more such step would leave the reserve free."""
-        kept = self._reserve.kept_from(account, task_s)
-        return not kept or kept + sum(s >= LONG_S for s in self._steps_s()) < self._pool.processes
-
-    def _take_stock(self, now: float) -> None:
-        longest = heapq.nlargest(max(1, self._pool.processes // 2), self._steps_s())
-        self._usual_s, self._demand.longest_s = min(longest, default=0), max(longest, default=0)
-        wanting = Counter(
-            job.campaign
-            for job in self._unhindered(self._jobs.values())
-            if job.phase in _WANTING and job.weight == "screen"
-        )
-        supplies, jobs = self._demand.supplies, self._unhindered(self._runs.jobs.values())
-        slow = (job for job in jobs if self._task_s(job) >= self._usual_s)
-        self._slow = {supplies[job.campaign].account for job in slow}
-        self._reserve.observe({supplies[name].account: n for name, n in wanting.items()}, now)
+        self._schedule.urgent.append(job)
 
     def _charge(self, job: Job, total_s: float) -> None:
         account = self._demand.supplies[job.campaign].account
@@ -451,7 +329,7 @@ class Worker:
     def _charge_a_user(self, job: Job) -> None:
         """Only as it begins, or a team would be in debt for all that it has queued."""
         account = self._demand.supplies[job.campaign].account
-        job.is_spare = not self._is_busy() and self._demand.shares.serve(account)
+        job.is_spare = not self._schedule.is_busy() and self._demand.shares.serve(account)
         self._charge(job, account.expected[job.weight].seconds)
 
     def _settle_account(self, job: Job) -> None:
@@ -478,7 +356,7 @@ class Worker:
         del self._jobs[job.attempt]
         if job.phase is Phase.WAITING:
             queue = self._demand.supplies[job.campaign].queue
-            (self._urgent if job in self._urgent else queue).remove(job)
+            (self._schedule.urgent if job in self._schedule.urgent else queue).remove(job)
         if job.granted:
             self._send(job, Release(job.campaign, job.task.stage, job.key, job.attempt))
         if report:
@@ -532,9 +410,3 @@ class Worker:
         wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
         for campaign in self._demand.supplies.keys() - wanted - self._demand.guests.keys():
             del self._demand.supplies[campaign]
-
-
-def _missing_cables(job: Job) -> str:
-    """The hash of the cable list that the job still lacks, if any."""
-    design = job.design
-    return design.sha256 if isinstance(design, CableList) and not design.csv else ""

@@ -1,0 +1,144 @@
+"""Which of a worker's jobs gets an evaluator next. It has no clock."""
+
+import heapq
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+from fabricsearch.service.pieces.machine import Pieces
+from fabricsearch.service.pool.job import Pool
+from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.job import Job, Phase
+from fabricsearch.service.worker.reserve import LONG_S, Reserve
+from fabricsearch.service.worker.runs import Runs
+from fabricsearch.service.worker.shares import Account
+from fabricsearch.simulate.pieces import PIECE_S
+
+_URGENT_ROOM = 2
+"""For each evaluator, in a pool that is full."""
+_WANTING = Phase.WAITING, Phase.KEYING, Phase.SCORING
+
+
+class Schedule:
+    """Keeps each team to its share, and lets quick tasks pass long ones."""
+
+    def __init__(self, pool: Pool, demand: Demand, runs: Runs, pieces: Pieces) -> None:
+        self.urgent: list[Job] = []
+        """Users' jobs, trickles and those that hold a claim go before any campaign's queue."""
+        self._pool, self._demand, self._runs, self._pieces = pool, demand, runs, pieces
+        self._reserve = Reserve(self._demand.shares, pool.processes)
+        self._usual_s = 0.0
+        """Half of the evaluators have work that is at least this long."""
+        self._slow: set[Account] = set()
+        """Those whose work that is."""
+
+    def backed_up(self) -> set[str]:
+        teams = {held.subject.team for held in self._pieces.held.values()}
+        return set(filter(self._pool.is_backed_up, teams))
+
+    def unhindered(self, jobs: Iterable[Job]) -> list[Job]:
+        """Those that have not paused, and do not wait for one that has. Only they want a core."""
+        supplies, paused = self._demand.supplies, self._pieces.held
+        if not paused:
+            return list(jobs)
+        backed_up = self.backed_up()
+        return [
+            job
+            for job in jobs
+            if job.number not in paused and supplies[job.campaign].account.team not in backed_up
+        ]
+
+    def short_work(self) -> list[Account]:
+        jobs = self.unhindered(self._runs.jobs.values())
+        return [self._demand.supplies[job.campaign].account for job in jobs]
+
+    def next_job(self) -> Job | None:
+        """A full pool still has a little room for urgent jobs."""
+        room = self._pool.room
+        if room <= -_URGENT_ROOM * self._pool.processes:
+            return None
+
+        within_share: dict[str, bool] = {}
+
+        def is_within_share(account: Account) -> bool:
+            if account.team not in within_share:
+                within_share[account.team] = self._users_are_within_share(account)
+            return within_share[account.team]
+
+        def fits(job: Job) -> bool:
+            account = self._demand.supplies[job.campaign].account
+            return (
+                (room > 0 or self.is_urgent(job))
+                and not self._pool.is_backed_up(account.team)
+                and (
+                    is_within_share(account)
+                    if job.is_users
+                    else self.may_go_on(account, self._task_s(job))
+                )
+            )
+
+        for job in filter(fits, self.urgent):
+            if self._demand.supplies[job.campaign].text is not None and not job.missing_cables:
+                self.urgent.remove(job)
+                return job
+        return self._demand.next_job(fits)
+
+    def _users_are_within_share(self, account: Account) -> bool:
+        """Evaluations go before every search, until their team has its evaluators and its time.
+
+        A part of an evaluator is had as a whole one for part of the time, or while it is idle.
+        """
+        supplies, team, rank = self._demand.supplies, account.team, self._demand.shares.rank
+        wanting = [each.account for each in supplies.values() if each.breeder]
+        wanting += [supplies[job.campaign].account for job in self.urgent]
+        others = {other.team: other for other in wanting if other.team != team}
+        running = sum(
+            job.is_users and supplies[job.campaign].account.team == team
+            for job in self.unhindered(self._runs.jobs.values())
+        )
+        share = self._pool.processes / (1 + len(others))
+        if self.is_busy() and self._demand.shares.is_in_debt(account):
+            share = math.floor(share)
+        return running < share or all(rank(account) < rank(other) for other in others.values())
+
+    def is_busy(self) -> bool:
+        return len(self._steps_s()) >= self._pool.processes
+
+    def is_urgent(self, job: Job) -> bool:
+        """Whether it is a user's, or would wait far longer for the usual task than it takes.
+
+        It passes only those who have had more, or a stream of quick tasks could starve a long one.
+        """
+        shares, account = self._demand.shares, self._demand.supplies[job.campaign].account
+        is_quick = self._task_s(job) < self._usual_s / (2 if shares.is_owed(account) else 8)
+        if is_quick and not self._pieces.cores:
+            is_quick = any(shares.rank(account) < shares.rank(other) for other in self._slow)
+        return is_quick or job.is_users
+
+    def _task_s(self, job: Job) -> float:
+        """Its campaign's first may be long."""
+        expected = self._demand.supplies[job.campaign].account.expected[job.weight]
+        return expected.seconds if expected.samples else max(expected.seconds, LONG_S)
+
+    def _steps_s(self) -> list[float]:
+        """The likely length of each task, turn and piece in the pool."""
+        jobs = self.unhindered(self._runs.jobs.values())
+        return [*map(self._task_s, jobs), *[PIECE_S] * self._pieces.cores]
+
+    def may_go_on(self, account: Account, task_s: float = PIECE_S) -> bool:
+        """Whether one more such step would leave the reserve free."""
+        kept = self._reserve.kept_from(account, task_s)
+        return not kept or kept + sum(s >= LONG_S for s in self._steps_s()) < self._pool.processes
+
+    def take_stock(self, held: Iterable[Job], now: float) -> None:
+        longest = heapq.nlargest(max(1, self._pool.processes // 2), self._steps_s())
+        self._usual_s, self._demand.longest_s = min(longest, default=0), max(longest, default=0)
+        wanting = Counter(
+            job.campaign
+            for job in self.unhindered(held)
+            if job.phase in _WANTING and job.weight == "screen"
+        )
+        supplies, jobs = self._demand.supplies, self.unhindered(self._runs.jobs.values())
+        slow = (job for job in jobs if self._task_s(job) >= self._usual_s)
+        self._slow = {supplies[job.campaign].account for job in slow}
+        self._reserve.observe({supplies[name].account: n for name, n in wanting.items()}, now)
