@@ -1,13 +1,16 @@
-# Unused summaries stay until their campaign is archived, and some until it is deleted
+# Unused summaries stay until their campaign is archived
 
 Kind: broken promise. Status: open.
 
 Found by the project's own journal. It is what [the fix for leaked summaries](leaked-summaries-stay.md) left. It costs only space.
 
 - A summary that 0.3.0 leaked stays until its campaign is archived. A server of 0.3.0 keeps no draft record, so a paused one may be about to adopt it.
-- One that 0.3.0 wrote only in part stays until its campaign is deleted. Its first part is missing, so nothing tells it from a cable list that is being stored.
 - After a crash or a race, a campaign may keep one unused summary of today's release until its next summary is begun.
 
-No fix was tried for the rest. Deleting a summary that is then adopted would damage the campaign.
+One that 0.3.0 wrote only in part used to stay until its campaign was deleted. Archiving now frees every blob that lacks its first part, since no result of that campaign can name it any more.
 
-Tests: `tests/service/core/test_full_store.py` has one for each of the first two, expected to fail. The simulation's `no_leaks` allows the third, and no more.
+Deleting a summary that is then adopted would damage the campaign. For a campaign that has ended, a commit that also raised the control record's version would rule that out.
+It was not built: every server that starts would read a part of each stored cable list to find them, or each campaign would need one more record.
+
+Tests: `tests/service/core/test_full_store.py` has one for the first, expected to fail, and one for the blob in part. That one had been failing only because its own commit was too large.
+The simulation's `no_leaks` allows the second, and no more.

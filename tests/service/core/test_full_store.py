@@ -175,12 +175,12 @@ async def test_a_leaked_summary_goes_though_its_campaign_is_not_archived(world):
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows that such a blob is a summary")
 @simulated()
 async def test_archiving_frees_a_summary_that_an_older_release_wrote_in_part(world):
     campaign = await put_away(world)
     leaked = await Blob.of(encode({"marks": world.random.randbytes(2**21), "stages": {}}))
-    world.store.apply(Transaction(puts=leaked.puts(campaign)[1:]))
+    for put in leaked.puts(campaign)[1:]:
+        world.store.apply(Transaction(puts=[put]))
     await api_of(world).archive(None, campaign, world.store.revision)
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 

@@ -37,7 +37,7 @@ class Blob(NamedTuple):
         return cls(sha256, [entry.value for entry in entries])
 
     def puts(self, campaign: str) -> list[tuple[bytes, bytes]]:
-        return [(_part_key(campaign, self.sha256, n), part) for n, part in enumerate(self.parts)]
+        return [(part_key(campaign, self.sha256, n), part) for n, part in enumerate(self.parts)]
 
     async def write(self, store: Store, campaign: str, guards: Sequence[Guard]) -> bool:
         """Whether the guards held. The first part is written last, and shows that it is whole."""
@@ -60,14 +60,14 @@ async def read_blob(store: Store, campaign: str, sha256: str) -> bytes:
 async def read_part(store: Store, campaign: str, sha256: str, number: int) -> tuple[bytes, bool]:
     """One part as a zstd frame, and whether it is the last."""
     whole = prefix(layout.blob(campaign, sha256))
-    key = _part_key(campaign, sha256, number)
+    key = part_key(campaign, sha256, number)
     [entries] = (await store.read(Span(key, whole.end, 2))).spans
     if not entries or entries[0].key != key:
         raise NotFound(f"campaign {campaign} holds nothing with the hash {sha256!r}")
     return decode(entries[0], bytes), len(entries) == 1
 
 
-def _part_key(campaign: str, sha256: str, number: int) -> bytes:
+def part_key(campaign: str, sha256: str, number: int) -> bytes:
     return layout.blob(campaign, sha256) + b"%06d" % number
 
 

@@ -1,4 +1,4 @@
-"""Delete the summaries of an archived campaign that no record names.
+"""Delete the summaries of an archived campaign that no record names, and blobs written in part.
 
 Until it is archived, a release that keeps no draft record may be about to adopt such a one.
 """
@@ -10,7 +10,7 @@ import zstandard
 
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.blobs import read_blob
+from fabricsearch.service.log.blobs import part_key, read_blob
 from fabricsearch.service.log.records import FORMAT, Control, decode
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import MAX_OPERATIONS, Entry, Span, Store, Transaction, prefix
@@ -43,8 +43,12 @@ async def _summaries_but(store: Store, campaign: str, in_use: str | None) -> lis
         sha256 = layout.blob_in(firsts[0].key)
         whole = prefix(layout.blob(campaign, sha256))
         rest = rest._replace(start=whole.end)
+        if sha256 == in_use:
+            continue
         with contextlib.suppress(Damaged, NotFound):
-            if sha256 != in_use and zstandard.decompress(decode(firsts[0], bytes))[:1] == FORMAT:
+            if firsts[0].key > part_key(campaign, sha256, 0):  # No result will ever name it.
+                leaks.append(whole)
+            elif zstandard.decompress(decode(firsts[0], bytes))[:1] == FORMAT:
                 decode(Entry(whole.start, await read_blob(store, campaign, sha256), 0), _Summary)
                 leaks.append(whole)
     return leaks
