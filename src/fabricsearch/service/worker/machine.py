@@ -74,6 +74,8 @@ class Worker:
     def __init__(self, pool: Pool, attempts: Iterator[int]) -> None:
         self.outgoing: list[tuple[str, ToServer]] = []
         self.routes = Routes(-1, [], [], {})
+        self._newest = -1
+        """The revision of its routes, unless it has lost every server since."""
         self._pool = pool
         self._attempts = attempts
         self._demand = Demand(pool.processes)
@@ -89,6 +91,8 @@ class Worker:
 
     def connection(self, url: str, is_open: bool, now: float) -> None:
         (self._connected.add if is_open else self._connected.discard)(url)
+        if not self._connected:
+            self._newest = -1  # A lone node may come back on an older disk.
         self._find_breeders()
         self._lost_at.setdefault(url, now)
         if is_open:
@@ -190,8 +194,9 @@ class Worker:
             self._runs.drop(job)
 
     def _take_routes(self, routes: Routes, now: float) -> None:
-        if routes.revision <= self.routes.revision:
+        if routes.revision <= self._newest or (self.routes.partitions and not routes.partitions):
             return
+        self._newest = routes.revision
         before, self.routes = self.routes.partitions, routes
         self._demand.exchange_s = routes.exchange_s
         self._find_breeders()
@@ -259,7 +264,7 @@ class Worker:
         for job in list(self._jobs.values()):
             is_its_own = job.campaign == text.campaign and text.sha256 in ("", job.missing_cables)
             if is_its_own and text.text is None:
-                self._end_closed(job)
+                self._end_closed(job, lacks_cables=bool(text.sha256))
 
     def _take_cables(self, cables: CablePart, now: float) -> None:
         for job in self._jobs.values():
@@ -341,10 +346,10 @@ class Worker:
             self._demand.learn(job)
         job.is_settled = True
 
-    def _end_closed(self, job: Job) -> None:
-        """A breeder is told nothing: if the campaign goes on, the lease lapses."""
-        closed = Report(job.campaign, job.lease, limit=CLOSED)
-        self._end(job, closed if job.task.source == "user" and not job.task.key else None)
+    def _end_closed(self, job: Job, lacks_cables: bool = False) -> None:
+        """A breeder hears only of a seed whose cable list is gone. Its other leases lapse."""
+        is_told = job.is_users or (lacks_cables and job.task.source == "user" and not job.task.key)
+        self._end(job, Report(job.campaign, job.lease, limit=CLOSED) if is_told else None)
 
     def _hand_back(self, job: Job, setback: Setback, problem: str) -> None:
         """The fault may be this machine's, so nothing is saved."""
