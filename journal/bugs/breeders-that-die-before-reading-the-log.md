@@ -3,7 +3,7 @@
 Kind: hang. Status: open.
 
 Found by the project's own journal ([taking over a search](../taking-over-a-search.md)). Such a campaign goes on saving, and its status says
-that its search died. It ends once one breeder lives as long as reading takes, which was up to 27 s on a busy cluster.
+that its search died, [or is being read](silent-while-breeders-die-with-their-servers.md). It ends once one breeder lives as long as reading takes, which was up to 27 s on a busy cluster.
 
 Cause: Every successor reads from the start. `done` says that the re-checks cover the whole log, so only one that has read it all may write that.
 

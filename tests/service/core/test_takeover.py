@@ -98,6 +98,35 @@ async def test_a_bookmark_that_an_older_release_left_behind_serves_an_extension(
     await checks.check_done(world, campaign, exactly=True)
 
 
+@simulated(servers=1)
+async def test_the_status_tells_of_reading_though_each_breeder_dies_with_its_server(world):
+    campaign = await world.submit(campaign_named("long", RESULTS + 40))
+    await world.until(lambda: len(world.store.results[campaign]) >= RESULTS)
+    world.replay_s = REPLAY_S / RESULTS
+    for _ in range(3):
+        world.servers["server-0"].kill()
+        world.start_server("server-0")
+        await asyncio.sleep(REPLAY_S / 3)
+        assert "reading its results" in (await world.status(campaign)).message
+    assert (await world.finished(campaign)).message is None
+
+
+@simulated()
+async def test_a_cancelled_campaign_is_not_said_to_be_reading_its_results(world):
+    campaign = await world.submit(campaign_named("long", 10**5))
+    await world.until(lambda: len(world.store.results[campaign]) >= RESULTS)
+    world.replay_s = REPLAY_S / RESULTS
+    for alive in (alive for server in world.servers.values() for alive in server.breeders):
+        alive.clear()
+    await asyncio.sleep(REPLAY_S / 3)
+    assert "reading its results" in (await world.status(campaign)).message
+    await world.call(lambda api: api.cancel(None, campaign))
+    for alive in (alive for server in world.servers.values() for alive in server.breeders):
+        alive.clear()
+    await asyncio.sleep(3 * REPLAY_S)
+    assert (await world.status(campaign)).message is None
+
+
 @pytest.mark.xfail(strict=True, reason="each breeder reads the log from its start, and none ends")
 @simulated()
 async def test_a_campaign_ends_though_each_breeder_dies_before_it_has_read_the_log(world):

@@ -49,6 +49,9 @@ _FOLLOW_S = 0.06
 _FOLLOW_CLOSELY_S = 0.025
 """The least time between reads of the log."""
 _LOST = "the process of its search died or was stuck, and a new one is reading its results"
+_READING = "a new process of its search is reading its results"
+_SILENT_S = 2.0
+"""A breeder that reads for longer says so. It may die with its server, and never catch up."""
 
 
 class BreederShell:
@@ -138,18 +141,24 @@ class BreederShell:
             try:
                 await self._breed(view, compactor, start, control)
             except* (EOFError, ConnectionError):
-                await self._note_loss()
+                await self._note_until_caught_up(_LOST)
                 raise
         await view.refresh()
         self._views.share(view)
+        if self._progress.message in (_LOST, _READING):
+            self._progress = replace(self._progress, message=None)
         return view.control.state != "running" and await compactor.put_away(self._progress)
 
-    async def _note_loss(self) -> None:
-        """The message stands until a successor has caught up."""
+    async def _note_slow_reading(self) -> None:
+        await asyncio.sleep(_SILENT_S)
+        self._progress = replace(self._progress, message=_READING)  # So the next notes differ.
+        await self._note_until_caught_up(_READING)
+
+    async def _note_until_caught_up(self, message: str) -> None:
         with contextlib.suppress(Unavailable):
             revision, [found] = await self._store.read(Span(self._progress_key))
             progress = decode(found[0], Progress) if found else Progress()
-            notes = replace(progress, message=_LOST, screens_per_s=None, as_of=revision)
+            notes = replace(progress, message=message, screens_per_s=None, as_of=revision)
             guards = [self._fence, unchanged(self._progress_key, found)]
             await self._store.commit(Transaction(guards, [(self._progress_key, encode(notes))]))
 
@@ -172,6 +181,8 @@ class BreederShell:
             if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))
+            if self._progress.counts and self._progress.message != _LOST:
+                self._noting = group.create_task(self._note_slow_reading())
             try:
                 if start.bookmark:
                     await wait(driver.ran_short, _GIVE_WAY_S)
@@ -204,6 +215,7 @@ class BreederShell:
         else:
             async for _ in view.follow():
                 await _tell(view, driver)
+            self._stop_noting()
             log.info("campaign %s has caught up, at %d screens", self._campaign, view.tally.spent)
         await _tell(view, driver, but_for=1)
         results = b"\n".join(view.untold.popleft().lines()) if view.untold else b""
