@@ -12,8 +12,11 @@ Campaigns that have stopped are closed:
   The worker protocol is unchanged. It costs a commit and about 100 bytes for each design that is evaluated. The note stays, so a worker that knows such a
   design can still save results under it. While a server of an older release runs, which writes no notes, none is needed.
 
+A worker [cannot end or answer another's task](worker-ends-another-workers-task.md).
+
 Running campaigns are open. Leases are kept by the breeder's server, and results are saved by a partition's, so a lease would have to be signed, which breaks the
 documented protocol that the fault harness and outside workers use. It would not stop a worker that means harm: any worker may ask for any running campaign's tasks,
-and only a worker can tell a design's key and scores. `docs/api.md` says what is trusted.
+and only a worker can tell a design's key and scores. A record in the store of who was given tasks would leave the protocol as it is, but one `ask` would earn that record too.
+`docs/api.md` says what is trusted.
 
 The tests are in `tests/service/core/test_workers_rights.py`. The one for running campaigns is expected to fail.

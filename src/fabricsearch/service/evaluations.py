@@ -34,6 +34,7 @@ _MOST_CUT_OFF = 3
 
 @dataclass
 class _Evaluation:
+    worker: str
     renewed_at: float
     report: Report | None = None
     reported: asyncio.Event = field(default_factory=asyncio.Event)
@@ -70,11 +71,12 @@ class UserEvaluations:
     def receive(self, worker: str, message: Renew | Report) -> None:
         if isinstance(message, Renew):
             for lease in self._evaluations.keys() & message.leases:
-                self._evaluations[lease].renewed_at = self._context.clock.now()
+                if self._evaluations[lease].worker == worker:
+                    self._evaluations[lease].renewed_at = self._context.clock.now()
             users = [lease for lease in message.leases if lease.startswith(USER_LEASE)]
             if unwanted := [lease for lease in users if lease not in self._evaluations]:
                 self._context.workers.send(worker, Revoke(unwanted))
-        elif evaluation := self._evaluations.get(message.lease):
+        elif (evaluation := self._evaluations.get(message.lease)) and evaluation.worker == worker:
             evaluation.report = message
             evaluation.reported.set()
 
@@ -143,7 +145,7 @@ class UserEvaluations:
         """How it ended, and when the worker was last known to have it."""
         clock = self._context.clock
         lease = f"{USER_LEASE}{self._context.settings.run}-{next(self._numbers)}"
-        evaluation = self._evaluations[lease] = _Evaluation(clock.now())
+        evaluation = self._evaluations[lease] = _Evaluation(worker, clock.now())
         self._load[worker] += 1
         try:
             self._context.workers.send(worker, Tasks(campaign, header.team, None, {lease: task}))

@@ -14,9 +14,11 @@ from fabricsearch.service.wire.protocol import (
     Closed,
     Hello,
     Need,
+    Report,
     ServerFrame,
     Stored,
     Submit,
+    Tasks,
     Text,
 )
 from fabricsearch.simulate.result import SIMULATOR
@@ -94,6 +96,38 @@ async def test_a_users_evaluation_opens_an_ended_campaign_to_no_other_design_or_
         {"stage": "fine", "simulator": SIMULATOR["fine"]},
     ):
         assert await answers_to(world, campaign, own | change | {"key": "f" * 32}) == [Closed]
+
+
+@simulated(servers=1, screen_s=0.5)
+async def test_it_cannot_end_another_workers_task(world):
+    def refuse_each_lease(frame):
+        witness(frame)
+        for tasks in (message for message in frame.messages if isinstance(message, Tasks)):
+            for lease in tasks.tasks():
+                refused.append(lease)
+                send(Report(tasks.campaign, lease, limit="max_cost", problem="invented"))
+
+    witness, refused = world.witness, []
+    with idle_worker(world) as (send, _):
+        world.witness = refuse_each_lease
+        campaign = await world.submit(campaign_named("theirs", 5))
+        assert (await world.finished(campaign)).spent == 5
+    assert refused
+
+
+@simulated(servers=1, screen_s=0.5)
+async def test_it_cannot_answer_for_another_workers_evaluation(world):
+    def answer_with_another_wiring(frame):
+        witness(frame)
+        for tasks in (message for message in frame.messages if isinstance(message, Tasks)):
+            with idle_worker(world) as (send, _):
+                for lease in tasks.leases:
+                    send(Report(campaign, lease, world.store.results[campaign][0]["key"]))
+
+    await ended(world, campaign := await world.submit(campaign_named("theirs", 5)))
+    witness, world.witness = world.witness, answer_with_another_wiring
+    own = json.loads(await api_of(world).evaluate(None, campaign, CableList("mine"), "screen"))
+    assert own["design"]["csv"] == "mine"
 
 
 @pytest.mark.xfail(strict=True, reason="a running campaign's results need no lease")

@@ -107,7 +107,7 @@ class Breeder:
             if isinstance(message, Ask):
                 asks.append((worker, message))
             elif isinstance(message, Renew):
-                self._renew(message, step.now)
+                self._renew(worker, message, step.now)
             elif isinstance(message, Children):
                 self._outsourcing.take(message.genomes)
             else:
@@ -154,14 +154,18 @@ class Breeder:
         for task in self._reported.pop((result.stage, result.key), ()):
             self._explorer.duplicate(task, result.key)
 
-    def _renew(self, renew: Renew, now: float) -> None:
+    def _held(self, worker: str, name: str) -> _Lease | None:
+        lease = self._leases.get(name)
+        return lease if lease and lease.worker == worker else None
+
+    def _renew(self, worker: str, renew: Renew, now: float) -> None:
         for name in renew.leases:
-            if lease := self._leases.get(name):
+            if lease := self._held(worker, name):
                 lease.renewed_at = now
 
     def _report(self, worker: str, report: Report, now: float) -> None:
         """The search ignores `duplicate` for a task whose own result it has been told."""
-        if report.lease not in self._leases:
+        if not self._held(worker, report.lease):
             return
         task = self._end_lease(report.lease)
         use = "reused" if isinstance(task, Result) else task.stage if report.yours else "unsaved"
