@@ -8,6 +8,7 @@ Found by the project's own journal. It is what [the fix for leaked summaries](le
 - After a crash or a race, a campaign may keep one unused summary of today's release until its next summary is begun.
 
 One that 0.3.0 wrote only in part used to stay until its campaign was deleted. Archiving now frees every blob that lacks its first part, since no result of that campaign can name it any more.
+The simulation showed that an upload under way could then write a deleted part again, so a cable list's parts are now guarded on the control record. That costs a read for each long list.
 
 Deleting a summary that is then adopted would damage the campaign. For a campaign that has ended, a commit that also raised the control record's version would rule that out.
 It was not built: every server that starts would read a part of each stored cable list to find them, or each campaign would need one more record.
