@@ -12,7 +12,7 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.common.suspects import Suspects
 from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Terms, wait
-from fabricsearch.service.common.tries import LAPSED, Tries, fault_in
+from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.asked import note_asked
@@ -106,7 +106,7 @@ class UserEvaluations:
                     return report
                 _count(tries, worker, report, len(able))
                 suspects.stumbled(worker)
-                suspects.lost(campaign, worker, fault_in(report), alive_at)
+                suspects.lost(campaign, worker, report, alive_at)
             elif await self._is_closed(campaign):
                 return Report(campaign, "", limit=CLOSED)
             else:

@@ -10,7 +10,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.suspects import Suspects
-from fabricsearch.service.common.tries import LAPSED, Tries, fault_in
+from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.wire.protocol import Report
 from fabricsearch.simulate.result import Result, Stage
 
@@ -68,7 +68,7 @@ class Setbacks:
         self._suspects.stumbled(worker)
         self._suspects.reopen(name, task)
         if name in self._suspects:
-            self._suspects.lost(name, worker, fault_in(report), alive_at)
+            self._suspects.lost(name, worker, report, alive_at)
         else:
             self._tries.setdefault(name, Tries()).add(worker, report)
             self._waiting[name] = task

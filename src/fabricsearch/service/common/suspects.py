@@ -10,6 +10,8 @@ from itertools import islice
 from random import Random
 from typing import Generic, TypeVar
 
+from fabricsearch.service.wire.protocol import Report
+
 Name = TypeVar("Name", bound=Hashable)
 Work = TypeVar("Work")
 
@@ -30,6 +32,8 @@ class _Suspect(Generic[Work]):
     """Of `steady_s`, by lot. Otherwise two campaigns' trials would share each worker."""
     waits: bool = True
     has_appealed: bool = False
+    has_crashed: bool = False
+    """In a trial. That says more than a later kill does."""
 
 
 class Suspects(Generic[Name, Work]):
@@ -59,14 +63,16 @@ class Suspects(Generic[Name, Work]):
     def add(self, name: Name, task: Work, problem: str) -> None:
         self._open[name] = _Suspect(task, problem, stretch=self._random.uniform(1, 2))
 
-    def lost(self, name: Name, worker: str, problem: str | None, alive_at: float) -> None:
-        """It waits again. Without a `problem`, this try says nothing of it."""
+    def lost(self, name: Name, worker: str, report: Report, alive_at: float) -> None:
+        """It waits again. A worker that was cut off says nothing of it."""
         suspect = self._open[name]
         suspect.waits = True
         if worker in self.trials and self.trials[worker][0] == name:
             _, began_at = self.trials.pop(worker)
-            if problem:
-                suspect.problem = problem
+            if report.setback != "cut off":
+                if report.setback != "interrupted" or not suspect.has_crashed:
+                    suspect.problem = report.problem
+                suspect.has_crashed |= report.setback != "interrupted"
                 suspect.trials_left -= 1
                 suspect.steady_s = 2 * (suspect.steady_s + alive_at - began_at)
                 suspect.stretch = self._random.uniform(1, 2)

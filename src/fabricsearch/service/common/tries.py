@@ -12,11 +12,6 @@ LAPSED = Report("", "", problem="lost its worker", setback="interrupted")
 """Stands for the report that never came. The task may be what ended the worker."""
 
 
-def fault_in(report: Report) -> str | None:
-    """A setback's problem, unless it cannot be the task's doing."""
-    return None if report.setback == "cut off" else report.problem
-
-
 class Tries:
     """One task's setbacks. None of them is saved, since any may be the machine's own."""
 
