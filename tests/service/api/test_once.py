@@ -20,6 +20,7 @@ from tests.service.api.test_api import folder as folder
 from tests.service.api.test_api import http as http
 from tests.service.api.test_api import schema as schema
 from tests.service.api.test_api import service as service
+from tests.waiting import until
 
 ENDLESS = 900_000
 
@@ -55,6 +56,7 @@ def test_copies_of_earlier_commands_change_nothing(http, campaign, seed):
 
 
 def test_a_copy_of_an_earlier_score_does_not_make_its_name_the_newest(http, campaign):
+    until(lambda: campaign.status().spent)  # The worker may still be compiling its kernels.
     for name in ("first", "second", "first"):
         url, once = f"/v1/campaigns/{campaign.id}/evaluations", {"Idempotency-Key": name}
         assert http("POST", url, headers=once, json={"design": "fat-tree", "name": name}).is_success
