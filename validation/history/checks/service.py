@@ -191,6 +191,8 @@ def recoveries(history):
             line,
             nodes=[(n["name"], n["state"], n["awaiting"]) for n in line["nodes"]],
         )
+    for line in history.ops["fault"]:
+        history.expect("resumes", not line.get("stayed_out"), "a cut link kept a node out", line)
     for line in history.ops["exit"]:
         history.expect(
             "nodes_stay_up",

@@ -1,8 +1,11 @@
 """Faults that overlap and interrupt recoveries. All are mended at the end, so no `trust` is due."""
 
 import asyncio
+import shutil
 
 from validation.history.faults import disks, members
+
+REJOINING_S = 90
 
 
 async def _gust(striker):
@@ -64,4 +67,23 @@ async def change_in_a_storm(striker):
     return await _in_a_storm(striker, striker.dice.choice([members.replace_node, members.resize]))
 
 
-FAULTS = (storm, bad_disk_in_a_storm, change_in_a_storm)
+async def rejoin_across_a_cut(striker):
+    """A node reaches the leader and no other. It must vote before the links are mended."""
+    cluster, dice = striker.cluster, striker.dice
+    if not (cluster.network and (leader := await asyncio.to_thread(cluster.leader))):
+        return {}
+    node, *others = dice.sample(
+        [x for x in cluster.nodes if x is not leader], len(cluster.nodes) - 1
+    )
+    undo = cluster.network.cut([node.host], [each.host for each in others])
+    await striker.down([node], True, dice.choice([None, lambda _: shutil.rmtree(node.data)]))
+    began = striker.record.now()
+    while not (served := await asyncio.to_thread(cluster.is_whole)):
+        if striker.record.now() > began + REJOINING_S:
+            break
+    is_excused = await asyncio.to_thread(cluster.leader) is not leader
+    undo()
+    return {"on": [node.name], "stayed_out": not (served or is_excused)}
+
+
+FAULTS = (storm, bad_disk_in_a_storm, change_in_a_storm, rejoin_across_a_cut)
