@@ -1,9 +1,10 @@
 """Three real nodes lose power, and one bit changes on the disk of the one with the newest log.
 
-    python -m validation.damage_in_an_outage count|key|place|kind|none [PORT [lagging]]
+    python -m validation.damage_in_an_outage count|key|place|compaction|kind|none [PORT [lagging]]
 
 With `lagging`, one node has lost power long before the others.
-It exits with 1 if a finished campaign's results do not read back the same, or nothing is saved.
+It exits with 1 if a finished campaign's results do not read back the same, if nothing is saved,
+or if positions jump.
 """
 
 import contextlib
@@ -23,13 +24,16 @@ from validation.history.rig.cluster import Cluster
 from validation.history.rig.programs import Unclear, until
 
 AUDIT_S = 15
+JUMPED = 2**20
+NOTES = {"place": b"consistent_index", "compaction": b"finishedCompactRev"}
+"""How far the log has been applied, and how far the history has been dropped."""
 
 
 def bit_to_change(tree, harm, campaign):
     """Its offset in the file, and its mask."""
-    if harm == "place":  # How far the log has been applied.
+    if harm in NOTES:
         entries = (each for node in tree.nodes(b"meta") for each in node.entries)
-        return next(each.offset for each in entries if each.key == b"consistent_index") + 5, 0x10
+        return next(each.offset for each in entries if each.key == NOTES[harm]) + 5, 0x10
     wanted = (b"n/%b" if harm == "key" else b"d/%b/b/") % campaign.encode()
     for node in tree.nodes(bolt.HISTORY):
         for entry in node.entries if harm == "key" else node.entries[-1:]:
@@ -91,7 +95,9 @@ def survives(cluster, harm, lagging):
         time.sleep(AUDIT_S)
         until("the nodes to serve", cluster.is_whole)
         submit("after")
-        return cluster.call(f"/v1/campaigns/{campaign}/results") == results
+        positions = [node["position"] or 0 for node in cluster.status()]
+        is_same = cluster.call(f"/v1/campaigns/{campaign}/results") == results
+        return is_same and max(positions) < JUMPED
     except (OSError, IncompleteRead, Unclear) as error:
         print(error, getattr(error, "read", str)(), cluster.operate("status").stdout)
         return False

@@ -103,8 +103,6 @@ class EtcdStore:
         members = Members(config.cluster_id, config.tls, config.last_term)
         self._failover = Failover(members, config.endpoints, config.follows_voters)
         self._witnesses = Witnesses(members, self._failover, is_whole)
-        self._confirmed = 0
-        """The newest revision that a caller has been given."""
         self._doubts: dict[int, asyncio.Task[None]] = {}
         self._jumped = partial(jumped, config.jumps)
         self._loop = asyncio.get_running_loop()
@@ -121,9 +119,9 @@ class EtcdStore:
 
     async def glance(self, *spans: Span) -> Snapshot:
         check_spans(spans)
-        first, seen = _limited(spans, FIRST_PAGE_ENTRIES), self._confirmed
+        first = _limited(spans, FIRST_PAGE_ENTRIES)
         reply = await self._failover.glance(reading(first, 0, serializable=True))
-        if reply is not None and reply.header.revision >= seen:
+        if reply is not None:
             with contextlib.suppress(_Parted):
                 return await self._whole(spans, await self._confirm(Copy.of(reply), first))
         return await self.read(*spans)
@@ -136,7 +134,7 @@ class EtcdStore:
         reply = await self._failover.call("Txn", request | THROUGH_THE_LOG, repeatable=False)
         member, revision = reply.header.member_id, reply.header.revision
         await self._confirm_outcome(member, revision, _Outcome(transaction, reply.succeeded))
-        self._confirmed = max(self._confirmed, revision)
+        self._failover.confirm(revision)
         return self._jumped(revision) if reply.succeeded else None
 
     async def usage(self) -> Usage:
@@ -248,7 +246,7 @@ class EtcdStore:
             pages = None if first.member in verdict.parted else verdict.pages
         if pages is None:
             raise _Parted("a node's store differs from the others': try again")
-        self._confirmed = max(self._confirmed, first.revision)
+        self._failover.confirm(first.revision)
         return _FirstPages(first.revision, pages)
 
     async def _confirm_outcome(self, member: int, revision: int, outcome: _Outcome) -> None:
@@ -258,13 +256,13 @@ class EtcdStore:
         if second and not outcome.shows_in(second.pages, revision):
             verdict = await self._verdict([second], spans, revision)
             if not outcome.shows_in(verdict.pages, revision):
-                self._failover.shun(member, self._confirmed)
+                self._failover.shun(member)
                 raise _Parted("a node decided a commit otherwise than the others")
 
     async def _verdict(self, known: list[Copy], spans: Sequence[Span], revision: int) -> Verdict:
         verdict = await self._witnesses.verdict(known, spans, revision)
         for member in verdict.parted:
-            self._failover.shun(member, self._confirmed)
+            self._failover.shun(member)
         for member, key in verdict.differing.items():
             if member not in self._doubts or self._doubts[member].done():
                 self._doubts[member] = asyncio.create_task(self._doubt(member, key))

@@ -60,7 +60,8 @@ class Failover:
         self._trouble = ""
         self._late_call: asyncio.Timeout | None = None
         """The one whose lateness is the only reason for the search."""
-        self._revision = 0
+        self._confirmed = 0
+        """The newest revision that a caller has been given. One member's word could be damage."""
         self._members_at: dict[str, int] = {}
         self._shunned_until: dict[str, float] = {}
 
@@ -110,12 +111,15 @@ class Failover:
         if self._follows:
             self._endpoints = [*dict.fromkeys([*self._given, self.endpoint, *filter(None, voters)])]
 
-    def shun(self, member: int, confirmed: int) -> None:
-        """Leave a member whose store is not the others'. Only `confirmed` is surely a revision."""
+    def confirm(self, revision: int) -> None:
+        """From now on, a member that answers with an earlier one has failed."""
+        self._confirmed = max(self._confirmed, revision)
+
+    def shun(self, member: int) -> None:
+        """Leave a member whose store is not the others'."""
         for endpoint in [at for at, each in self._members_at.items() if each == member]:
             self._shunned_until[endpoint] = self._loop.time() + SHUNNED_S
             if endpoint == self._route.endpoint:
-                self._revision = confirmed
                 self._search(f"the store at {endpoint} differs from the other nodes'")
 
     async def close(self) -> None:
@@ -165,13 +169,11 @@ class Failover:
         self, endpoint: str, method: Method, request: Mapping[str, object], timeout_s: float
     ) -> Message:
         """A member whose revision has fallen counts as failed, so no further call goes to it."""
-        seen = self._revision
+        seen = self._confirmed
         reply = await self._members.call(endpoint, method, request, timeout_s)
         self._members_at[endpoint] = reply.header.member_id
-        if method == "Txn" and not self._is_shunned(endpoint):  # A status may lag.
-            if reply.header.revision < seen:
-                raise WentBack(seen, reply.header.revision)
-            self._revision = max(self._revision, reply.header.revision)
+        if method == "Txn" and reply.header.revision < seen:  # A status may lag.
+            raise WentBack(seen, reply.header.revision)
         return reply
 
     def _search_beside(self, late_call: asyncio.Timeout) -> None:

@@ -3,16 +3,21 @@
 import contextlib
 import random
 import shutil
+from itertools import pairwise
 
 import pytest
 
+from fabricsearch.service.deploy.history import history_in, name_of, write_store
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.log.records import Control, Progress, decode, encode
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.remote import Remote
-from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
+from fabricsearch.service.node.tables import tables_in
+from fabricsearch.store.base import Guard, Span, Transaction, Unavailable, prefix
+from fabricsearch.store.etcd_gateway import Reply
+from fabricsearch.store.etcd_member import Outlived
 from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import flush
@@ -149,3 +154,54 @@ async def test_a_finished_campaign_that_is_damaged_on_every_node_fails_unread(cl
     assert layout.name_in(notes.key) == "b"
     assert repr(damaged[1]) in decode(notes, Progress).damage
     assert not any(BLAME in nodes.log(name) for name in nodes.processes)
+
+
+async def test_a_node_that_is_further_behind_than_the_others_remember_is_mended(cluster):
+    """It refuses the commits that it had missed, and they have dropped its revision."""
+    nodes, values = await cluster(), [encode(b"beat %d" % number) for number in range(200)]
+    async with nodes.store() as store:
+        await patiently(lambda: store.commit(Transaction(puts=[(b"h/0", values[0])])))
+    await flush(nodes, "n3")
+    nodes.kill("n3")
+    async with nodes.store() as store:
+        for last, value in pairwise(values):
+            swap = Transaction([Guard(b"h/0", last)], [(b"h/0", value)])
+            await patiently(lambda swap=swap: store.commit(swap))
+    await nodes.save()
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+
+        async def compact():
+            with contextlib.suppress(Outlived):
+                request = {"revision": max(nodes.saved.values())}
+                await remote.etcd(nodes.plan.nodes["n1"], "kv/compaction", request, Reply, 3)
+
+        await patiently(compact)
+    damage(nodes, "n3", b"h/0", values[0], "value")
+    nodes.start("n3")
+    await eventually(lambda: BLAME in nodes.log("n3"))
+    await nodes.check()
+    nodes.kill("n1")
+    await nodes.save()
+    assert BLAME not in nodes.log("n1") + nodes.log("n2")
+
+
+async def test_a_node_whose_revision_once_jumped_goes_on_comparing(cluster):
+    """Its member's revision falls as it is mended, from one that nobody had confirmed."""
+    nodes, value = await cluster(), encode(b"the price is 50,000,000")
+    async with nodes.store() as store:
+        await patiently(lambda: store.commit(Transaction(puts=[(b"d/quote", value)])))
+    await nodes.save()
+    sound = await own_copy(nodes, "n3", b"d/quote")
+    nodes.kill("n3")
+    path = store_file(nodes.data("n3") / "etcd")
+    with path.open("rb") as file:
+        *pairs, (_, last) = history_in(tree := bolt.tree_in(file))
+        tables = tables_in(tree)
+    write_store(path, [(name_of(2**30), last)], [*dict(pairs), name_of(2**30)], tables)
+    nodes.start("n3")
+    await eventually(lambda: "given up" in nodes.log("n3"))
+    await eventually(lambda: "and votes" in nodes.log("n3").partition("given up")[2])
+    assert await own_copy(nodes, "n3", b"d/quote") == sound
+    damage(nodes, "n3", b"d/quote", value, "value")
+    await eventually(lambda: nodes.log("n3").count("given up") > 1)
+    await is_mended(nodes, "n3", b"d/quote", sound)

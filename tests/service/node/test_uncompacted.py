@@ -10,7 +10,6 @@ from fabricsearch.service.deploy.history import (
     KeyValue,
     history_in,
     name_of,
-    tables_in,
     write_store,
 )
 from fabricsearch.service.log.integrity import is_deletion
@@ -21,6 +20,7 @@ from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.own_store import OwnStore
 from fabricsearch.service.node.remote import NotOffered
 from fabricsearch.service.node.second_opinion import Disputed
+from fabricsearch.service.node.tables import tables_in
 from fabricsearch.service.node.uncompacted import unreplaced
 from tests.service.node.test_audit import BLAME
 from tests.service.node.test_fetching import flush, holds_itself, leader_first, strand_a_write

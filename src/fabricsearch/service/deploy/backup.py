@@ -35,6 +35,7 @@ from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.eras import in_order
 from fabricsearch.service.node.remote import ERAS, EraRecord
+from fabricsearch.service.node.tables import ROLES, tables_in
 from fabricsearch.service.system.files import nameless
 from fabricsearch.store.base import Entry
 from fabricsearch.store.jumps import Jump, jumped, with_jump
@@ -215,7 +216,7 @@ def _unpack(backup: Path, write: Callable[[bytes], object]) -> None:
 
 
 def _forget_the_cluster(file: IO[bytes], path: Path) -> int:
-    """Delete its servers' heartbeats and its own tokens. Returns the revision before that."""
+    """Delete its heartbeats, its own tokens and its nodes' roles. Returns the revision before."""
     tree = tree_in(file)
     names, is_spent = [], {}
     for name, data in history.history_in(tree):
@@ -227,7 +228,8 @@ def _forget_the_cluster(file: IO[bytes], path: Path) -> int:
         name_of(last_kept + 1, number, deletes=True): KeyValue(key=key).SerializeToString()
         for number, key in enumerate(sorted(filter(is_spent.get, is_spent)))
     }
-    history.write_store(path, deletions.items(), [*names, *deletions], history.tables_in(tree))
+    tables = {**tables_in(tree), ROLES: []}
+    history.write_store(path, deletions.items(), [*names, *deletions], tables)
     return last_kept
 
 

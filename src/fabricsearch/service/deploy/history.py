@@ -173,10 +173,6 @@ def history_in(tree: Tree) -> Iterator[Pair]:
     return ((each.key, tree.value(each)) for node in tree.nodes(HISTORY) for each in node.entries)
 
 
-def tables_in(tree: Tree) -> dict[bytes, list[Pair]]:
-    return {name: tree.pairs(name) for name in tree.tables if name != HISTORY}
-
-
 def write_store(path: Path, pairs: Iterable[Pair], names: Iterable[bytes], tables: Tables) -> None:
     """Add entries to an etcd file, which may be empty, and make it hold just those named."""
     with contextlib.closing(Draft(path)) as draft:

@@ -23,6 +23,7 @@ from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.deposed import last_acknowledged
 from fabricsearch.service.node.log_entries import MESSAGES, covers, entries_after, request_in
 from fabricsearch.service.node.raft_log import RaftLog, read_log
+from fabricsearch.service.node.tables import tables_in
 from fabricsearch.store.etcd_messages import Message
 
 _TARGETS = "version", "create_revision", "mod_revision", "value"
@@ -49,7 +50,7 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
         try:
             tree = tree_in(file)
             changes = [spool.add(name, value) for name, value in history.history_in(tree)]
-            copy = Copy(str(data), changes, history.tables_in(tree))
+            copy = Copy(str(data), changes, tables_in(tree))
             entries, doubts = _unapplied(folder, copy)
             term = log.end.term if log else 0
             last_kept = _Replay(copy, spool).run(entries, last_acknowledged(folder, term))

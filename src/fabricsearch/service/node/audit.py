@@ -24,10 +24,11 @@ from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import majority_of
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Span, StoreFull, Unavailable, prefix
-from fabricsearch.store.etcd import DOUBTED, EtcdStore
+from fabricsearch.store.etcd import DOUBTED, THROUGH_THE_LOG, EtcdStore
 from fabricsearch.store.etcd_copies import Copy, Page, Pages, broken, judge
 from fabricsearch.store.etcd_failover import Failover
 from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_member import Outlived
 from fabricsearch.store.etcd_messages import reading
 from fabricsearch.store.etcd_witnesses import Witnesses
 
@@ -156,7 +157,11 @@ class Audit:
         span = Span(start, _NO_MORE, PAGE_ENTRIES)
         own = await self._read(span)
         assert own.pages
-        other = await self._witnesses.second(own.member, [span], own.revision)
+        try:
+            other = await self._witnesses.second(own.member, [span], own.revision)
+        except Outlived:
+            await self._mend_if_behind(own.member, span)
+            raise
         if self._suspect == start:
             self._suspect = None
         is_in_doubt = (other and other.pages != own.pages) or broken(own.pages, is_whole)
@@ -164,6 +169,15 @@ class Audit:
             self._suspect = start
             await self._mend(own, span, self._outvoted_by)
         return own.pages[0]
+
+    async def _mend_if_behind(self, member: int, span: Span) -> None:
+        """The others have dropped its revision. A sound member then goes on to reach theirs."""
+        other = await self._witnesses.second(member, [span], 0)
+        later = await self._own.call("Txn", THROUGH_THE_LOG, repeatable=True)
+        if other and later.header.revision < other.revision:
+            own = Copy(member, other.revision, None)
+            if await self._outvoted_by(own, span):
+                await self._mend(own, span, self._outvoted_by)
 
     async def _outvoted_by(self, own: Copy, span: Span) -> list[int]:
         """If its page is wrong, the other members that answered."""

@@ -26,6 +26,7 @@ from fabricsearch.service.node.proof import Proof, identity
 from fabricsearch.service.node.raft_log import RaftLog, raise_term, read_log
 from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.tables import flaw_in, tables_in
 from fabricsearch.service.system.files import atomic_path, pretty_json, sync, write_private
 
 SHORT_BYTES = 256 * 2**20
@@ -284,9 +285,12 @@ class Disk:
                 self.place = place = mend_place(tree, self.etcd, self.log)
                 if place > self.log.end.position + _MOST_AHEAD:
                     raise ValueError(f"it claims entry {place}, far past the end of its log")
-                if place > self.log.end.position and len(self.log.rosters[0].voters) == 1:
+                is_lone = len(self.log.rosters[0].voters) == 1
+                if place > self.log.end.position and is_lone:
                     # A lone member applies an entry only once that is in its log.
                     raise ValueError(f"it has applied entry {place}, which its log has lost")
+                if not is_lone and (flaw := flaw_in(tables_in(tree))):
+                    raise ValueError(flaw)
                 for table in tree.tables if thoroughly else ():
                     all(tree.nodes(table))
         except (OSError, ValueError, LookupError, struct.error) as error:

@@ -25,6 +25,7 @@ from fabricsearch.service.node.bolt import HISTORY, Pair, Tree
 from fabricsearch.service.node.etcd_log import LogPlace, Snapshot, store_file
 from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.tables import tables_in
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_grpc import snapshot_of
 from fabricsearch.store.etcd_messages import CLASSES
@@ -206,8 +207,7 @@ def revision_in(name: bytes) -> int:
 
 def contents_of(tree: Tree, snapshot: Snapshot | None) -> Contents:
     sizes = {key: size for node in tree.nodes(HISTORY) for key, _, size in node.entries}
-    tables = {name: tree.pairs(name) for name in tree.tables if name != HISTORY}
-    return Contents(sizes, tables, snapshot)
+    return Contents(sizes, tables_in(tree), snapshot)
 
 
 def values_in(tree: Tree, keys: Sequence[bytes]) -> list[Pair]:

@@ -27,6 +27,7 @@ from fabricsearch.service.node.log_tail import LogTail
 from fabricsearch.service.node.own_store import OwnStore
 from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.service.node.second_opinion import Disputed
+from fabricsearch.service.node.tables import flaw_in
 from fabricsearch.store.base import Unavailable
 
 ROUND_S = 6.0
@@ -95,6 +96,8 @@ class Fetcher:
         began, self._fresh_until = time.monotonic(), 0.0
         theirs = await self._remote.fetch(via, "contents", None, Contents, PATIENCE_S)
         own = await asyncio.to_thread(self._own_if_enough, theirs)
+        if not own and (flaw := flaw_in(theirs.tables)):
+            raise Withheld(f"the store at {via} cannot be copied, as {flaw}")
         rest = [] if own else [at for at in others if at != via]
         witnesses = await self._witnesses(via, rest)
         lists = {via: theirs, **witnesses}

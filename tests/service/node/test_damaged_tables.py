@@ -1,0 +1,90 @@
+"""A changed bit in one store's small tables reaches no other store."""
+
+import os
+
+import pytest
+
+from fabricsearch.service.deploy.history import name_of, write_store
+from fabricsearch.service.node.bolt import tree_in
+from fabricsearch.service.node.etcd_log import field
+from fabricsearch.service.node.tables import ROLES, flaw_in, tables_in
+from tests.service.node.test_backups import back_up as back_up
+from tests.service.node.test_backups import priced as priced
+from tests.service.node.test_backups import restored
+from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write
+from tests.service.node.test_fetching_faults import odd as odd
+from tests.service.node.test_uncompacted import marks
+
+ROLE = b"~retired/cluster/n2"
+
+
+def garble_a_role(nodes, name):
+    """In the length of its name. The pause keeps the page where it is."""
+    nodes.pause(name)
+    with store_file(nodes, name).open("r+b", buffering=0) as file:
+        role = next(each for leaf in tree_in(file).nodes(ROLES) for each in leaf.entries)
+        os.pwrite(file.fileno(), bytes([role.size - 2 | 0x40]), role.offset + 1)
+    nodes.resume(name)
+
+
+def test_every_changed_bit_of_a_role_shows():
+    role = field(1, ROLE)
+    assert not flaw_in({ROLES: [(ROLE, role), (b"other", field(1, b"other") + field(2, b"right"))]})
+    record = int.from_bytes(ROLE + role)
+    for bit in range(8 * len(ROLE + role)):
+        changed = (record ^ 1 << bit).to_bytes(len(ROLE + role))
+        assert flaw_in({ROLES: [(changed[: len(ROLE)], changed[len(ROLE) :])]})
+    assert flaw_in({ROLES: [(ROLE, role + b"\n")]}) and flaw_in({ROLES: [(ROLE, role[:-1])]})
+
+
+@pytest.mark.parametrize(("scheduled", "finished"), [(0, 0), (9, 0), (9, 8), (9, 9), (9, 10)])
+def test_a_compaction_is_begun_before_it_is_finished(scheduled, finished):
+    notes = [*marks(scheduled, finished).items()]
+    assert bool(flaw_in({b"meta": notes})) == (finished > scheduled)
+    assert not flaw_in({b"meta": notes[:1]})
+
+
+async def test_a_rebooted_node_takes_no_garbled_role(cluster, odd):
+    """Both members would end at the same entry of the log, at every start."""
+    nodes = await cluster()
+    await flush(nodes, "n1")
+    garble_a_role(nodes, "n1")
+    nodes.cut_power("n3")
+    odd("asking_n1")
+    nodes.start("n3")
+    await nodes.serving("n3")
+    await nodes.save()
+    await nodes.check()
+    assert "etcd ended" not in nodes.log("n3") + nodes.log("n2")
+
+
+async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster):
+    nodes = await cluster()
+    _, lagging, _ = await leader_first(nodes)
+    nodes.cut_power(lagging)
+    await nodes.save(100)
+    leader, _ = await leader_first(nodes)
+    await strand_a_write(nodes, leader)
+    nodes.cut_power()
+    store_file(nodes, lagging).unlink()  # It cannot keep its own, as if it were far behind.
+    with store_file(nodes, leader).open("rb") as file:
+        tree = tree_in(file)
+        names = [each.key for leaf in tree.nodes(b"key") for each in leaf.entries]
+        tables = tables_in(tree)
+    notes = dict(tables[b"meta"]) | {b"finishedCompactRev": name_of(2**20)}
+    write_store(store_file(nodes, leader), [], names, tables | {b"meta": sorted(notes.items())})
+    nodes.start()
+    await nodes.serving()
+    await nodes.save()
+    await nodes.check()
+    assert max(nodes.saved.values()) < 2**20
+
+
+async def test_a_backup_with_a_garbled_role_can_be_restored(priced, back_up, tmp_path):
+    nodes = await priced(1)
+    await flush(nodes, "n1")
+    garble_a_role(nodes, "n1")
+    assert await back_up(nodes) == (0, "")
+    with restored(tmp_path / "latest.zip") as again:
+        await again.serving()
+        assert "etcd ended" not in again.log("n1")
