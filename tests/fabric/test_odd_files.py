@@ -370,3 +370,18 @@ def test_a_larger_clusters_leaves_are_not_taken_for_hosts():
 def test_a_plain_lists_only_spine_may_have_any_name(name):
     text = re.sub(r",sp[01],", f",{name},", plain().replace("lf", "sw"))
     assert design_of(text.encode()) == CableList(text)
+
+
+@pytest.mark.parametrize("per_leaf", [1, 4])
+@pytest.mark.parametrize(
+    "name", ["plane{}_rail{}".format, lambda plane, gpu: f"{'ab'[plane]}{gpu}"]
+)
+def test_the_nics_that_are_offered_give_each_gpu_a_port_in_each_plane(name, per_leaf):
+    ends = [
+        (gpu, plane, f"lf{plane}-{gpu % 4 // per_leaf}") for gpu in range(48) for plane in (0, 1)
+    ]
+    data = sheet([[f"n{gpu // 4}", name(plane, gpu % 4), low, ""] for gpu, plane, low in ends])
+    with pytest.raises(InputError, match="may also be") as refusal:
+        design_of(data, "gbps: 200", TWO_SPEEDS)
+    offered = ", ".join(f"[{name(0, gpu)}, {name(1, gpu)}]" for gpu in range(4))
+    assert str(refusal.value).splitlines()[1] == f"  nics: [{offered}]"

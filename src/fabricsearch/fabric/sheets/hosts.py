@@ -10,7 +10,7 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.cable_evidence import HOST_WORD, family
 from fabricsearch.fabric.cable_list import GPU, NOTHING, plain_name, plain_port, some
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
+from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
 from fabricsearch.fabric.sheets.ranks import (
     Plugs,
     briefly,
@@ -286,27 +286,42 @@ def _nics_that_fit(named: dict[str, _Host], size: int) -> list[list[str]]:
             _check_rails(named, in_turn)
             _check_listed_order(hosts, ports, size)
             return in_turn
+    likely, other = ([_as_entry(own) for own in each] for each in _likely_nics(hosts, ports, size))
+    rival = f". It may also be `{mapping_line('nics', other)}`" * (other != likely)
     raise question(
         f"hosts have {size} GPUs and {len(ports)} ports ({some([*map(shown, ports)])}), which can "
         "be paired in more than one way. Which port or ports does each GPU have? Write `none` for "
-        "a GPU without. Ports that you leave out, such as those for storage, are not scored",
+        "a GPU without. Ports that you leave out, such as those for storage, are not scored"
+        + rival,
         "nics",
-        [
-            own[0] if len(own) == 1 else own[:8] or NOTHING
-            for own in _likely_nics(hosts, ports, size)
-        ],
+        likely,
     )
 
 
-def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[str]]:
-    """The fabric's ports are the many that have one speed and go to one kind of switch."""
+def _as_entry(ports: list[str]) -> str | list[str]:
+    return ports[0] if len(ports) == 1 else ports[:8] or NOTHING
+
+
+def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[list[str]]]:
+    """Neighbouring ports for each GPU, and ports that are dealt round; the likelier first.
+
+    The fabric's ports are the many that have one speed and go to one kind of switch. A GPU's own
+    go to different leaves, or have the same last number, as `a3` and `b3` do.
+    """
     plugs = {port: plug for host in hosts for port, plug in host.items()}
     usual = max(groups(ports, lambda port: (family(plugs[port][0]), plugs[port][1])), key=len)
     ports = ports if len(usual) % size else usual
     if all(map(_bus_address, ports)):
         ports = sorted(ports, key=_bus_address)
     each = max(len(ports) // size, 1)
-    return [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
+    in_turn = [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
+    dealt = [ports[gpu::size] for gpu in range(size)] if len(ports) == each * size else in_turn
+
+    def evidence(nics: list[list[str]]) -> tuple[int, bool]:
+        leaves = sum(len({plugs[port][0] for port in own}) for own in nics)
+        return leaves, all(len({str(natural(port)[-2:]) for port in own}) == 1 for own in nics)
+
+    return sorted([in_turn, dealt], key=evidence, reverse=True)
 
 
 def _bus_address(port: str) -> list[int]:
@@ -327,7 +342,7 @@ def _check_rails(hosts: dict[str, _Host], nics: list[list[str]]) -> None:
                 "they are either cabled differently or number their ports differently. If the "
                 "latter, add a column GPU. If a port has the same GPU on every host, list them",
                 "nics",
-                [own[0] if len(own) == 1 else own for own in nics],
+                map(_as_entry, nics),
             )
 
 
