@@ -7,7 +7,13 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.front_csv import front_csv
 from fabricsearch.report.point import points
-from fabricsearch.report.rivals import Contest, beating, family_bests, rivals_section
+from fabricsearch.report.rivals import (
+    Contest,
+    beating,
+    family_bests,
+    rivals_section,
+    textbook_section,
+)
 from fabricsearch.report.shortlist import highlights, shortlist, shortlist_section
 from fabricsearch.search.front import front_of
 from tests.report.samples import front, random_members, ranking, result
@@ -94,6 +100,18 @@ def test_a_lucky_step_does_not_clear_a_dearer_wiring(error_s, tied):
     )
     [verdict] = rivals_section(*points([lucky]), Contest(points([cheap, lucky]))).sentences
     assert verdict.startswith("00000001 is as fast" if tied else "Nothing found")
+
+
+@pytest.mark.parametrize(("step_s", "tied"), [(1.0005, True), (1.002, False)])
+def test_a_wiring_that_barely_beats_another_hides_no_cheaper_tie(step_s, tied):
+    dear = points([result(9, 100, 1.0, 0.9, known_as="hpn")])
+    contest = Contest(points([result(1, 70, step_s, 0.9), result(2, 99, 1.0, 0.9)]))
+    section = rivals_section(*dear, contest)
+    [verdict], [row] = section.sentences, textbook_section(dear, contest).table.rows
+    assert "00000002 is at least as fast and as resilient for 1 less" in verdict
+    assert verdict.endswith("within the simulator's error, for 30 less.") == tied
+    assert [each[0] for each in section.table.rows[1:]] == ["00000001"] * tied + ["00000002"]
+    assert row[-2:] == (["00000001 (tie)", "-30.0%"] if tied else ["00000002", "-1.0%"])
 
 
 def test_a_figure_that_is_typed_as_shown_admits_its_wiring():

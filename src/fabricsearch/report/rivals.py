@@ -51,26 +51,29 @@ def matching_for_less(point: Point, front: Sequence[Point]) -> list[Point]:
     return [rival for rival in front if rival.cost < point.cost and rival.matches(point)]
 
 
+def _cheaper_ties(point: Point, front: Sequence[Point]) -> list[Point]:
+    """Those that match it for less than any that beats it, which may do so by a hair."""
+    least = min(rival.cost for rival in (point, *beating(point, front)))
+    return [rival for rival in matching_for_less(point, front) if rival.cost < least]
+
+
 def rivals_section(point: Point, contest: Contest) -> Section:
     """The wiring, and under it those that beat it, from the cheapest to the fastest."""
-    better = beating(point, contest.front)
-    shown = _best_for_their_price(better or matching_for_less(point, contest.front))
+    better, tied = beating(point, contest.front), _cheaper_ties(point, contest.front)
+    shown = [*tied[:1], *_best_for_their_price(better)] if better else _best_for_their_price(tied)
     rows = [[*point.cells(), "", ""]] + [
         [*rival.cells(), *rival.difference(point)[2:4]] for rival in shown
     ]
     keys = [each.key for each in (point, *shown)]
     table = Table([*COLUMNS, "Cost change", "Time change"], rows, words=(0, 1), keys=keys)
-    verdict = _beaten(point, better) if better else _unbeaten(point, contest)
-    return Section(f"What beats {point.name}", [verdict], table, point.key)
+    return Section(f"What beats {point.name}", [_verdict(point, contest)], table, point.key)
 
 
 def elsewhere_section(point: Point, screen_front: list[Point], gap: Gap) -> Section:
     """A user's wiring that is known only by scores of the stage that is not shown."""
     sentences = [f"It {gap.what}, so it is not in this plot or shortlist."]
     if screen_front:
-        better = beating(point, screen_front)
-        verdict = _beaten(point, better) if better else _unbeaten(point, Contest(screen_front))
-        sentences.append(f"By screen scores: {verdict}")
+        sentences.append(f"By screen scores: {_verdict(point, Contest(screen_front))}")
     sentences.append(f"To weigh it, {gap.remedy}.")
     table = Table(COLUMNS, [point.cells()], words=(0, 1))
     return Section(f"What beats {point.name}", sentences, table, point.key)
@@ -81,12 +84,14 @@ def textbook_section(marked: list[Point], contest: Contest) -> Section:
     rows, bests = [], family_bests(marked)
     for best in bests:
         rival, saving = "nothing yet" if contest.unfinished else "nothing", ""
-        if better := beating(best, contest.front) or contest.beating_elsewhere(best):
+        better = beating(best, contest.front) or contest.beating_elsewhere(best)
+        tied = _cheaper_ties(best, contest.front)
+        if tied and not (better and better[0].cost <= tied[0].cost):
+            rival, saving = f"{tied[0].name} (tie)", text.change(tied[0].cost, best.cost)
+        elif better:
             rival, saving = better[0].name, text.change(better[0].cost, best.cost)
             if (stage := better[0].result.stage) != best.result.stage:
                 rival += f" ({stage})"
-        elif tied := matching_for_less(best, contest.front):
-            rival, saving = f"{tied[0].name} (tie)", text.change(tied[0].cost, best.cost)
         rows.append([*best.cells()[:5], rival, saving])
     return Section(
         "Against the textbook designs",
@@ -115,14 +120,19 @@ def family_bests(marked: list[Point]) -> list[Point]:
     return bests
 
 
-def _unbeaten(point: Point, contest: Contest) -> str:
-    """The verdict on a wiring that no member of the front beats."""
-    stage = point.result.stage
-    if tied := matching_for_less(point, contest.front):
-        return (
+def _verdict(point: Point, contest: Contest) -> str:
+    sentences = [_beaten(point, better)] if (better := beating(point, contest.front)) else []
+    if tied := _cheaper_ties(point, contest.front):
+        sentences.append(
             f"{tied[0].name} is as fast and as resilient within the simulator's error, for"
             f" {text.money(point.cost - tied[0].cost)} less."
         )
+    return " ".join(sentences) or _unbeaten(point, contest)
+
+
+def _unbeaten(point: Point, contest: Contest) -> str:
+    """The verdict on a wiring that no member of the front beats, or matches for less."""
+    stage = point.result.stage
     if better := contest.beating_elsewhere(point):
         cheapest, other = better[0], better[0].result.stage
         who = (
