@@ -1,16 +1,27 @@
 # Fine steps miss their tolerance of 0.5%, and the saved error leaves that out
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the project's own journal. Scattered runs are up to 1.9% too fast at 4,096 GPUs, and some runs were 2.7% off at 16,384.
 
-Cause: a replay that does not follow flows lets each hot spot serve its loads as if no other held them up.
+Cause: a replay leaves cool resources out, pools those with equal loads, or lets each serve its loads as if no other held them up.
 
-Fix, of the error: a replay in less than the finest detail adds 0.15 times its correction of pacing. On team 06 at 4,096 GPUs, the misses of over 0.5%
-were 0.13 to 0.24 times that correction. So ties allow for them.
+We tried 13 finer replays on eight runs that missed. Only one that keeps every resource, with none pooled and a narrow window, met the tolerance on all that finished.
+It took 0.4 to 4 s for one seed at 1,024 to 4,096 GPUs, against 0.01 to 0.06 s, and it cannot be run for a mixture of experts at 16,384. So the misses remain.
 
-Open: the misses themselves. No finer replay was tried.
+Fix: the saved error covers them. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
+communication. The runs' errors are added up, since nearly all are too fast. Against a replay of every flow, and allowing 0.05% for that:
 
-Test: `tests/simulate/fine/test_errors.py`, with an expected failure for the tolerance.
+| Runs | Over two errors off | Over three | The most |
+| --- | --- | --- | --- |
+| 377, to which it was fitted | 7 | 0 | 2.8 errors |
+| 243 others | 3 | 1 | 4.6, which was 0.23% in a replay that was not coarse |
 
-Cost: no work. The saved error of team 09 averages 0.5%, where it was 0.2%, so more of its wirings tie.
+A wrong guess: that 0.15 times the correction is enough. It left about a dozen of the 377 over three errors off, and one by 17. Pools can hide the same collisions of an all-to-all
+as pacing does, so that a replay corrects 0.1% and misses 0.9%.
+
+Two runs seemed to miss by far more. Their builds had the same name as others, and `validation.fine.at_scale --folder` gave them the others' references. It names the graph too.
+
+Test: `tests/simulate/fine/test_errors.py`.
+
+Cost: no work. On textbook builds of `examples/16k.yaml` the saved error averages 0.35%, where it was 0.15%, so more wirings tie.

@@ -1,16 +1,20 @@
 """Members of real fronts whose worst failure the screen once ranked wrongly."""
 
+from random import Random
+
+import numpy as np
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import FineStage
+from fabricsearch.simulate.fine.stage import FineStage, Part, Recheck
 from tests.attack.jobs import heavy_case
 from tests.fabric.campaigns import cable_list
 from validation.attack.campaigns import TEAMS, write_unseeded
-from validation.fine.cases import small_campaign
+from validation.fine.cases import network_and_ports, small_campaign
 from validation.fine.failures import overstated_resilience
 
 RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=2, stride=8)
@@ -59,12 +63,11 @@ def test_a_later_stage_is_failed_if_the_screens_worst_proves_mild(group, rings):
     assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.01
 
 
-def test_a_large_fabric_gets_a_second_look_if_the_screen_proves_far_off():
+def test_a_large_fabric_has_more_failed_than_the_screens_worst():
     campaign, design = on_racks(4608, 256, "spray"), Genome((MISJUDGED,))
     assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.005
 
 
-@pytest.mark.xfail(strict=True, reason="beyond 512 switches, only the screen's worst are failed")
 def test_the_worst_failure_is_found_among_very_many_switches():
     """Those that hang from one leaf carry nothing."""
     evaluator = Evaluator(on_racks(4608, 512, "spray"))
@@ -74,6 +77,32 @@ def test_the_worst_failure_is_found_among_very_many_switches():
         for tiers in ((MISJUDGED,), (MISJUDGED, idle))
     )
     assert many == pytest.approx(few, abs=0.01)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_idle_switches_hide_no_failure_of_a_random_ring(seed):
+    random, campaign = Random(seed), on_racks(4608, 512, "spray")
+    group, links = random.randint(256, 432), random.choice([2, 4, 8, 12])
+    rings = Dimension("ring", 200, -(-4608 // group), 2, links=links)
+    leaves, evaluator = Attached(200, group, copies=2, dimensions=(rings,)), Evaluator(campaign)
+    idle = Upper(0, 200, uplinks=24, switches=24, pod_size=1)
+    few, many = (evaluator.prepare(Genome(tiers)) for tiers in ((leaves,), (leaves, idle)))
+    assert many.bill.switches > 512
+    every = [dict.fromkeys(range(few.bill.switches), np.inf)]
+    fabric = network_and_ports(few.wiring.graph, campaign)
+    [worst] = FineStage(campaign).times(*fabric, few.wiring.key, every).workloads
+    assert evaluator.score(many, "fine").workloads["job"].failure_s > 0.995 * worst.failure_s
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_failure_takes_as_long_whether_or_not_it_is_the_likeliest(seed):
+    """Any other is paced first, to see whether it is of interest."""
+    random, campaign = Random(seed), on_racks(4608, 256)
+    rings = Dimension("ring", 200, 12, 2, links=random.choice([8, 16, 24]))
+    graph = build_graph(Genome((Attached(200, 384, copies=2, dimensions=(rings,)),)), 4608)
+    site = Recheck(FineStage(campaign), *network_and_ports(graph, campaign), f"{seed:012x}")
+    likeliest = Part(random.randrange(graph.switches), 0)
+    assert site.run(likeliest) == site.run(likeliest._replace(least_paced_s=1.0))
 
 
 @pytest.mark.parametrize("seed", [seed for seed in range(170, 200) if seed % 3])

@@ -6,6 +6,7 @@ nine digits, which a test checks. Here, flows that end within 1% of a step count
 
 import argparse
 import hashlib
+import pickle
 import random
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -46,11 +47,11 @@ def every_flow_s(case, window=0.01):
 
 
 def kept_s(case, title, folder):
-    """`every_flow_s`, worked out once if there is a folder to keep it in."""
+    """`every_flow_s`, worked out once if there is a folder. Two builds may have one title."""
     if folder is None:
         return every_flow_s(case)
-    named = case.campaign.model_dump_json() + title
-    kept = folder / hashlib.sha256(named.encode()).hexdigest()[:24]
+    named = pickle.dumps((case.campaign.model_dump_json(), title, case.graph))
+    kept = folder / hashlib.sha256(named).hexdigest()[:24]
     if not kept.exists():
         folder.mkdir(parents=True, exist_ok=True)
         kept.write_text(f"{every_flow_s(case)} {title}\n")

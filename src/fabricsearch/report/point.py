@@ -63,7 +63,7 @@ class Point(Struct, frozen=True):
 
     @property
     def error(self) -> float:
-        """The standard error of its step time over hash seeds, as a share."""
+        """The standard error of its step time, as a share."""
         return (self.result.step_time_error_s or 0) / self.step_time_s
 
     @property

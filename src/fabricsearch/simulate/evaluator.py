@@ -31,7 +31,7 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.survival import relays
-from fabricsearch.simulate.suspects import is_misjudged, is_small, suspects
+from fabricsearch.simulate.suspects import suspects
 
 
 class Evaluator:
@@ -63,8 +63,7 @@ class Evaluator:
         """
         reach = connectivity(candidate.wiring.compact, self.campaign)
         if stage == "fine":
-            widely = is_small(self.campaign.cluster.gpus, reach.gpus_cut_off)
-            return self._result(candidate, stage, reach, *self._recheck(candidate, reach, widely))
+            return self._result(candidate, stage, reach, *self._recheck(candidate, reach))
         return self._result(candidate, stage, reach, self._screened(candidate, reach, rivals))
 
     def explain(self, candidate: Candidate) -> Explanation:
@@ -111,21 +110,14 @@ class Evaluator:
         scattered_s = [job.on(screen.pace).healthy_s for job in self.placed.scattered]
         return list(starmap(WorkloadScore, zip_longest(packed_s, scattered_s, failed_s)))
 
-    def _recheck(self, candidate: Candidate, reach: Connectivity, widely: bool) -> FineTimes:
+    def _recheck(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
         """The screen chooses the switches to fail."""
         screen, jobs, failures = self._listed_failures(candidate, reach)
-        nodes = list(map(partial(suspects, screen, reach.gpus_cut_off, widely), jobs, failures))
-        screened = [
-            WorkloadScore(job.healthy_s, None, found[0].step_s if found else None)
-            for job, found in zip(jobs, failures, strict=True)
-        ]
+        nodes = list(map(partial(suspects, screen, reach.gpus_cut_off), jobs, failures))
         fabric = screen.fabric
         del screen  # Its tables can be large.
         free_spares()
-        times = self._fine.times(fabric.network, fabric.ports, candidate.wiring.key, nodes)
-        if not widely and is_misjudged(reach.gpus_cut_off, screened, times.workloads):
-            return self._recheck(candidate, reach, widely=True)
-        return times
+        return self._fine.times(fabric.network, fabric.ports, candidate.wiring.key, nodes)
 
     def _listed_failures(
         self, candidate: Candidate, reach: Connectivity

@@ -1,6 +1,8 @@
-"""The saved error covers what other seeds give."""
+"""The saved error covers what other seeds give, and what the short cuts miss."""
 
 from argparse import Namespace
+from itertools import islice
+from random import Random
 
 import numpy as np
 import pytest
@@ -12,8 +14,11 @@ from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.scores import mean_step_s
 from tests.attack.jobs import heavy_case, with_cluster
 from validation.attack.campaigns import TEAMS
-from validation.fine.at_scale import cut_down, every_flow_s
+from validation.fine.at_scale import cut_down, every_flow_s, wirings
 from validation.fine.cases import Case, network_and_ports, small_campaign, textbook
+
+DENSE = TEAMS / "06-always-on.yaml", 0, 1024
+EXPERTS = TEAMS.parents[1] / "examples" / "16k.yaml", 1, 512, 16, 8, 32
 
 
 def misses(campaign, graph, keys):
@@ -40,24 +45,37 @@ def test_no_key_is_many_errors_from_the_mean(seed):
     assert misses(campaign, graph, 10).max() < 4
 
 
-@pytest.fixture(scope="module")
-def coarse_replay():
-    """A sprayed, scattered job whose flows are not followed; and its step with every flow."""
-    sizes = {"gpus": 1024, "micro_batches": None, "layers": None, "ep": None}
-    team = TEAMS / "06-always-on.yaml"
-    campaign = cut_down(Namespace(campaign=team, workload=0, nic_failover="server", **sizes))
-    campaign = campaign.model_copy(update={"routing": "spray"})
-    case = Case(campaign, textbook("multi-plane:25.6T:2x400G:4:1", campaign).graph, shuffle=0)
+def cut(path, workload, gpus, layers=None, micro_batches=None, ep=None):
+    sizes = {"gpus": gpus, "layers": layers, "micro_batches": micro_batches, "ep": ep}
+    return cut_down(Namespace(campaign=path, workload=workload, nic_failover="server", **sizes))
+
+
+def miss_and_error(case):
+    """Of one seed's step, against a replay of every flow."""
     run = Run(case.lengths, case.routed, case.seed, 0.1)
     run.replay_first()
-    return run, abs(run.estimate().mean_s / every_flow_s(case) - 1)
+    return abs(run.estimate().mean_s / every_flow_s(case) - 1), run.short_cut_error()
 
 
-def test_the_error_covers_what_the_short_cuts_miss(coarse_replay):
-    run, miss = coarse_replay
-    assert miss / 2 < run.whole_error() < 2 * miss
+def test_the_error_covers_a_replay_that_follows_no_flows():
+    campaign = cut(*DENSE).model_copy(update={"routing": "spray"})
+    graph = textbook("multi-plane:25.6T:2x400G:4:1", campaign).graph
+    miss, error = miss_and_error(Case(campaign, graph, shuffle=0))
+    assert miss / 2 < error < 2 * miss
 
 
-@pytest.mark.xfail(strict=True, reason="a replay that follows no flows is 0.7% too fast")
-def test_a_scattered_run_is_within_the_tolerance_of_the_short_cuts(coarse_replay):
-    assert coarse_replay[1] < 0.005
+@pytest.mark.parametrize("build", ["fat-tree:25.6T:2x400G", "fat-tree:51.2T:1x800G"])
+def test_the_error_covers_pools_that_hide_collisions_and_so_correct_nothing(build):
+    campaign = cut(*EXPERTS)
+    miss, error = miss_and_error(Case(campaign, textbook(build, campaign).graph))
+    assert miss / 3 < error < miss
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_run_on_a_random_build_misses_by_three_errors(seed):
+    """The reference is allowed 0.05%. A replay that is not coarse is within half the tolerance."""
+    random = Random(seed)
+    campaign = cut(*random.choice([DENSE, EXPERTS]))
+    _, graph = next(islice(wirings(campaign), random.randrange(40), None))
+    miss, error = miss_and_error(Case(campaign, graph, random.choice([None, 0]), seed=seed))
+    assert miss < (3 * error + 0.0005 if error else 0.0025)

@@ -63,7 +63,8 @@ def test_no_runner_up_is_lost_by_putting_lone_stages_off(genome, listed, monkeyp
     def runners_up():
         screen, job = opened(genome)
         [found] = worst_failures(screen, [job], listed=listed)
-        near = [each for each in found if each.step_s >= found[0].step_s * (1 - jobs.NEAR)]
+        least_s = jobs.least_close_s(job.healthy_s, found[0].step_s)
+        near = [each for each in found if each.step_s >= least_s]
         return jobs.few_unlike(found, listed), near
 
     lazy = runners_up()

@@ -32,8 +32,10 @@ _UNSEEN, _DOUBT = 0.01, 0.005
 takes the place of the first, if it is more."""
 _UNSEEN_REPLAYED = 0.5
 """As a share of the replays' correction, or of the spread of the paced times if that is less."""
-_SHORT_CUTS = 0.15
-"""The error of a replay in less than the finest detail, as a share of its correction of pacing."""
+_OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
+"""The errors of a coarse replay, as shares of its correction of pacing and, if it has an
+all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
+and then correct nothing."""
 _FULL_WEIGHT, _LEAST_EFFORT = 0.1, 0.14
 """A run of less weight gets less checking and detail, in proportion, down to a share."""
 
@@ -77,7 +79,7 @@ class Run:
         trial = self._first
         del self._first  # Its loads can be large.
         self.levels[REPLAYED].add(trial.replayed_s(self._choices), trial.paced_s(), trial.work_s)
-        self._is_coarse = trial.choice != self._choices[0]
+        self._is_coarse = trial.is_coarse
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
 
     def paced(self) -> Estimate:
@@ -100,11 +102,13 @@ class Run:
         doubt_s = _DOUBT * below_s + 2 * variance / max(correction_s, _DOUBT * _DOUBT * below_s)
         return replayed.estimate(self.paced(), unseen_s, own_s / below_s, doubt_s)
 
-    def whole_error(self) -> float:
-        """That of the seeds and of the replays' short cuts, as a share of the mean."""
-        found = self.estimate()
-        own = _SHORT_CUTS * (1 - self.paced().mean_s / found.mean_s) * self._is_coarse
-        return math.sqrt(found.error * found.error + own * own)
+    def short_cut_error(self) -> float:
+        """What the replays may miss however many seeds they have, as a share of the mean."""
+        step_s = self.estimate().mean_s
+        one = _OF_CORRECTION * (1 - self.paced().mean_s / step_s)
+        other = _OF_EXPOSED * (1 - self._lengths.least_s / step_s)
+        other *= self._job.transfers.has_all_to_all
+        return math.sqrt(one * one + other * other) * self._is_coarse
 
     def refine(self, aim: Aim, unless_below_s: float = 0.0) -> Estimate:
         """Add seeds where they remove the most variance for their work.

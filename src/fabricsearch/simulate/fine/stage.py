@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping, Sequence
-from functools import cache
+from functools import cache, partial
 from itertools import zip_longest
 from typing import NamedTuple, TypeVar
 
@@ -55,8 +55,10 @@ class Outcome(NamedTuple):
     """A run's mean time, which is 0 if it was of no interest."""
 
     step_s: float
-    error: float
     paced_s: float
+    error: float = 0.0
+    """Of its seeds."""
+    short_cut_error: float = 0.0
 
 
 class FineStage:
@@ -88,7 +90,7 @@ class FineStage:
         found = self._outcomes(site, healthy + likeliest)
         means_s, others = [found[part].step_s for part in healthy], []
         for part in likeliest:
-            step_s, _, paced_s = found[part]
+            step_s, paced_s = found[part][:2]
             # Where replays correct pacing by much, it may also rank failures wrongly.
             as_bad = 1 + _AS_BAD / math.sqrt(self.workload_weights[part.job])
             least_s = as_bad * (paced_s - abs(step_s - paced_s) / 2)
@@ -105,9 +107,10 @@ class FineStage:
                 )
         pairs_s = enumerate(zip_longest(means_s[:count], means_s[count:]))
         scores = tuple(WorkloadScore(*pair_s, failure_s.get(job)) for job, pair_s in pairs_s)
-        errors = [
-            weight * found[part].error for weight, part in zip(self.weights, healthy, strict=True)
-        ]
+        weighed = list(zip(self.weights, map(found.__getitem__, healthy), strict=True))
+        errors = [weight * outcome.error for weight, outcome in weighed]
+        # Short cuts nearly always err the same way, so theirs do not cancel between runs.
+        errors.append(math.fsum(weight * outcome.short_cut_error for weight, outcome in weighed))
         return FineTimes(scores, math.sqrt(math.fsum(error * error for error in errors)))
 
     def _outcomes(self, site: "Recheck", parts: list[Part]) -> dict[Part, Outcome]:
@@ -148,12 +151,13 @@ class Recheck:
         lengths, transfers = stage.planned(job)
         routed = self._marked(lambda: RoutedJob(self._without(node), transfers))
         seed = int(self._key[:12], 16) + job * MOST_SEEDS
-        run = self._marked(lambda: Run(lengths, routed, seed, weight))
-        if least_paced_s and run.refine(aim, least_paced_s).mean_s < least_paced_s:
-            return Outcome(0.0, 0.0, 0.0)
+        begin = partial(self._marked, lambda: Run(lengths, routed, seed, weight))
+        if least_paced_s and begin().refine(aim, least_paced_s).mean_s < least_paced_s:
+            return Outcome(0.0, 0.0)
+        run = begin()  # Afresh, since that look may have spent all the seeds' work on pacing.
         self._marked(run.replay_first)
         found = run.refine(aim)
-        return Outcome(found.mean_s, run.whole_error(), run.paced().mean_s)
+        return Outcome(found.mean_s, run.paced().mean_s, found.error, run.short_cut_error())
 
     def _marked(self, step: Callable[[], T]) -> T:
         """The end of a part shows that a long run is getting on."""

@@ -52,6 +52,8 @@ class Trial:
         self.work_s = float(_CALLS_S + _HOP_S * hops.sum() + _USE_S * uses + _IDLE_S * scanned)
         self.choice: Choice | None = None
         """Of its replay, once it has had one."""
+        self.is_coarse = False
+        """Whether that may have pooled spots whose flows go on unalike."""
 
     def paced_s(self, peaks: bool = False) -> float:
         """Micro-batches that are not run expose as much communication as the last ones that are.
@@ -117,6 +119,7 @@ class Trial:
             int(detail.most_work / (paced.crowd * steps.sum())),
             detail.follows != EACH,
         )
+        self.is_coarse = pooled
         if not pooled:
             most_uses = int(_UNPOOLED_USES * detail.most_work / np.count_nonzero(steps))
         if detail.follows == BUSIEST:
@@ -138,7 +141,10 @@ class Trial:
         if fits(flows):
             return flows
         coarse, fine = islice(refined_pools(flows), 2)
-        return fine if fits(fine) else coarse if fits(coarse, _FIRST_ROUND_WORK) else None
+        if fits(fine):
+            return fine
+        self.is_coarse = True
+        return coarse if fits(coarse, _FIRST_ROUND_WORK) else None
 
     @cached_property
     def _finder(self) -> HotSpotFinder:

@@ -11,8 +11,8 @@ Warn = Callable[[float, Callable[[], list[float]]], None]
 """Is told how much more work the failures promise, and may ask for a step time of each job that
 some failure reaches. It may raise, to give the wiring up."""
 
-NEAR = 0.03
-"""Every failure whose step time is within this share of the worst is a runner-up."""
+_CLOSE = 0.5
+"""Every failure that causes this share of the worst one's delay is a runner-up."""
 MOST_LISTED = 5
 _ALIKE = 1e-3
 """Failures whose step times differ by less than this share are listed once."""
@@ -51,6 +51,11 @@ class Failure(NamedTuple):
 
     step_s: float
     node: int
+
+
+def least_close_s(healthy_s: float, worst_s: float) -> float:
+    """The step time from which every failure is a runner-up."""
+    return min(worst_s, healthy_s + _CLOSE * (worst_s - healthy_s))
 
 
 def few_unlike(failures: Sequence[Failure], most: int = MOST_LISTED) -> list[Failure]:

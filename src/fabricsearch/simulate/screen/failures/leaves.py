@@ -10,7 +10,7 @@ import numpy as np
 
 from fabricsearch.simulate.routing.keys import numbered
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.failures.jobs import NEAR, Failure, PacedJob, few_unlike
+from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob, few_unlike, least_close_s
 from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.failures.rerouting import PUT_OFF, UNLESS_TOUCHED, WANTED
 from fabricsearch.simulate.screen.load import Load
@@ -38,7 +38,7 @@ class Leaves:
         """Steps that were worked out ahead of their turn, by job and row."""
 
     def failures(self, jobs: Sequence[PacedJob], listed: int) -> list[list[Failure]]:
-        """For each job its worst, or so many unlike ones and all that are NEAR the worst."""
+        """For each job its worst, or so many unlike ones and all that are close to the worst."""
         together = {load for job in jobs for load in job.together}
         states = [WANTED if load in together else UNLESS_TOUCHED for load in self._column]
         has_row = np.zeros((len(self._table.nodes), self._rows.shape[1]), np.int8)
@@ -63,7 +63,7 @@ class Leaves:
             sure = np.flatnonzero(~doubtful if listed else ~doubtful & (steps_s == worst_s))
             sure = sure if listed else sure[:1]
             found = list(map(Failure, steps_s[sure].tolist(), leaves[sure].tolist()))
-            needed = steps_s >= _least_listed_s(found, listed) if listed else steps_s > worst_s
+            needed = steps_s >= _least_listed_s(job, found, listed) if listed else steps_s > worst_s
             if not len(places := np.flatnonzero(needed & doubtful)):
                 return found
             places = places[np.argsort(-steps_s[places], kind="stable")[:count]]
@@ -91,7 +91,9 @@ class Leaves:
         return self._finished[job, row]
 
 
-def _least_listed_s(failures: list[Failure], listed: int) -> float:
+def _least_listed_s(job: PacedJob, failures: list[Failure], listed: int) -> float:
     """A step time below which no further failure can be a runner-up."""
     unlike = few_unlike(sorted(failures, reverse=True), listed)
-    return min(unlike[-1].step_s, unlike[0].step_s * (1 - NEAR)) if len(unlike) == listed else 0.0
+    if len(unlike) < listed:
+        return 0.0
+    return min(unlike[-1].step_s, least_close_s(job.healthy_s, unlike[0].step_s))

@@ -5,14 +5,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob, Warn
+from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob, Warn, least_close_s
 from fabricsearch.simulate.screen.failures.leaves import Leaves
 from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.failures.uppers import UpperSwitches
 from fabricsearch.simulate.screen.stage import Screen
-
-_SLACK = 0.1
-"""A switch with no GPUs is a runner-up if its delay is within this share of the worst leaf's."""
 
 
 def worst_failures(
@@ -24,8 +21,9 @@ def worst_failures(
 ) -> list[list[Failure]]:
     """For each job its worst failure, and if any are to be `listed` some runners-up, in order.
 
-    No leaf is then missing from `few_unlike(failures, listed)`, nor from those that are `NEAR` the
-    worst. If any switch cuts GPUs off, `cut_off` must say which do. Those are not failed.
+    No leaf is then missing from `few_unlike(failures, listed)`, nor any kind of switch from those
+    above `least_close_s`. If any switch cuts GPUs off, `cut_off` must say which do. Those are not
+    failed.
     """
     nodes, loads = screen.fabric.node_of, list(dict.fromkeys(k for job in jobs for k in job.loads))
     nodes = np.sort(nodes if cut_off is None else nodes[cut_off == 0])
@@ -35,10 +33,8 @@ def worst_failures(
     if loads and split:
         found = Leaves(screen, loads, nodes[:split], progress).failures(jobs, listed)
     if loads and split < len(nodes):
-        slack = _SLACK if listed else 0.0
-        limits_s = [
-            s - slack * (s - least) for s, least in zip(progress.worst_s, healthy_s, strict=True)
-        ]
+        worst_s = progress.worst_s
+        limits_s = [*(map(least_close_s, healthy_s, worst_s) if listed else worst_s)]
         uppers = UpperSwitches(screen, loads, nodes[split:], progress)
         worse = uppers.failures(list(jobs), limits_s, every=bool(listed))
         found = [
