@@ -1,7 +1,8 @@
 """Three real nodes lose power, and one bit changes on the disk of the one with the newest log.
 
-    python -m validation.damage_in_an_outage count|key|place|compaction|kind|none [PORT [lagging]]
+    python -m validation.damage_in_an_outage HARM [PORT [lagging]]
 
+HARM is count, key, place, compaction, revision, kind or none.
 With `lagging`, one node has lost power long before the others.
 It exits with 1 if a finished campaign's results do not read back the same, if nothing is saved,
 or if positions jump.
@@ -34,6 +35,9 @@ def bit_to_change(tree, harm, campaign):
     if harm in NOTES:
         entries = (each for node in tree.nodes(b"meta") for each in node.entries)
         return next(each.offset for each in entries if each.key == NOTES[harm]) + 5, 0x10
+    if harm == "revision":  # The name of its last entry.
+        *_, last = (each for node in tree.nodes(bolt.HISTORY) for each in node.entries)
+        return last.offset - len(last.key) + 5, 0x10
     wanted = (b"n/%b" if harm == "key" else b"d/%b/b/") % campaign.encode()
     for node in tree.nodes(bolt.HISTORY):
         for entry in node.entries if harm == "key" else node.entries[-1:]:

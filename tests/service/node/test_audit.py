@@ -195,9 +195,10 @@ async def test_a_node_whose_revision_once_jumped_goes_on_comparing(cluster):
     nodes.kill("n3")
     path = store_file(nodes.data("n3") / "etcd")
     with path.open("rb") as file:
-        *pairs, (_, last) = history_in(tree := bolt.tree_in(file))
-        tables = tables_in(tree)
-    write_store(path, [(name_of(2**30), last)], [*dict(pairs), name_of(2**30)], tables)
+        pairs, tables = dict(history_in(bolt.tree_in(file))), tables_in(bolt.tree_in(file))
+    marks = dict.fromkeys([b"scheduledCompactRev", b"finishedCompactRev"], name_of(2**30))
+    tables[b"meta"] = sorted((dict(tables[b"meta"]) | marks).items())
+    write_store(path, [], pairs, tables)
     nodes.start("n3")
     await eventually(lambda: "given up" in nodes.log("n3"))
     await eventually(lambda: "and votes" in nodes.log("n3").partition("given up")[2])

@@ -4,10 +4,10 @@ import os
 
 import pytest
 
-from fabricsearch.service.deploy.history import name_of, write_store
+from fabricsearch.service.deploy.history import history_in, name_of, write_store
 from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.etcd_log import field
-from fabricsearch.service.node.tables import ROLES, flaw_in, tables_in
+from fabricsearch.service.node.tables import ROLES, flaw_in, flaw_of, tables_in
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import priced as priced
 from tests.service.node.test_backups import restored
@@ -58,7 +58,8 @@ async def test_a_rebooted_node_takes_no_garbled_role(cluster, odd):
     assert "etcd ended" not in nodes.log("n3") + nodes.log("n2")
 
 
-async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster):
+@pytest.mark.parametrize("harm", ["compaction", "last revision"])
+async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster, harm):
     nodes = await cluster()
     _, lagging, _ = await leader_first(nodes)
     nodes.cut_power(lagging)
@@ -68,16 +69,19 @@ async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster)
     nodes.cut_power()
     store_file(nodes, lagging).unlink()  # It cannot keep its own, as if it were far behind.
     with store_file(nodes, leader).open("rb") as file:
-        tree = tree_in(file)
-        names = [each.key for leaf in tree.nodes(b"key") for each in leaf.entries]
-        tables = tables_in(tree)
-    notes = dict(tables[b"meta"]) | {b"finishedCompactRev": name_of(2**20)}
-    write_store(store_file(nodes, leader), [], names, tables | {b"meta": sorted(notes.items())})
+        pairs, tables = dict(history_in(tree_in(file))), tables_in(tree_in(file))
+    if harm == "compaction":
+        notes = dict(tables[b"meta"]) | {b"finishedCompactRev": name_of(2**20)}
+        tables[b"meta"] = sorted(notes.items())
+    else:
+        pairs[name_of(2**20)] = pairs.popitem()[1]
+    write_store(store_file(nodes, leader), pairs.items(), pairs, tables)
     nodes.start()
     await nodes.serving()
     await nodes.save()
     await nodes.check()
     assert max(nodes.saved.values()) < 2**20
+    assert "cannot be used as it is" in nodes.log(leader)
 
 
 async def test_a_backup_with_a_garbled_role_can_be_restored(priced, back_up, tmp_path):
@@ -88,3 +92,25 @@ async def test_a_backup_with_a_garbled_role_can_be_restored(priced, back_up, tmp
     with restored(tmp_path / "latest.zip") as again:
         await again.serving()
         assert "etcd ended" not in again.log("n1")
+
+
+@pytest.mark.parametrize(
+    ("revisions", "compacted", "is_sound"),
+    [
+        ([], 0, True),
+        ([2], 0, True),
+        ([2, 3, 4], 0, True),
+        ([2, 9], 8, True),
+        ([2, 5], 9, True),
+        ([2, 9, 10], 8, True),
+        ([2, 9], 7, False),
+        ([2, 9, 11], 8, False),
+        ([*range(2, 3000), 2**20], 0, False),
+    ],
+)
+def test_the_last_revision_follows_the_one_before(tmp_path, revisions, compacted, is_sound):
+    pairs = [(name_of(each, number), bytes(50)) for each in revisions for number in (0, 1)]
+    notes = {b"meta": sorted(marks(compacted, compacted).items())}
+    write_store(tmp_path / "db", pairs[:-1], dict(pairs), notes)
+    with (tmp_path / "db").open("rb") as file:
+        assert (flaw_of(tree_in(file)) is None) == is_sound

@@ -26,7 +26,7 @@ from fabricsearch.service.node.proof import Proof, identity
 from fabricsearch.service.node.raft_log import RaftLog, raise_term, read_log
 from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
-from fabricsearch.service.node.tables import flaw_in, tables_in
+from fabricsearch.service.node.tables import flaw_of
 from fabricsearch.service.system.files import atomic_path, pretty_json, sync, write_private
 
 SHORT_BYTES = 256 * 2**20
@@ -289,7 +289,7 @@ class Disk:
                 if place > self.log.end.position and is_lone:
                     # A lone member applies an entry only once that is in its log.
                     raise ValueError(f"it has applied entry {place}, which its log has lost")
-                if not is_lone and (flaw := flaw_in(tables_in(tree))):
+                if not is_lone and (flaw := flaw_of(tree)):
                     raise ValueError(flaw)
                 for table in tree.tables if thoroughly else ():
                     all(tree.nodes(table))
