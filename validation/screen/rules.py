@@ -3,7 +3,7 @@
 Both stages' twins use these, and docs/screen.md says the same in words.
 """
 
-from math import inf
+from math import ceil, inf
 
 import networkx as nx
 
@@ -70,7 +70,19 @@ def _upwards(size, gpu):
 
 
 def _stand_in(live, size, gpu):
-    return next(filter(live, _upwards(size, gpu)))
+    """Go round the server. Each live GPU takes the latest that wait, up to its share."""
+    if live(gpu):
+        return gpu
+    every = _upwards(size, gpu)
+    share, waiting = ceil(size / len([*filter(live, every)])) - 1, []
+    for one in every:
+        if not live(one):
+            waiting.append(one)
+        elif gpu in waiting[-share:]:
+            return one
+        else:
+            del waiting[-share:]
+    raise AssertionError("the shares cover every dead GPU")
 
 
 def _islands(graph, forwarding, failed):

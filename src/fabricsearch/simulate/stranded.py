@@ -13,6 +13,7 @@ from fabricsearch.fabric.jit import kernel
 from fabricsearch.fabric.portable import Int32s
 from fabricsearch.fabric.reach import Reach
 from fabricsearch.simulate.routing.network import NONE
+from fabricsearch.simulate.routing.ports import lend_ports
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.kernels.arena import release
 from fabricsearch.simulate.screen.kernels.calls import helper
@@ -79,12 +80,13 @@ def _first_stranded(job: ScreenedJob, class_of: Int32s, touched: Int32s) -> Stra
 
 
 def _with_stand_ins(touched: Int32s) -> Int32s:
-    """A GPU with no cable takes the islands of the next one of its server that has one."""
-    for _ in range(touched.shape[1]):
-        if (cabled := touched[:, :, :1] >= 0).all():
-            break
-        touched = np.where(cabled, touched, np.roll(touched, -1, axis=1))
-    return touched
+    """A GPU with no cable takes the islands of the one whose ports it borrows."""
+    if (cabled := touched[:, :, 0] >= 0).all():
+        return touched
+    stand_in = np.where(cabled, np.arange(cabled.shape[1]), NONE).astype(np.int32, order="C")
+    for own in stand_in:
+        lend_ports(own)
+    return np.take_along_axis(touched, stand_in[:, :, None], axis=1)
 
 
 class _Islands(Struct):

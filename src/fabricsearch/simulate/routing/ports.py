@@ -81,7 +81,7 @@ class ServerPair(NamedTuple):
     nearest: Indices
     """By receiving kind: its least length from the sending server."""
     stand_in: Indices
-    """By GPU: itself, or if it is dead the next live GPU."""
+    """By GPU: itself, or if it is dead the one that `lend_ports` gives it."""
 
 
 @kernel
@@ -93,14 +93,13 @@ def gpu_distances(ports: Ports, distance: Distances, source: int, target: int) -
     senders = _sort_gpus(ports, source * size, kind[0], example[0])
     receivers = _sort_gpus(ports, target * size, kind[1], example[1])
     for side, server in enumerate((source, target)):
-        next_live = 0
-        for place in range(2 * size - 1, -1, -1):
-            gpu = _wrapped(place, size)
+        for gpu in range(size):
+            stand_in[side, gpu] = NONE
             for port in range(leaf.shape[1]):
                 end = leaf[server * size + gpu, port]
                 if end != NONE and distance[end, end] == 0:
-                    next_live = gpu
-            stand_in[side, gpu] = next_live
+                    stand_in[side, gpu] = gpu
+        lend_ports(stand_in[side])
     length = np.full((senders, receivers), UNREACHABLE, np.int32)
     nearest, ends = np.full(receivers, UNREACHABLE, np.int32), np.empty(receivers, np.int32)
     for port in range(leaf.shape[1]):
@@ -114,6 +113,24 @@ def gpu_distances(ports: Ports, distance: Distances, source: int, target: int) -
         for other in range(receivers):
             nearest[other] = min(nearest[other], length[one, other])
     return ServerPair(kind, example, length, nearest, stand_in)
+
+
+@kernel
+def lend_ports(stand_in: Indices) -> None:
+    """Of one server, whose live GPUs stand for themselves: replace each NONE by a live GPU.
+
+    Each live one takes the nearest dead ones below it that are left, up to an even share of all.
+    """
+    size, live = len(stand_in), 0
+    for gpu in range(size):
+        live += stand_in[gpu] != NONE
+    for gpu in range(size):
+        if stand_in[gpu] == NONE:
+            lender, waiting = gpu, min(live, 1)
+            while waiting > 0:
+                lender = _wrapped(lender + 1, size)
+                waiting += -((size - 1) // live) if stand_in[lender] == lender else 1
+            stand_in[gpu] = lender if live else 0
 
 
 @inner_kernel

@@ -7,7 +7,7 @@ message changes, so long as no distance grows and none is `DETOURED`, before or 
 import numpy as np
 
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.routing.ports import DETOURED, SWAPPED, ServerPair, way_of
+from fabricsearch.simulate.routing.ports import DETOURED, SWAPPED, ServerPair, lend_ports, way_of
 from fabricsearch.simulate.screen.kernels.arena import (
     clear,
     copied,
@@ -94,16 +94,16 @@ def patched(
         return nothing
     patch, gpus = new(scratch, _Patch), servers.gpus
     patch.before = _state(planner, classes, NONE, NONE, -1)
+    patch.planner, patch.after = planner, _state(planner, classes, dead[0], dead[1], 1)
     touched = zeros(scratch, np.int8, gpus)
-    _mark_touched(patch.before.source, dead[0], servers.ports, touched)
-    _mark_touched(patch.before.target, dead[1], servers.ports, touched)
+    _mark_touched(patch.before.source, patch.after.source, servers.ports, touched)
+    _mark_touched(patch.before.target, patch.after.target, servers.ports, touched)
     messages = _count_messages(motif, touched)
     work_ns = (
         _PATCH_NS + 4 * servers.width + messages * (_MESSAGE_NS + _PORTS_NS * servers.ports**2)
     )
     if work_ns >= before.work_ns:
         return nothing
-    patch.planner, patch.after = planner, _state(planner, classes, dead[0], dead[1], 1)
     marked = empty(scratch, np.int32, gpus + 1)
     _make_room(patch, 2 * messages * servers.ports**2)
     for batch in range(0, len(motif.first) - 1, 2):
@@ -142,25 +142,23 @@ def _state(
 @helper
 def _side(planner: Planner, own: ServerClass, dead: int) -> _Side:
     scratch, gpus, ports = planner.workspace.scratch, planner.servers.gpus, planner.servers.ports
-    side, next_live = new(scratch, _Side), 0
-    side.own, side.dead, side.stand_in = own, dead, empty(scratch, np.int32, gpus)
-    for gpu in range(gpus - 1, -1, -1):
+    side = new(scratch, _Side)
+    side.own, side.dead, side.stand_in = own, dead, nones(scratch, np.int32, gpus)
+    for gpu in range(gpus):
         for place in own.place[gpu * ports : (gpu + 1) * ports]:
             if place != NONE and place != dead:
-                next_live = gpu + 1
-                break
-        side.stand_in[gpu] = next_live - 1
-    for gpu in range(gpus):
-        if side.stand_in[gpu] == NONE:
-            side.stand_in[gpu] = max(next_live - 1, 0)
+                side.stand_in[gpu] = gpu
+    lend_ports(table_of(side.stand_in, (1, gpus))[0])
     return side
 
 
 @helper
-def _mark_touched(side: _Side, dead: int, ports: int, touched: Vector[Int8]) -> None:
-    for gpu, carrier in enumerate(side.stand_in[: len(touched) * (dead != NONE)]):
-        for place in side.own.place[carrier * ports : (carrier + 1) * ports]:
-            touched[gpu] |= place == dead
+def _mark_touched(before: _Side, after: _Side, ports: int, touched: Vector[Int8]) -> None:
+    """A GPU that dies can also move others to new stand-ins."""
+    for gpu, carrier in enumerate(before.stand_in[: len(touched) * (after.dead != NONE)]):
+        touched[gpu] |= after.stand_in[gpu] != carrier
+        for place in before.own.place[carrier * ports : (carrier + 1) * ports]:
+            touched[gpu] |= place == after.dead
 
 
 @helper
