@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import resource
 import signal
 import socket
 
@@ -16,6 +15,7 @@ from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, fro
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.system.json_logs import configure_logging
+from fabricsearch.service.system.resources import allow_more_open_files
 from fabricsearch.store.base import Store
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.tls import Tls
@@ -66,8 +66,7 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
 
 def main() -> None:
     """Serve until SIGTERM."""
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_more_open_files()
     breeders = BreederProcesses()  # Its imports are done while the node waits for a majority.
     config = from_stdin(ServerConfig)
     configure_logging(config.name)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -145,6 +146,15 @@ async def test_an_idle_evaluator_that_is_killed_or_stopped_is_counted(start, num
         while not driver.pool.kills:
             await asyncio.sleep(0.02)
     assert isinstance(await driver.outcome("fine"), Scored) and driver.pool.kills == 1
+
+
+async def test_a_low_soft_limit_on_open_files_does_not_stop_a_large_pool(start):
+    before = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (psutil.Process().num_fds() + 12, before[1]))
+    try:
+        assert isinstance(await (await start(8)).outcome("fine"), Scored)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, before)
 
 
 async def test_a_slow_task_is_left_alone_and_its_processor_time_is_counted(start):

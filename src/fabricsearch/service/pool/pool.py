@@ -22,7 +22,7 @@ from fabricsearch.service.pool.job import Earlier, Job, Piece
 from fabricsearch.service.pool.process import EvaluatorProcess, ProofFailed
 from fabricsearch.service.pool.queues import Queues, Seat, Task
 from fabricsearch.service.system.forks import Forks
-from fabricsearch.service.system.resources import default_memory_limit_bytes
+from fabricsearch.service.system.resources import allow_more_open_files, default_memory_limit_bytes
 from fabricsearch.simulate.result import Rivals, Stage
 
 log = logging.getLogger(__name__)
@@ -79,6 +79,7 @@ class EvaluatorPool:
 
     async def start(self) -> None:
         """Return once every evaluator is ready. Raises ProofFailed."""
+        allow_more_open_files()
         self._forking = self.processes + 1
         try:
             while self._forking:

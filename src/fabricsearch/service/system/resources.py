@@ -1,8 +1,9 @@
-"""What this machine, or the container in it, lets evaluators use."""
+"""What this machine, or the container in it, lets the service use."""
 
 import contextlib
 import math
 import os
+import resource
 from pathlib import Path
 
 import psutil
@@ -20,6 +21,13 @@ def usable_cores() -> int:
         quota, period = map(int, (_CGROUP / "cpu.max").read_text().split())
         return min(cores, math.ceil(quota / period))
     return cores
+
+
+def allow_more_open_files() -> None:
+    """Up to the hard limit. The usual soft one, 1,024, is too few for many callers or cores."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError):  # macOS may name a limit that it does not grant.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def default_memory_limit_bytes() -> int:
