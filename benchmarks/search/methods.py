@@ -55,6 +55,8 @@ class Setting(NamedTuple):
     """On the monotonic clock."""
     explorers: list[Explorer] | None = None
     """If given, it collects those that the method makes."""
+    fine: bool = False
+    """Whether `outsourced` also makes its re-checks."""
 
 
 Evaluations = Iterator[tuple[Result, float]]
@@ -133,7 +135,8 @@ class _Outsourced(Proposer):
 
 def outsourced(setting: Setting) -> Evaluations:
     """The production search, as a busy breeder runs it."""
-    return Cluster(setting.scorer, workers=1000).run(_explorer(setting, _Outsourced(setting)))
+    cluster = Cluster(setting.scorer, workers=1000, fine=setting.fine)
+    return cluster.run(_explorer(setting, _Outsourced(setting)))
 
 
 class _OneFamily(Space):

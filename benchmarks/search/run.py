@@ -31,10 +31,18 @@ def run_one(options: argparse.Namespace, job: tuple[str, str, int]) -> None:
     run = Run(name, method + options.label, seed, PROOF)
     with closing(Scorer(campaign, options.cores, options.slow_s)) as scorer:
         tuning, deadline = Tuning(**options.tuning), started + options.most_s
-        setting = Setting(campaign, space, scorer, options.budget, seed, tuning, deadline, [])
-        most = None if method in ("enumeration", "textbook") else options.first or options.budget
+        setting = Setting(
+            campaign, space, scorer, options.budget, seed, tuning, deadline, [], options.fine
+        )
+        is_whole = options.fine or method in ("enumeration", "textbook")
+        most = None if is_whole else options.first or options.budget
         results = islice(METHODS[method](setting), most)
         log = list(takewhile(lambda _: time.monotonic() < deadline, results))
+        if options.fine:
+            rechecks = Run(f"{name}-fine", run.method, seed, PROOF)
+            rechecks.follow(each for each in log if each[0].stage == "fine")
+            rechecks.save(options.out)
+            log = [each for each in log if each[0].stage == "screen"]
         run.follow(log)
         if setting.explorers:
             run.verdict = setting.explorers[-1].trust().verdict
@@ -65,6 +73,7 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=1, help="scoring processes for each run")
     parser.add_argument("--tuning", type=json.loads, default={}, help="settings to vary, as JSON")
     parser.add_argument("--label", default="", help="added to the method's name")
+    parser.add_argument("--fine", action="store_true", help="re-check too, if `outsourced`")
     parser.add_argument("--logs", action="store_true", help="also keep every result")
     options = parser.parse_args()
     jobs = product(options.campaigns, options.methods, options.seeds)

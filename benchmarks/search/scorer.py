@@ -72,7 +72,7 @@ class Scorer:
     """Scores tasks, through a cache on disk that all runs of a campaign share."""
 
     def __init__(self, campaign: Campaign, cores: int = 1, most_s: float = math.inf) -> None:
-        """A wiring that has taken `most_s` of processor time is refused as `slow`."""
+        """A screen that has taken `most_s` of processor time is refused as `slow`."""
         folder = cache_root() / "benchmark-scores"
         folder.mkdir(parents=True, exist_ok=True)
         self._cache = sqlite3.connect(folder / f"{model_digest(campaign)}.sqlite", timeout=600)
@@ -163,7 +163,8 @@ def _until_slow(*arguments: Any) -> Iterator[Any]:
 
 def _score(task: Task) -> Score:
     global _started
-    started = _started = time.process_time()
+    started = time.process_time()
+    _started = started if task.stage == "screen" else math.inf
     design = task.design.cable_list() if isinstance(task.design, RawWiring) else task.design
     try:
         candidate = _evaluator.prepare(design)

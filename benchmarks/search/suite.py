@@ -18,7 +18,9 @@ LARGE = (
 )
 """Unlike campaigns of 16,384 GPUs, on which the search may be tuned."""
 LARGE_HELD_OUT = ("unlike-nics", "triple-pipeline", "racks-72-quad", "radix-128-pairs")
-UNSEEN = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards")
+SMALL = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards")
+"""Smaller campaigns, on which the search may be tuned."""
+UNSEEN = ("320-dual-ports", "768-three-jobs", "1536-two-cards")
 """Smaller campaigns, for final figures only."""
 
 
@@ -52,5 +54,6 @@ SUITE = {
         name: Case(f"{_OWN}/16k/{name}.yaml", held_out=name in LARGE_HELD_OUT, textbook=True)
         for name in LARGE + LARGE_HELD_OUT
     },
+    **{name: Case(f"{_OWN}/{name}.yaml", textbook=True) for name in SMALL},
     **{name: Case(f"{_OWN}/unseen/{name}.yaml", held_out=True, textbook=True) for name in UNSEEN},
 }

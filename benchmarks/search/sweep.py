@@ -19,7 +19,7 @@ from benchmarks.search.run import run_one
 from fabricsearch.search.match import matched_share
 
 LEVELS = {
-    "first_draws": (8000, 20_000),
+    "first_draws": (2500, 15_000),
     "population_share": (0.06, 0.25),
     "carry_share": (0.05, 0.25),
     "tidy_share": (0.1, 0.35),

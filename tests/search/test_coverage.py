@@ -1,5 +1,6 @@
 """A search has not settled until it has tried the plain wirings and its front's neighbours."""
 
+from itertools import product
 from random import Random
 
 import pytest
@@ -82,6 +83,22 @@ def test_a_new_member_that_no_centre_matches_keeps_its_family_open():
     explorer.tell(scored("other", 0.98, 1, 1, design=other))
     assert explorer.trust().verdict != "settled"
     assert "2x400G a GPU, rails, 2 tiers" in explorer.trust().open_families
+
+
+def test_a_slow_niche_is_varied_before_the_fastest_has_been_gone_through():
+    space = Space(CAMPAIGN)
+    shapes = product(range(6, 9), range(4, 9))
+    fast = [Genome((Attached(400, n, stride=4), Upper(0, 400, up, up))) for n, up in shapes]
+    log = [scored(n, 100 * 0.9**n, 1 + n / 100, 1, design=each) for n, each in enumerate(fast)]
+    log += [scored("slow", 1, 2, 1, design=BEST), *(scored(f"x{n}", 200, 9, 0) for n in range(99))]
+    explorer = told(log, 10**5)
+    explorer.proposer.survey.listed.clear()
+    coverage, tried = explorer._coverage, set()
+    while len(coverage._covered) < 8:
+        tried.add(coverage.propose())
+    wishes = Neighbours(space, Dice(Random(0))).of(BEST)
+    owed = {g for g in map(space.snap, wishes) if g and space.bulk(g) <= FREE_BULK}
+    assert owed <= tried | {BEST, *fast}
 
 
 def test_the_list_of_a_long_catalogue_fits_in_the_default_budget():

@@ -1,14 +1,17 @@
 """Wirings that searches have missed. Each is on the list, or one move from what was found."""
 
 from functools import cache
+from itertools import combinations
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import attached_count
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.survey import Survey
 
@@ -80,7 +83,6 @@ def test_more_planes_of_spines_than_of_leaves_are_listed():
     assert (64, 2, 4) in [(a.group, a.stride, b.planes) for a, b in pairs if isinstance(b, Upper)]
 
 
-@pytest.mark.xfail(strict=True, reason="planes are never cut by rail alone, but by chance")
 def test_spines_that_join_the_ports_and_keep_the_rails_apart_are_not_left_to_chance():
     leaves = Attached(400, 48, copies=2, stride=2)
     found = Genome((leaves, Upper(0, 800, 5, 5, planes=4)))
@@ -89,9 +91,101 @@ def test_spines_that_join_the_ports_and_keep_the_rails_apart_are_not_left_to_cha
     assert (2, 2) in [(top.planes, top.plane_stride) for top in tops if isinstance(top, Upper)]
 
 
+def test_planes_cut_by_rail_alone_are_listed():
+    tops = [g.tiers for g in listed("2048-two-cards") if len(g.tiers) == 2]
+    cuts = {(a.stride, b.planes, b.plane_stride) for a, b in tops if isinstance(b, Upper)}
+    assert cuts >= {(2, 2, 2), (4, 4, 2), (8, 8, 2)}
+
+
+def test_crossed_tiers_on_different_rails_are_listed():
+    pair = Attached(400, 32, stride=4), Attached(400, 32, stride=8)
+    assert Genome(pair, (Bundle(0, 1, 800, 16, planes=4),)) in listed("2048-two-cards")
+    pair = Attached(200, 96), Attached(200, 32, stride=4)
+    assert Genome(pair, (Bundle(0, 1, 400, 16),)) in listed("384-pipelines")
+
+
+def test_unlike_networks_are_listed_side_by_side():
+    def kind(genome, index):
+        has_spines = any(getattr(tier, "parent", None) == index for tier in genome.tiers)
+        return genome.tiers[index].stride, has_spines, len(genome.tiers[index].dimensions)
+
+    space = space_of("2048-two-cards")
+    pairs = [g for g in map(space.snap, space.plain.wishes()) if g and attached_count(g) == 2]
+    found = {frozenset((kind(genome, 0), kind(genome, 1))) for genome in pairs}
+    kinds = (1, True, 0), (8, True, 0), (8, False, 1), (8, False, 0)
+    assert found >= set(map(frozenset, combinations(kinds, 2)))
+
+
+def test_pairs_of_leaves_are_listed_beside_bare_rails():
+    paired = Attached(200, 32, stride=4, dimensions=(Dimension("mesh", 400, 2, 4, 8),))
+    assert Genome((paired, Attached(200, 48, stride=8))) in listed("384-pipelines")
+
+
+def flat(leaves, *dimensions):
+    return Genome((replace(leaves, dimensions=tuple(Dimension(*each) for each in dimensions)),))
+
+
+def two_tiers(leaves, uplinks, switches, **cut):
+    return Genome((leaves, Upper(0, 800, uplinks, switches, **cut)))
+
+
 @pytest.mark.parametrize(
     ("campaign", "found", "missed"),
     [
+        pytest.param(
+            "2048-two-cards",
+            two_tiers(Attached(400, 48, 2, 2), 5, 5, planes=4),
+            two_tiers(Attached(400, 48, 2, 2), 5, 7, planes=2, plane_stride=2),
+            id="another cut",
+        ),
+        pytest.param(
+            "1152-racks",
+            Genome((Attached(100, 96, stride=2), Upper(0, 400, 8, 1))),
+            Genome((Attached(100, 96, stride=2), Upper(0, 400, 8, 6))),
+            id="full spines of a smaller switch",
+        ),
+        pytest.param(
+            "1152-racks",
+            flat(Attached(100, 96, stride=2), ("ring", 400, 6, 2, 2)),
+            flat(Attached(100, 112, stride=2), ("ring", 400, 6, 2, 2)),
+            id="full leaves",
+        ),
+        pytest.param(
+            "2048-two-cards",
+            flat(Attached(200, 40, stride=4), ("mesh", 800, 13, 4, 1)),
+            flat(Attached(200, 52, stride=4), ("mesh", 800, 10, 4, 2)),
+            id="a full mesh",
+        ),
+        pytest.param(
+            "384-pipelines",
+            flat(Attached(200, 24), ("ring", 400, 15, 1, 6), ("ring", 400, 14, 1, 17)),
+            flat(Attached(200, 24), ("ring", 400, 16, 1, 6), ("ring", 400, 15, 1, 17)),
+            id="two sizes",
+        ),
+        pytest.param(
+            "384-pipelines",
+            flat(Attached(200, 72), ("ring", 400, 6, 1, 12)),
+            flat(Attached(200, 72), ("ring", 400, 6, 1, 6), ("ring", 400, 5, 1, 6)),
+            id="a second ring",
+        ),
+        pytest.param(
+            "512-experts",
+            flat(Attached(200, 22), ("ring", 400, 24, 1, 10)),
+            flat(Attached(200, 22), ("ring", 400, 24, 1, 10), ("ring", 200, 24, 1, 1)),
+            id="a slower ring",
+        ),
+        pytest.param(
+            "1152-racks",
+            Genome((Attached(100, 107, stride=2), Upper(0, 400, 4, 2))),
+            Genome((Attached(100, 107, stride=2), Upper(0, 400, 4, 2)), (Bundle(0, 1, 100, 2),)),
+            id="slower uplinks",
+        ),
+        pytest.param(
+            "2048-two-cards",
+            two_tiers(Attached(200, 96, 2), 5, 5, planes=2),
+            Genome((*[Attached(200, 96)] * 2, Upper(0, 800, 5, 5), Upper(1, 800, 5, 5))),
+            id="a network for each port",
+        ),
         ("unlike-nics", meshed_pods(4), meshed_pods(5)),
         ("unlike-nics", crossed(64, 128, 16), crossed(64, 64, 32)),
         ("unlike-nics", ringed(16, 4), ringed(24, 4)),

@@ -1,7 +1,8 @@
 """Go through the neighbours of recent finds, mostly by the moves that have paid so far."""
 
+import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import product
 
 from fabricsearch.fabric.genome import Genome
@@ -15,18 +16,8 @@ from fabricsearch.search.steps import Move
 
 _FAST_WORTH = 2
 """A find near the fastest counts for so many others."""
-_RANKS = sorted(
-    (
-        (odds * (_FAST_WORTH if is_fast else 1), gap, is_fast)
-        for (gap, odds), is_fast in product(
-            ((-0.8, 1), (-0.3, 0.5), (0, 0.2), (0.7, 0.1)), (False, True)
-        )
-    ),
-    reverse=True,
-)
-"""What a find's neighbours are likely to be worth, by the most that it was behind the front."""
-_STALE_GAP = 0.7
-"""A find that has fallen further behind is passed over."""
+_CLEAR_LEAD = -0.3
+"""A find so far beyond the front soon has the climber's turn, and needs no scout."""
 _FIRST_GAINS, _FIRST_TRIES = 1, 20
 _MOST_BATCHES = 8
 
@@ -36,7 +27,7 @@ class _Way:
     """A move, the finds of each rank that wait for it, and what it has brought."""
 
     move: Move
-    waiting: list[list[Parent]] = field(default_factory=lambda: [[] for _ in _RANKS])
+    waiting: list[list[Parent]]
     tries: float = 0
     gains: float = 0
 
@@ -44,9 +35,23 @@ class _Way:
 class Climber:
     """Unlike a mutation, a move is made at most once from a find, and takes all its values."""
 
+    _ODDS: tuple[tuple[float, float], ...] = ((-0.8, 1.0), (-0.3, 0.5), (0.0, 0.2), (0.7, 0.1))
+    """What a find's neighbours are likely to be worth, by the most that it was behind the front.
+
+    One that has since fallen further behind than the last is passed over.
+    """
+
     def __init__(self, space: Space, dice: Dice, archive: Archive) -> None:
         self._space, self._dice, self._archive = space, dice, archive
-        self._ways = [_Way(move) for move in Neighbours(space, dice).moves]
+        self._ranks = sorted(
+            (
+                (odds * (_FAST_WORTH if is_fast else 1), gap, is_fast)
+                for (gap, odds), is_fast in product(self._ODDS, (False, True))
+            ),
+            reverse=True,
+        )
+        moves = Neighbours(space, dice).moves
+        self._ways = [_Way(move, [[] for _ in self._ranks]) for move in moves]
         self._batch: Iterator[Genome] = iter(())
         self._out: dict[Genome, tuple[_Way, float]] = {}
 
@@ -56,9 +61,9 @@ class Climber:
             way, odds = tried
             way.tries += odds
             if find:
-                way.gains += min(1, max(0, -find.gap)) * (_FAST_WORTH if find.is_fast else 1)
-        if find:
-            for rank, (_, gap, is_fast) in enumerate(_RANKS):
+                way.gains += min(1, max(0, self._gain(find))) * (_FAST_WORTH if find.is_fast else 1)
+        if find and self._takes(find):
+            for rank, (_, gap, is_fast) in enumerate(self._ranks):
                 if find.gap <= gap and is_fast == find.is_fast:
                     for way in self._ways:
                         way.waiting[rank].append(find.parent)
@@ -71,10 +76,16 @@ class Climber:
                 return genome
             if not (choices := [each for each in map(_first_rank, self._ways) if each]):
                 break
-            worths = [_worth(way, rank) for way, rank in choices]
+            worths = [_worth(way, self._ranks[rank][0]) for way, rank in choices]
             [(way, rank)] = self._dice.source.choices(choices, worths)
             self._batch = self._neighbours(way, rank, is_new)
         return None
+
+    def _takes(self, find: Find) -> bool:
+        return True
+
+    def _gain(self, find: Find) -> float:
+        return -find.gap
 
     def _neighbours(
         self, way: _Way, rank: int, is_new: Callable[[Genome], bool]
@@ -82,18 +93,34 @@ class Climber:
         waiting, space = way.waiting[rank], self._space
         while waiting and not waiting[-1].alive:
             waiting.pop()
-        if not waiting or self._archive.gap((parent := waiting.pop()).point) > _STALE_GAP:
+        if not waiting or self._archive.gap((parent := waiting.pop()).point) > self._ODDS[-1][0]:
             return
         for child in map(space.snap, filter(is_new, way.move(parent.genome))):
             if child and is_new(child) and is_lean(space, child, parent.genome):
-                self._out[child] = way, _RANKS[rank][0]
+                self._out[child] = way, self._ranks[rank][0]
                 yield child
+
+
+class Scout(Climber):
+    """Climbs in the niches that are behind the front, from each find that brings one nearer.
+
+    A family's first wirings are seldom its best, and would lose every turn to the tuned ones.
+    """
+
+    _ODDS = ((0.5, 1.0), (1.2, 0.5))
+
+    def _takes(self, find: Find) -> bool:
+        return find.progress > 0 and find.gap > _CLEAR_LEAD
+
+    def _gain(self, find: Find) -> float:
+        is_near = find.gap <= self._ODDS[-1][0] and find.progress < math.inf
+        return max(-find.gap, find.progress if is_near else 0)
 
 
 def _first_rank(way: _Way) -> tuple[_Way, int] | None:
     return next(((way, rank) for rank, waiting in enumerate(way.waiting) if waiting), None)
 
 
-def _worth(way: _Way, rank: int) -> float:
+def _worth(way: _Way, odds: float) -> float:
     """The cube of the gain that a try is expected to bring."""
-    return ((way.gains + _FIRST_GAINS) / (way.tries + _FIRST_TRIES) * _RANKS[rank][0]) ** 3
+    return ((way.gains + _FIRST_GAINS) / (way.tries + _FIRST_TRIES) * odds) ** 3

@@ -1,6 +1,6 @@
 """What a search must try before it can have settled, whatever chance has brought it."""
 
-from collections import deque
+from collections import Counter, defaultdict, deque
 from random import Random
 
 import numpy as np
@@ -13,6 +13,7 @@ from fabricsearch.search.front import Point, as_points, points_of
 from fabricsearch.search.match import MATCH, matched, near_fastest, reaches, slackened
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.niches import niche_of
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import Result
@@ -24,6 +25,8 @@ back for one that is not saved. So it has a third of the budget, and a successor
 _STILL_SHARE, _MOVING_PRICE = 0.96, 4
 """While less of the front has lasted, a neighbour costs so much, since the climber pays better."""
 _MOST_CREDIT, _LOOK_EVERY, _CENTRES_A_LOOK = 64, 200, 8
+_FAST_WEIGHT = 3
+"""A member near the fastest counts for so many others."""
 _NAMED_FROM = 200
 """The families still to try are named from so many of the list's wishes."""
 
@@ -49,6 +52,8 @@ class Coverage:
         self._wishes: deque[Genome] = deque()
         """What is left of the first centre's neighbours."""
         self._until_look = 0
+        self._turns: Counter[object] = Counter()
+        """The centres that have been chosen for each niche."""
 
     def propose(self) -> Genome | None:
         """None if it is the breeder's turn, or nothing is owed."""
@@ -100,7 +105,7 @@ class Coverage:
             self._wishes = deque([*self._neighbours.of(centre), *self._survey.rest_like(centre)])
 
     def _look(self) -> None:
-        """Choose a few centres: for the fastest open member, its match that matches most others."""
+        """Choose a few centres: for an open member, its match that matches most others."""
         self._until_look -= 1
         if self._until_look > 0:
             return
@@ -110,8 +115,14 @@ class Coverage:
         members, is_open = self._open(lasting)
         points = points_of(members)
         targets = slackened(points, MATCH)
+        niches: dict[object, list[int]] = defaultdict(list)
+        for index in np.flatnonzero(is_open).tolist():
+            genome = members[index].design
+            assert isinstance(genome, Genome)
+            niches[niche_of(genome)].append(index)
+        weights = np.where(near_fastest(points), _FAST_WEIGHT, 1)
         while is_open.any() and len(self._centres) < _CENTRES_A_LOOK:
-            first = np.where(is_open, points[:, 1], np.inf).argmin()
+            first = self._next_turn(niches, weights * is_open)
             offers = np.flatnonzero((points <= targets[first]).all(axis=1))
             offers = offers[:: 1 + len(offers) // 32]
             reach = reaches(points[offers], targets[is_open]).T
@@ -122,6 +133,16 @@ class Coverage:
             self._centres.append((centre, tuple(points[offers[best]].tolist())))
         self._begin_centre()
         self._until_look = 0 if self._centres else _LOOK_EVERY
+
+    def _next_turn(self, niches: dict[object, list[int]], weights: NDArray[np.int64]) -> int:
+        """The middle open member of a niche that has many, and has had few centres.
+
+        So each way of building is varied early, even if the front is too large to go through.
+        """
+        niche = max(niches, key=lambda n: weights[niches[n]].sum() / (1 + self._turns[n]) ** 2)
+        self._turns[niche] += 1
+        among = [index for index in niches[niche] if weights[index]]
+        return among[len(among) // 2]
 
     def _open(self, members: list[Result]) -> tuple[list[Result], NDArray[np.bool_]]:
         members = [each for each in members if self._proposer.can_breed_from(each.design)]

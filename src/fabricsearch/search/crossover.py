@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space, rearranged
 from fabricsearch.search.dice import Dice, Wheel
-from fabricsearch.search.edits import Editor, Tier, attached_count, replaned, swapped
+from fabricsearch.search.edits import Editor, Tier, attached_count, replaned, side_by_side, swapped
 
 
 class Crossover(Editor):
@@ -55,12 +55,9 @@ class Crossover(Editor):
     def _graft(self, mother: Genome, father: Genome) -> Genome:
         """Two networks side by side: one attached tier of each parent, with all above it."""
         ours, theirs = self._branch(mother), self._branch(father)
-        shift = len(ours)
-        moved = (replace(t, parent=t.parent + shift) if isinstance(t, Upper) else t for t in theirs)
         # A bundle between a cube's two levels still has a meaning if one level is replaced.
-        is_cube = shift == len(theirs) == 1 and len(mother.tiers) == 2
-        both = Genome((*ours, *moved), mother.bundles[:1] if is_cube else ())
-        return rearranged(both, [0, shift, *range(1, shift), *range(shift + 1, len(both.tiers))])
+        is_cube = len(ours) == len(theirs) == 1 and len(mother.tiers) == 2
+        return side_by_side(ours, theirs, mother.bundles[:1] if is_cube else ())
 
     def _branch(self, genome: Genome) -> tuple[Tier, ...]:
         attached = attached_count(genome)

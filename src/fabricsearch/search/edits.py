@@ -1,12 +1,14 @@
 """What mutation and crossover share: changing one tier, and keeping the others in step."""
 
+from collections.abc import Iterator
 from math import gcd
 
 from msgspec.structs import replace
 
-from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.fabric.space.space import Space
+from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
+from fabricsearch.fabric.shape import ceil_div, dimension_ports
+from fabricsearch.fabric.space.regular import Model
+from fabricsearch.fabric.space.space import Space, rearranged
 from fabricsearch.search.dice import Dice, Wheel
 from fabricsearch.search.genes import refilled
 
@@ -31,6 +33,24 @@ class Editor:
         """The switches of an attached tier that one server reaches."""
         assert isinstance(tier, Attached)
         return tier.copies * gcd(tier.stride, self._space.server)
+
+    def _gpu_room(self, genome: Genome, index: int, model: Model) -> int:
+        """The ports that such a switch has for GPUs, beside an attached tier's other links."""
+        links = self._switch_links(genome, index)
+        spare = 1 - sum([ports / model.get(gbps, 1) for ports, gbps in links])
+        return int(spare * model.get(genome.tiers[index].gbps, 0) + 1e-6)
+
+    def _switch_links(self, genome: Genome, index: int) -> Iterator[tuple[int, int]]:
+        """The number and speed of each set of links from an attached switch to other switches."""
+        sizes = self._sizes(genome)
+        for dimension in genome.tiers[index].dimensions:
+            yield dimension_ports(dimension, sizes[index]), dimension.gbps
+        for tier in genome.tiers:
+            if isinstance(tier, Upper) and tier.parent == index:
+                yield tier.uplinks, tier.gbps
+        for bundle in genome.bundles:
+            if index in (bundle.lower, bundle.upper):
+                yield ceil_div(bundle.uplinks * sizes[bundle.lower], sizes[index]), bundle.gbps
 
     def _follow(self, before: Genome, wish: Genome, index: int, keep: str = "") -> Genome:
         """Often, resize the tiers above `index` so that they keep their proportions."""
@@ -91,6 +111,16 @@ def replaned(genome: Genome, index: int, old: int, new: int) -> Genome:
         for b in genome.bundles
     ]
     return Genome(tuple(tiers), tuple(bundles))
+
+
+def side_by_side(
+    ours: tuple[Tier, ...], theirs: tuple[Tier, ...], bundles: tuple[Bundle, ...] = ()
+) -> Genome:
+    """Two networks, each of one attached tier with all above it."""
+    shift = len(ours)
+    moved = (replace(t, parent=t.parent + shift) if isinstance(t, Upper) else t for t in theirs)
+    both = Genome((*ours, *moved), bundles)
+    return rearranged(both, [0, shift, *range(1, shift), *range(shift + 1, len(both.tiers))])
 
 
 def attached_count(genome: Genome) -> int:

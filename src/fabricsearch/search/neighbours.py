@@ -1,23 +1,24 @@
 """The wishes near a genome, by the kind of move that leads to them."""
 
 from collections.abc import Iterator
-from itertools import permutations, product
+from itertools import islice, permutations, product
 
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.fabric.space.space import DIMENSION_KINDS, Space, plane_count, rearranged
-from fabricsearch.fabric.space.values import MOST
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.fabric.space.values import divisors
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.edits import attached_count, swapped
+from fabricsearch.search.edits import swapped
 from fabricsearch.search.genes import refilled
-from fabricsearch.search.steps import Move, Steps, near, scaled, stepped, with_dimensions
+from fabricsearch.search.parts import Parts
+from fabricsearch.search.steps import Move, near, scaled, stepped, with_dimensions
 
 _SIZES = (2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 16, 18, 20, 22, 24, 28, 32)
 
 
-class Neighbours(Steps):
+class Neighbours(Parts):
     """Besides the steps, moves go further, change two genes, or add a part. None draws a lot."""
 
     def __init__(self, space: Space, dice: Dice) -> None:
@@ -30,12 +31,12 @@ class Neighbours(Steps):
             self._groups_and_links,
             self._trades,
             self._halves_and_links,
-            self._added_dimensions,
-            self._added_tiers,
-            self._split_planes,
-            self._split_pods,
-            self._flattened,
-            self._second_networks,
+            self._full_leaves,
+            self._full_meshes,
+            self._full_spines,
+            self._both_sizes,
+            self._cuts,
+            *self._parts(),
         ]
 
     def of(self, genome: Genome) -> Iterator[Genome]:
@@ -83,14 +84,6 @@ class Neighbours(Steps):
         for size, links in product(near(old.size), stepped(old.links)):
             yield replace(old, size=size, links=links)
 
-    def _kinds_and_sizes(self, old: Dimension) -> Iterator[Dimension]:
-        """On about as many ports."""
-        ports = old.links * _peers(old)
-        for kind, size in product(DIMENSION_KINDS, (2, 3, 4, 6, 8, 16, old.size)):
-            new = replace(old, kind=kind, size=size)
-            if _peers(new) <= ports + 1:
-                yield replace(new, links=max(1, round(ports / _peers(new))))
-
     def _halves_and_links(self, genome: Genome) -> Iterator[Genome]:
         """Leaves of half or twice the size, with half or twice the links on each."""
         relink = self._of_cuts(
@@ -99,83 +92,71 @@ class Neighbours(Steps):
         for wish in self._of_leaves(self._halves)(genome):
             yield from relink(wish)
 
-    def _added_dimensions(self, genome: Genome) -> Iterator[Genome]:
-        """One link of the fastest, within a plane."""
-        for index, tier in enumerate(genome.tiers):
-            if isinstance(tier, Attached):
-                stride, gbps = self._planes(tier), self._link_gbps(genome)
-                members = self._sizes(genome)[index] // stride
-                groups = 2, 4, members // 4, members // 3, members // 2
-                for added in (
-                    *(Dimension("mesh", gbps, n, stride) for n in (2, 3)),
-                    *(Dimension("ring", gbps, n, stride) for n in (4, 6, 8, 16, MOST)),
-                    *(Dimension("global", gbps, max(2, n), stride) for n in groups),
-                ):
-                    yield with_dimensions(genome, index, len(tier.dimensions), added)
+    def _full_leaves(self, genome: Genome) -> Iterator[Genome]:
+        """GPUs on every port that some switch has left, also with a link more or less."""
+        for wish in (genome, *self._relinked(genome, -1), *self._relinked(genome, 1)):
+            for index, old in enumerate(wish.tiers):
+                if isinstance(old, Attached):
+                    rooms = (self._gpu_room(wish, index, m) for m in self._space.regular.models)
+                    for room in sorted(set(rooms)):
+                        if old.group / 2 < room < 2 * old.group and room >= old.fold:
+                            full = replace(old, group=room // old.fold * old.fold)
+                            for tier in (full, *self._balanced(full, (0,))):
+                                yield self._with_leaves(wish, index, tier)
 
-    def _added_tiers(self, genome: Genome) -> Iterator[Genome]:
-        """A few switches above a tier that has none."""
-        parents = {tier.parent for tier in genome.tiers if isinstance(tier, Upper)}
-        for index, tier in enumerate(genome.tiers):
-            if isinstance(tier, Attached) and index not in parents:
-                for uplinks, planes in product((1, 2, 4), sorted({1, self._planes(tier)})):
-                    added = Upper(index, self._link_gbps(genome), uplinks, 1, planes=planes)
-                    yield Genome((*genome.tiers, added), genome.bundles)
+    def _full_meshes(self, genome: Genome) -> Iterator[Genome]:
+        """The fewest leaves of each model, or one more, for a mesh with more or fewer links.
 
-    def _second_networks(self, genome: Genome) -> Iterator[Genome]:
-        """One more port, or one of those it has, on leaves with no other links or with a mesh."""
-        old, last, server = genome.tiers[0], len(genome.tiers), self._space.server
-        if attached_count(genome) > 1 or not isinstance(old, Attached):
-            return
-        added = [Attached(old.gbps, MOST, stride=n) for n in sorted({1, old.stride, server})]
-        mesh = Dimension("mesh", self._link_gbps(genome), MOST, server)
-        for gbps in sorted({gbps for ((gbps, _),) in self._space.regular.ways(1)}):
-            group = max(model.get(gbps, 0) for model in self._space.regular.models) * 5 // 8
-            added.append(Attached(gbps, max(2, group), stride=server, dimensions=(mesh,)))
-        fewer = self._of_leaves(lambda tier: [replace(tier, copies=max(1, tier.copies - 1))])
-        for rest, tier in product(dict.fromkeys((genome, *fewer(genome))), added):
-            yield rearranged(Genome((*rest.tiers, tier), rest.bundles), [0, last, *range(1, last)])
-
-    def _split_planes(self, genome: Genome) -> Iterator[Genome]:
-        """More planes of spines than of leaves, and a ring of leaves to join them."""
+        A mesh grows with its leaves, so neither gene can move alone.
+        """
         for index, old in enumerate(genome.tiers):
-            if isinstance(old, Upper) and not genome.tiers[old.parent].dimensions:
+            if isinstance(old, Attached) and old.dimensions and old.dimensions[0].kind == "mesh":
+                mesh = old.dimensions[0]
+                for links in sorted({mesh.links, *near(mesh.links)}):
+                    wish = with_dimensions(genome, index, 0, replace(mesh, links=links))
+                    yield from self._fewest_leaves(wish, index)
+
+    def _fewest_leaves(self, genome: Genome, index: int) -> Iterator[Genome]:
+        old = genome.tiers[index]
+        assert isinstance(old, Attached)
+        tiers = self._balanced(old, range(-4, 5))
+        wishes = {tier.group: self._with_leaves(genome, index, tier) for tier in tiers}
+        for model in self._space.regular.models:
+            fitting = (g for group, g in wishes.items() if group <= self._gpu_room(g, index, model))
+            yield from islice(fitting, 2)
+
+    def _both_sizes(self, genome: Genome) -> Iterator[Genome]:
+        """Two dimensions of a tier grow or shrink together, or exchange their sizes."""
+        for index, tier in enumerate(genome.tiers):
+            if len(tier.dimensions) == 2:
+                one, other = tier.dimensions
+                for sizes in (
+                    (other.size, one.size),
+                    *product(stepped(one.size), stepped(other.size)),
+                    *zip(scaled(one.size), scaled(other.size), strict=True),
+                ):
+                    pair = replace(one, size=sizes[0]), replace(other, size=sizes[1])
+                    yield swapped(genome, index, replace(tier, dimensions=pair))
+
+    def _full_spines(self, genome: Genome) -> Iterator[Genome]:
+        """The fewest upper switches of each model, also with an uplink more or less."""
+        sizes = self._sizes(genome)
+        for index, old in enumerate(genome.tiers):
+            if isinstance(old, Upper):
+                block = ceil_div(old.pod_size or sizes[old.parent], old.planes)
+                radixes = {m[old.gbps] for m in self._space.regular.models if old.gbps in m}
+                counts = old.uplinks, *stepped(old.uplinks)
+                for uplinks, radix in product(counts, sorted(radixes)):
+                    tier = replace(old, uplinks=uplinks, switches=ceil_div(block * uplinks, radix))
+                    yield self._follow(genome, swapped(genome, index, tier), index, "sizes")
+
+    def _cuts(self, genome: Genome) -> Iterator[Genome]:
+        """Planes by port, by rail or by both, with as full switches or the fewest."""
+        for index, old in enumerate(genome.tiers):
+            if isinstance(old, Upper) and isinstance(below := genome.tiers[old.parent], Attached):
                 size = self._sizes(genome)[old.parent]
-                for more, fewer, length in product((2, 3), (0, 2), (4, 16)):
-                    tier = replace(
-                        old, planes=old.planes * more, uplinks=max(1, old.uplinks - fewer)
-                    )
-                    wish = swapped(genome, index, refilled(tier, old, size, size))
-                    ring = Dimension("ring", old.gbps, length, old.planes)
-                    yield with_dimensions(wish, old.parent, 0, ring)
-
-    def _split_pods(self, genome: Genome) -> Iterator[Genome]:
-        """The top tier in pods, and a mesh over their like switches."""
-        if isinstance(top := genome.tiers[-1], Upper) and not top.dimensions:
-            members = ceil_div(self._sizes(genome)[top.parent], top.planes)
-            for pods, share in product((2, 3, 4, 6), (2, 4)):
-                block = ceil_div(members, pods)
-                links = ceil_div(block, share * (pods - 1))
-                mesh = Dimension("mesh", top.gbps, pods, top.uplinks * top.planes, links)
-                pod_size = block * top.planes
-                tier = replace(top, switches=top.uplinks, pod_size=pod_size, dimensions=(mesh,))
-                yield swapped(genome, len(genome.tiers) - 1, tier)
-
-    def _flattened(self, genome: Genome) -> Iterator[Genome]:
-        """The top tier's ports go to links within the tier below it."""
-        if isinstance(top := genome.tiers[-1], Upper):
-            rest = rearranged(genome, list(range(len(genome.tiers) - 1)))
-            below = rest.tiers[top.parent]
-            links = Dimension("global", top.gbps, 2, plane_count(below), top.uplinks)
-            for added in self._kinds_and_sizes(links):
-                yield with_dimensions(rest, top.parent, len(below.dimensions), added)
-
-    def _link_gbps(self, genome: Genome) -> int:
-        """That of its fastest links."""
-        tiers = genome.tiers
-        parts = (*tiers, *genome.bundles, *(each for tier in tiers for each in tier.dimensions))
-        return max([part.gbps for part in parts])
-
-
-def _peers(dimension: Dimension) -> int:
-    return {"mesh": max(1, dimension.size - 1), "ring": 2, "global": 1}[dimension.kind]
+                for rails in divisors(self._planes(below) // below.copies):
+                    for planes, stride in ((rails * below.copies, 1), (rails, below.copies)):
+                        cut = replace(old, planes=planes, plane_stride=stride)
+                        for tier in (refilled(cut, old, size, size), replace(cut, switches=1)):
+                            yield self._follow(genome, swapped(genome, index, tier), index, "sizes")

@@ -9,7 +9,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Archive
-from fabricsearch.search.climber import Climber
+from fabricsearch.search.climber import Climber, Scout
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
@@ -53,6 +53,7 @@ class Proposer:
         self._mating = Mating(space, self._dice, tuning)
         self._archive = Archive(tuning, self._dice)
         self._climber = Climber(space, self._dice, self._archive)
+        self._scout = Scout(space, self._dice, self._archive)
         self._seen: set[Design] = set()
         self._wished: set[int] = set()
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
@@ -123,15 +124,17 @@ class Proposer:
         self._sift()
         arrivals, self._arrivals = self._arrivals, []
         for genome, point in arrivals + self._backlog[-_CATCH_UP:]:
-            self._climber.tell(genome, self._archive.add(genome, point))
+            find = self._archive.add(genome, point)
+            self._climber.tell(genome, find)
+            self._scout.tell(genome, find)
         del self._backlog[-_CATCH_UP:]
 
     def _candidates(self) -> Iterator[Genome | None]:
         draw_share = self._draw_share()
         for _ in range(_ROUNDS):
             make = self._draw if self._dice.random() < draw_share else self._breed
-            if make == self._breed and self._dice.random() < self._tuning.climb_share:
-                yield self._climber.propose(lambda genome: genome not in self._seen)
+            if make == self._breed and (climber := self._whose_turn()):
+                yield climber.propose(lambda genome: genome not in self._seen)
             while self.offered and make == self._breed:
                 yield self.offered.popleft()
             for _ in range(_TRIES):
@@ -144,6 +147,12 @@ class Proposer:
             if steps < _SWEEP_STEPS:
                 self.exhausted = True
                 return
+
+    def _whose_turn(self) -> Climber | None:
+        """None if a child is to be bred."""
+        if (luck := self._dice.random() - self._tuning.climb_share) < 0:
+            return self._climber
+        return self._scout if luck < self._tuning.scout_share else None
 
     def _draw_share(self) -> float:
         """Draws give way to breeding as proposals are made, whether or not those are saved."""

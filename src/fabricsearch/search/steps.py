@@ -37,12 +37,16 @@ class Steps(Editor):
         def move(genome: Genome) -> Iterator[Genome]:
             for index, old in enumerate(genome.tiers):
                 if isinstance(old, Attached):
-                    for tier in change(old):
-                        wish = replaned(genome, index, self._planes(old), self._planes(tier))
-                        wish = swapped(wish, index, refitted(tier, old, self._space.gpus))
-                        yield self._follow(genome, wish, index, "sizes")
+                    yield from (self._with_leaves(genome, index, tier) for tier in change(old))
 
         return move
+
+    def _with_leaves(self, genome: Genome, index: int, tier: Attached) -> Genome:
+        old = genome.tiers[index]
+        assert isinstance(old, Attached)
+        wish = replaned(genome, index, self._planes(old), self._planes(tier))
+        wish = swapped(wish, index, refitted(tier, old, self._space.gpus))
+        return self._follow(genome, wish, index, "sizes")
 
     def _of_cuts(self, change: Callable[[Links, int], Iterable[Links]]) -> Move:
         def move(genome: Genome) -> Iterator[Genome]:

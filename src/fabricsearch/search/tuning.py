@@ -6,14 +6,16 @@ from typing import NamedTuple
 class Tuning(NamedTuple):
     """Distances are in tolerances of a match. Whoever counts as nearest the front breeds."""
 
-    first_draws: int = 15_000
+    first_draws: int = 5000
     """Draws give way to breeding over this many proposals, or a sixth of a smaller budget."""
     draw_share: float = 0.1
     """Of later proposals, those that are drawn. It falls as results grow."""
     regular_share: float = 0.85
     """Of draws, those of regular wirings."""
-    climb_share: float = 0.6
+    climb_share: float = 0.4
     """Of proposals that are not drawn, those that are untried neighbours of recent finds."""
+    scout_share: float = 0.12
+    """Of the same, those that are neighbours of finds that brought a niche nearer to the front."""
     population_share: float = 0.15
     """Of mothers, those from the population rather than from the niches' fronts."""
     crossover_share: float = 0.5

@@ -1,11 +1,9 @@
 """Mutation: a wish that differs from one parent in one respect."""
 
-from collections.abc import Iterator
-
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import ceil_div, dimension_ports
+from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.space import (
     DIMENSION_KINDS,
     Space,
@@ -82,26 +80,13 @@ class Variation(Editor):
         old = genome.tiers[index := dice.below(attached_count(genome))]
         assert isinstance(old, Attached)
         model = dice.pick(self._space.regular.models)
-        spare = 1 - sum([ports / model.get(gbps, 1) for ports, gbps in self._links(genome, index)])
-        if (run := int(spare * model.get(old.gbps, 0) + 1e-6) // old.fold) < 2:
+        if (run := self._gpu_room(genome, index, model) // old.fold) < 2:
             return genome
         if dice.random() < 0.67:
             rail = ceil_div(gpus, old.stride * old.fold)
             run = ceil_div(rail, ceil_div(rail, run))
         tier = refitted(replace(old, group=run * old.fold), old, gpus)
         return self._follow(genome, swapped(genome, index, tier), index, "sizes")
-
-    def _links(self, genome: Genome, index: int) -> Iterator[tuple[int, int]]:
-        """The number and speed of each set of links from an attached switch to other switches."""
-        sizes = self._sizes(genome)
-        for dimension in genome.tiers[index].dimensions:
-            yield dimension_ports(dimension, sizes[index]), dimension.gbps
-        for tier in genome.tiers:
-            if isinstance(tier, Upper) and tier.parent == index:
-                yield tier.uplinks, tier.gbps
-        for bundle in genome.bundles:
-            if index in (bundle.lower, bundle.upper):
-                yield ceil_div(bundle.uplinks * sizes[bundle.lower], sizes[index]), bundle.gbps
 
     def _step_links(self, genome: Genome) -> Genome:
         top = genome.tiers[index := min(attached_count(genome), len(genome.tiers) - 1)]

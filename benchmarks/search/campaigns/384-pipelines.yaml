@@ -1,4 +1,4 @@
-# Held out from tuning. Three servers' worth of pipeline, and two speeds. Prices are invented.
+# Three servers' worth of pipeline, and two speeds. Prices are invented.
 name: 384-pipelines
 cluster: {gpus: 384, gpu: h200, host_gbps: 800}
 hardware:

@@ -1,4 +1,4 @@
-# Held out from tuning. Two cards a GPU, and two tenants. Prices are invented.
+# Two cards a GPU, and two tenants. Prices are invented.
 name: 2048-two-cards
 cluster: {gpus: 2048, gpu: b200, scattered_share: 0.1}
 hardware:

@@ -1,4 +1,4 @@
-# Held out from tuning. Racks of 72 and a long catalogue. Prices are invented.
+# Racks of 72 and a long catalogue. Prices are invented.
 name: 1152-racks
 cluster: {gpus: 1152, gpu: gb200, nic_failover: server}
 hardware:

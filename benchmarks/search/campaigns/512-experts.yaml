@@ -1,4 +1,4 @@
-# Held out from tuning. One switch, sprayed packets and a mixture of experts. Prices are invented.
+# One switch, sprayed packets and a mixture of experts. Prices are invented.
 name: 512-experts
 cluster: {gpus: 512, gpu: h100}
 hardware:

@@ -1,0 +1,122 @@
+"""The usual ways to join a tier of leaves, each sized from its switch alone."""
+
+from collections.abc import Iterator
+from itertools import product
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.shape import attached_size, ceil_div
+from fabricsearch.fabric.space.legal import Legal
+from fabricsearch.fabric.space.regular import Model, Regular, top_switches
+from fabricsearch.fabric.space.values import divisors, nearest
+
+RATIOS = (1, 2, 3, 7)
+"""Of a leaf's bandwidth down to its bandwidth up. Folded and crossed tiers take the first two."""
+
+
+class Leaf(NamedTuple):
+    """A switch whose ports are shared between GPUs and links of one speed to other switches."""
+
+    model: Model
+    gbps: int
+    group: int
+    link_gbps: int
+    ratio: int
+
+
+class Structures:
+    """Makes the wishes that the lists of plain wirings consist of."""
+
+    def __init__(self, campaign: Campaign, legal: Legal, regular: Regular) -> None:
+        self._legal, self._regular = legal, regular
+        self._gpus, self._server = campaign.cluster.gpus, campaign.cluster.gpus_per_server
+        self._max_tiers = campaign.limits.max_tiers
+
+    def _leaves(self, gbps: int) -> Iterator[Leaf]:
+        """Links between switches are as fast as the GPUs' ports, or the switch's fastest."""
+        for model, ratio in product(self._regular.models, RATIOS):
+            if gbps in model:
+                for link_gbps in sorted({gbps, self._fastest(model)}):
+                    group = max(2, model[gbps] * ratio // (ratio + 1))
+                    yield Leaf(model, gbps, group, link_gbps, ratio)
+
+    def _fastest(self, model: Model) -> int:
+        return max(speed for speed in self._legal.speeds if speed in model)
+
+    def _attached(self, leaf: Leaf, copies: int, stride: int, fold: int) -> Attached:
+        """Its switches are about equally full."""
+        rail = ceil_div(self._gpus, stride * fold)
+        run = ceil_div(rail, ceil_div(rail, max(1, leaf.group // fold)))
+        return Attached(leaf.gbps, run * fold, copies, stride, fold)
+
+    def _clos(self, depth: int, leaf: Leaf, tier: Attached, planes: int) -> Genome:
+        """Upper tiers are of the leaves' switch, or of the largest if that would not do."""
+        gbps, links = leaf.link_gbps, links_of(leaf, tier)
+        block = ceil_div(attached_size(tier, self._gpus), planes)
+        radix, largest = leaf.model[gbps], self._legal.free_ports((), gbps)
+        if depth == 2:
+            switches = top_switches(block, links, radix if block <= radix else largest)
+            return Genome((tier, Upper(0, gbps, links, switches, planes=planes)))
+        rails = tier.stride * tier.copies // planes
+        pod = max(1, min(radix // 2, block // 2))
+        pod = pod // rails * rails or pod
+        middle = Upper(0, gbps, links, links, pod * planes, planes)
+        switches = top_switches(ceil_div(block, pod), pod, radix)
+        return Genome((tier, middle, Upper(1, gbps, pod, switches, planes=planes * links)))
+
+    def _joined_ports(self, leaf: Leaf, tier: Attached) -> Genome:
+        """Two tiers whose planes are cut by rail alone, so that spines join a GPU's ports."""
+        _, spines = self._clos(2, leaf, tier, tier.stride).tiers
+        return Genome((tier, replace(spines, plane_stride=tier.copies)))
+
+    def _meshed_pods(self, leaf: Leaf, tier: Attached, planes: int) -> Genome:
+        """Two tiers in each pod, and a mesh over the like spines of all pods, as in Dragonfly+."""
+        gbps, links, members = leaf.link_gbps, links_of(leaf, tier), self._members(tier, planes)
+        radix = self._legal.free_ports((), gbps)
+        pods = max(2, ceil_div(members, max(1, radix * 3 // 4)))
+        block = ceil_div(members, pods)
+        across = mesh_of(leaf, pods, links * planes, min(block, radix - block))
+        spines = Upper(0, gbps, links, links, block * planes, planes, dimensions=(across,))
+        return Genome((tier, spines))
+
+    def _ringed_halves(self, leaf: Leaf, tier: Attached, planes: int) -> Genome:
+        """Every other leaf of a plane shares spines, and rings of leaves join the two halves."""
+        ring = Dimension("ring", leaf.link_gbps, 16, planes, ceil_div(links_of(leaf, tier), 8))
+        thinner = leaf._replace(ratio=2 * leaf.ratio)
+        return self._clos(2, thinner, replace(tier, dimensions=(ring,)), 2 * planes)
+
+    def _mesh(self, leaf: Leaf, tier: Attached, planes: int) -> Genome:
+        members = self._members(tier, planes)
+        return flat(tier, mesh_of(leaf, members, planes, links_of(leaf, tier)))
+
+    def _grid(self, leaf: Leaf, tier: Attached, planes: int) -> Genome:
+        members, links = self._members(tier, planes), links_of(leaf, tier) // 2
+        side = nearest(divisors(members), round(members**0.5))
+        rows = mesh_of(leaf, side, planes, links)
+        return flat(tier, rows, mesh_of(leaf, members // side, planes * side, links))
+
+    def _dragonfly(self, leaf: Leaf, tier: Attached, planes: int) -> Genome:
+        members, links = self._members(tier, planes), links_of(leaf, tier)
+        size = max(2, ceil_div(members, max(2, ceil_div(members, links // 2 + 1))))
+        far = Dimension("global", leaf.link_gbps, size, planes, max(1, links // 2))
+        return flat(tier, mesh_of(leaf, size, planes, links // 2), far)
+
+    def _members(self, tier: Attached, planes: int) -> int:
+        return ceil_div(attached_size(tier, self._gpus), planes)
+
+
+def links_of(leaf: Leaf, tier: Attached) -> int:
+    """From one of the tier's switches to others."""
+    return ceil_div(tier.group * tier.gbps, leaf.link_gbps * leaf.ratio)
+
+
+def mesh_of(leaf: Leaf, size: int, stride: int, ports: int) -> Dimension:
+    size = max(2, size)
+    return Dimension("mesh", leaf.link_gbps, size, stride, max(1, ports // (size - 1)))
+
+
+def flat(tier: Attached, *dimensions: Dimension) -> Genome:
+    return Genome((replace(tier, dimensions=dimensions),))
