@@ -6,10 +6,12 @@ import os
 import pytest
 
 from fabricsearch.service.node import bolt, etcd_log
+from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.log_entries import entries_after
 from fabricsearch.service.node.place import mend_place
 from fabricsearch.service.node.raft_log import read_log
-from fabricsearch.store.base import Guard, Span, Transaction, prefix
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, prefix
 from tests.service.node.test_audit import BLAME
 from tests.service.node.test_fetching import flush, leader_first, put, store_file, strand_a_write
 from tests.service.node.test_fetching_faults import odd as odd
@@ -72,6 +74,43 @@ async def test_the_log_shows_the_place_wherever_it_has_moved(cluster, odd, last)
     entries = entries_after(folder, place)
     unapplied = next(each.index for each in entries if b"t/00020" in each.data)
     assert min(found) == place and max(found) < unapplied
+
+
+async def add_a_member(nodes, store, remote):
+    assert not await store.commit(Transaction([Guard(b"a", b"other")], [(b"a", b"2")]))
+    await remote.add_learner(
+        nodes.plan.nodes["n1"], Member.of("n2", "0", nodes.spare_address(), False)
+    )
+
+
+async def clear_an_alarm(nodes, store, remote):
+    via = nodes.plan.nodes["n1"]
+    member = (await remote.status(via)).header.member_id
+    await remote.raise_alarm(via, member)
+    await store.commit(Transaction(deletes=[Span(b"a")]))
+    with pytest.raises(StoreFull):
+        await store.commit(Transaction(puts=[(b"refused", b"")]))
+    await remote._alarm(via, "DEACTIVATE", member)
+
+
+@pytest.mark.parametrize("change", [add_a_member, clear_an_alarm])
+async def test_a_sound_place_is_not_set_back_past_what_cannot_be_applied_twice(
+    cluster, odd, change
+):
+    """From 3.5 on, etcd notes its place at every entry, and so past a write that did nothing."""
+    odd("quiet")
+    nodes = await cluster(1)
+    async with (
+        nodes.store() as store,
+        contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote,
+    ):
+        await patiently(lambda: store.commit(Transaction(puts=[(b"a", b"1")])))
+        await change(nodes, store, remote)
+    await flush(nodes, "n1")
+    nodes.kill()
+    with opened(nodes, "n1") as (_, move):
+        held = read_log(folder := nodes.data("n1") / "etcd")
+        assert mend_place(move(held.end.position), folder, held) == held.end.position
 
 
 @pytest.mark.parametrize("by", [-8, 8])

@@ -16,7 +16,7 @@ from google.protobuf.message import DecodeError
 
 from fabricsearch.service.log.integrity import is_deletion
 from fabricsearch.service.node.bolt import HISTORY, Tree
-from fabricsearch.service.node.etcd_log import position_in, segments, store_file
+from fabricsearch.service.node.etcd_log import CHANGE, position_in, segments, store_file
 from fabricsearch.service.node.log_entries import covers, entries_after, request_in
 from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.store.etcd_messages import CLASSES, Message
@@ -24,6 +24,7 @@ from fabricsearch.store.etcd_messages import CLASSES, Message
 _PLACE = b"consistent_index"
 _NO_KEY = b"~"
 """Reads delete it, to go through the log."""
+_DEACTIVATE = 2
 _Changes = Sequence[tuple[bytes, bytes | None]]
 """One revision's keys, with their values unless it deleted them."""
 log = logging.getLogger(__name__)
@@ -36,6 +37,12 @@ class _Entry(NamedTuple):
     writes: bool
     makes_last: bool
     makes_previous: bool
+    settles: bool
+    """Once it is applied, there is no going back before it.
+
+    etcd 3.6 keeps from Raft a change of members that its store already has. And a store whose alarm
+    has been cleared takes the writes that it had refused.
+    """
 
 
 def mend_place(tree: Tree, etcd_folder: Path, held: RaftLog) -> int:
@@ -70,7 +77,8 @@ def _by_log(noted: int, revisions: Sequence[_Changes], etcd_folder: Path, held: 
     if not makers or (noted == begins and not previous):  # The log may begin after it was made.
         return noted
     made = max((at for at in makers if at <= noted), default=makers[0])
-    unapplied = (x.position - 1 for x in entries if x.writes and x.position > max(made, begins))
+    settled = max(made, begins, *(x.position for x in entries if x.settles and x.position <= noted))
+    unapplied = (x.position - 1 for x in entries if x.writes and x.position > settled)
     return min(max(noted, made), next(unapplied, held.end.position))
 
 
@@ -98,7 +106,8 @@ def _read(etcd_folder: Path, after: int, revisions: Sequence[_Changes]) -> list[
         keys = {key for branch in branches for x in branch for key in (x.put.key, x.delete.key)}
         writes = bool(keys - {b"", _NO_KEY}) or request.HasField("alarm")
         last, previous = (any(_makes(branch, each) for branch in branches) for each in revisions)
-        found.append(_Entry(entry.index, writes, last, previous))
+        settles = entry.type == CHANGE or request.alarm.action == _DEACTIVATE
+        found.append(_Entry(entry.index, writes, last, previous, settles))
     return found
 
 
