@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import socket
 import sys
 from itertools import count
@@ -10,6 +11,7 @@ from pathlib import Path
 from fabricsearch.service.node import lone_keys, member, withdrawn_keys
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.copy_gate import CopyGate
+from fabricsearch.service.node.disk import BALLAST_BYTES, SHORT_BYTES
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
 from fabricsearch.service.node.remote import Remote
@@ -97,6 +99,16 @@ def with_a_full_folder():
         write_private(path, data)
 
     withdrawn_keys.write_private = write
+
+
+def cramped():
+    """Its disk is not full, but has no room for a copy of its store."""
+    usage = shutil.disk_usage(sys.argv[1])._replace(free=SHORT_BYTES + BALLAST_BYTES)
+
+    def copy(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    shutil.disk_usage, shutil.copyfile = lambda _: usage, copy
 
 
 def unreadable():

@@ -265,6 +265,7 @@ def test_a_voter_takes_a_copy_only_if_it_cannot_fetch(members):
     assert beside(members, me) == Start()
     assert beside(members, me, outrun=True) == Fetch()
     assert isinstance(beside(members, me, outrun=True, fetched=True), Inherit)
+    assert beside(members, me, outrun=True, is_cramped=True) == Hold()
     assert beside(members, me, outrun=True, may_refuse_copy=False) == Start(takes_copy=True)
     assert isinstance(steps_of(me, serving("b", members), outrun=True)[0], Wait)
     assert steps_of(me, running("b", 10, members), outrun=True)[0] == Start(takes_copy=True)
@@ -328,6 +329,7 @@ def test_a_copy_from_the_leader_ends_before_it_fills_the_store_however_many_came
     assert beside(THREE, me, *others, copying_s=COPY_S, **crowded) == Hold()
     assert isinstance(beside(THREE, me, *others, copying_s=COPY_S / 2, **crowded), Wait)
     assert isinstance(beside(THREE, me, others[0], copying_s=3600, **crowded), Wait)
+    assert isinstance(beside(THREE, me, *others, copying_s=3600, waited_s=3600), Wait)
 
 
 def test_a_store_past_the_newest_log_is_given_up_only_if_the_others_have_every_commit():

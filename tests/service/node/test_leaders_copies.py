@@ -10,6 +10,7 @@ from tests.service.node.odd_node import REFUSAL
 from tests.service.node.test_audit import BLAME, is_mended, own_copy
 from tests.service.node.test_damage_in_outages import hide_a_record
 from tests.service.node.test_fetching import PAST_THE_LOG, flush, leader_first, put, store_file
+from tests.service.node.test_fetching_faults import odd as odd
 from tests.service.node.test_joining import members_of
 from tests.service.node.test_second_opinions import KEY, change_the_key, with_a_header
 from tests.store.etcd_cluster import patiently
@@ -54,6 +55,18 @@ async def test_no_copy_is_taken_while_the_supervisor_does_not_look(cluster):
     nodes.resume(late)
     await nodes.check()
     assert REFUSAL in nodes.log(late)
+
+
+async def test_a_node_with_no_room_for_a_second_store_fetches_into_its_own(cluster, odd):
+    nodes = await cluster()
+    await nodes.save()
+    *_, late = await leader_first(nodes)
+    nodes.kill(late)
+    await run_ahead(nodes)
+    odd("cramped")
+    nodes.start(late)
+    await nodes.check()
+    assert REFUSAL in nodes.log(late) and not (await nodes.report(late)).copied
 
 
 async def with_a_needed_copy(cluster, harm):

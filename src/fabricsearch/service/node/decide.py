@@ -55,6 +55,8 @@ class View:
     """The draft of its store has just been made equal to a peer's."""
     outrun: bool = False
     """Its member was stopped because the leader, whose log begins too late, sent it a copy."""
+    is_cramped: bool = False
+    """It is outrun, and has no room to keep its own store while it fetches into a copy."""
     copying_s: float = 0.0
     """For how long the leader has been sending its member a copy of the store."""
     may_refuse_copy: bool = True
@@ -231,6 +233,8 @@ def _with_majority(view: View, agreed: Roster) -> Step:
             return Hold(damaged=is_member and view.has_refetched)
         if not (view.outrun and view.may_refuse_copy):
             return Start(takes_copy=view.outrun)
+        if view.is_cramped and not me.short_of_disk:
+            return Hold()
     if me.short_of_disk:
         return _FULL
     if not view.fetched:

@@ -211,6 +211,14 @@ class Disk:
             return False
         return free_bytes < SHORT_BYTES + (0 if self._ballast.exists() else BALLAST_BYTES)
 
+    def has_room_for_draft(self) -> bool:
+        """Whether one is begun, or a copy of the store would not leave the disk short."""
+        with contextlib.suppress(OSError):  # The fetch deals with that.
+            if not store_file(self._draft).exists():
+                needed_bytes = store_file(self.etcd).stat().st_size + SHORT_BYTES + BALLAST_BYTES
+                return shutil.disk_usage(self.folder).free >= needed_bytes
+        return True
+
     def mind_ballast(self) -> None:
         """Hold space back, and free it when the disk fills, so that etcd lives to serve reads."""
         if self.is_short():

@@ -292,6 +292,7 @@ class MemberKeeper:
             seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
             fetched=fetched,
             outrun=self._is_outrun,
+            is_cramped=self._is_outrun and self.disk.proven and not self.disk.has_room_for_draft(),
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
             may_refuse_copy=self._refusals_left > 0,
