@@ -12,7 +12,7 @@ fewer cables. A usual degree alone was tried, and refused sound random graphs. W
 - Gaps in the spines' numbers, also at the start or between just two.
 - A title or footnote that counts more spines, uplinks per leaf or cables. A lone number in any language counts if it is some spines' cables above the rows.
 - A column that numbers the rows and skips some.
-- Ports that every leaf skips among its uplinks. Sound files have such gaps, so they count only if the leaves are short of uplinks and skip no port among their hosts'.
+- Ports that every leaf skips among its uplinks. Sound files have such gaps, so they count only if the leaves are short of uplinks and skip no port among their hosts', and the spines take turns between the gaps or have no numbers.
 
 What stays open is a loss with no trace, such as all the last spine's rows where they had each leaf's last ports. That file is, byte for byte, the sound file
 of a smaller fabric, and the campaign does not say how many spines a vendor offers. So no reader can tell them apart.

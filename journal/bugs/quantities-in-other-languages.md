@@ -12,4 +12,4 @@ An uplink whose port is unlike the leaf's others may be a bond. A range is seen 
 
 Test: `quantity_in_a_cell`, `quantity_in_a_title`, `quantity_outside_the_cells`, `bonds_in_place_of_cables` and others in `tests/fabric/test_other_languages.py`.
 
-Cost: An oversubscribed list with no ports may need `skip_remarks`. A quantity in words, such as `doppelt`, is still seen only in English.
+Cost: An oversubscribed list with no ports may need `skip_remarks`. For a quantity in words, see [what is still open](a-row-s-number-of-cables-is-guessed.md).

@@ -187,8 +187,11 @@ class _Switches:
                 if len(places) != 1 or not all(p[places[0]].isdecimal() for p in parts.values()):
                     continue
                 numbers = {int(each[places[0]]): node for node, each in parts.items()}
-                for gap in _gaps(set(numbers)):
-                    lost = [*parts[nodes[0]]]
+                own = parts[nodes[0]]
+                # A rack's number stands before the word for a switch, and an address has no word.
+                is_count = not any(map(SWITCH_WORD.search, own[places[0] :]))
+                for gap in _gaps(set(numbers), is_count and not "".join(own).isdecimal()):
+                    lost = [*own]
                     lost[places[0]] = str(gap)
                     if gap + 1 in numbers and tuple(lost) not in named:
                         yield numbers[gap + 1], f"follows no number {gap}, whose rows may be lost"
@@ -269,10 +272,11 @@ class _Switches:
         return below == above and len(self._below[node]) == 1
 
 
-def _gaps(numbers: set[int]) -> set[int]:
+def _gaps(numbers: set[int], may_count: bool) -> set[int]:
     """The only number that is skipped, or the few that a count from 0 or 1 skips."""
     first, last = min(numbers), max(numbers)
-    is_count = first <= 2 and last < 2 * len(numbers)
+    is_every_other = len(numbers) > 2 and numbers == set(range(first, last + 1, 2))
+    is_count = may_count and first <= 2 and last < 2 * len(numbers) and not is_every_other
     if not (is_count or last - first == len(numbers) > 2):
         return set()
     return set(range(1 if is_count else first, last)) - numbers

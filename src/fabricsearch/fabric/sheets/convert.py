@@ -39,6 +39,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.sheets.cells import check_values, single_ports, with_one_spelling
+from fabricsearch.fabric.sheets.copies import check_copies
 from fabricsearch.fabric.sheets.exported import check_labels, with_gpus
 from fabricsearch.fabric.sheets.files import (
     ZIP_MARK,
@@ -177,6 +178,7 @@ def _converted(
     upper = {device for pair in pairs for device in pair} - lower
     other_rows.check_headings(upper)
     other_rows.check_repeats(left_out.repeats, upper)
+    check_copies(cables, ends, speeds, is_plain)
     check_places(cables, ends, upper, mapping)
     check_colours(cables, upper, mapping)
     other_columns.check_switches(upper)

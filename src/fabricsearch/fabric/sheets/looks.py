@@ -10,11 +10,12 @@ from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import set_apart
+from fabricsearch.fabric.sheets.marks import set_apart, singled_out
 from fabricsearch.fabric.sheets.tables import Cable
 
 STRUCK, HIDDEN = "struck out", "hidden"
 BY_A_RULE = "perhaps marked by a conditional format"
+BOLD, UNDERLINED = "in bold", "underlined"
 FORMAT = "format"
 """What a mapping calls a row's look, as if it were a column."""
 
@@ -28,6 +29,7 @@ class Look(NamedTuple):
     ink: str = ""
     ground: str = ""
     slant: str = ""
+    weight: str = ""
 
 
 PLAIN = Look()
@@ -76,10 +78,22 @@ def check_colours(cables: list[Cable], upper: set[str], mapping: Mapping) -> Non
     for traits in filter(any, zip(*looks, strict=True)):
         pairs = zip(cables, traits, strict=True)
         below = {trait for cable, trait in pairs if upper.isdisjoint(map(name, cable[:3:2]))}
-        for decoration in (bands := _bands(traits)), bands | below:
+        bands, judge = _bands(traits), set_apart
+        if max(traits).startswith((BOLD, UNDERLINED)):  # These also part a list into groups.
+            bands, judge = bands | below | _openers(cables, traits), singled_out
+        for decoration in bands, bands | below:
             marks = ["" if trait in decoration else trait for trait in traits]
-            if (cable := set_apart(cables, marks, upper)) and (mark := marks[cables.index(cable)]):
+            if (cable := judge(cables, marks, upper)) and (mark := marks[cables.index(cable)]):
                 raise _ask(cable, mark, mapping)
+
+
+def _openers(cables: list[Cable], traits: tuple[str, ...]) -> set[str]:
+    """Those that only start a device's rows."""
+    openers = set(traits)
+    for _, run in groupby(zip(cables, traits, strict=True), lambda x: x[0].a):
+        first, *others = (trait for _, trait in run)
+        openers -= set(others or [first])
+    return openers
 
 
 def _bands(traits: tuple[str, ...]) -> set[str]:

@@ -43,6 +43,7 @@ _HARMLESS = _any_of(
     r"in progress|delivered|shipped|laid|complete(d)?|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
     r"dac|aoc|acc|aec|copper|optics?|optical|fib(re|er)|mmf|smf|mpo|passive|cable|link|"
+    r"infiniband|ethernet|roce(v2)?|ib|[xnh]dr|"
     r"osfp|qsfp(-?dd)?|host|server|leaf|spine|core|switch|to|isl|uplink|downlink|"
     r"plane|rail|pod|fabric|network|compute|gpu|back-? ?end|[a-z]"
 )
@@ -82,7 +83,7 @@ def set_apart(cables: list[Cable], marks: list[str], switches: set[str]) -> Cabl
     """A cable whose mark, in any language, is that of a few `switches` or of their last links."""
     if len(set(marks)) < 2:
         return None
-    return _singled_out(cables, marks, switches) or _unlike_its_parallels(cables, marks, switches)
+    return singled_out(cables, marks, switches) or _unlike_its_parallels(cables, marks, switches)
 
 
 def only_of_a_few(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
@@ -120,21 +121,25 @@ def _unlike_its_parallels(
     return cables[min(reversed(pairs[first]), key=lambda at: (not marks[at], usual[marks[at]]))]
 
 
-def _singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
+def singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
     """A cable whose mark, in any language, is on all the rows of a few switches and on no other.
 
-    The other switches of the kind share one mark, so it is no name of a rack or a plane.
+    The other switches of the kind share one mark, so it is no name of a rack or a plane. They are
+    more, or they come first and their mark is that of all the rows below them.
     """
     name = cache(plain_name)
     own: dict[str, set[str]] = defaultdict(set)
     for cable, mark in zip(cables, marks, strict=True):
-        for device in {name(cable.a), name(cable.b)} & switches:
+        for device in {name(cable.a), name(cable.b)} & switches or {""}:
             own[device].add(mark)
+    below = frozenset(own.pop("", ()))
     kinds: dict[object, Counter[frozenset[str]]] = defaultdict(Counter)
     for device, each in own.items():
         kinds[family(device)][frozenset(each)] += 1
-    for counts in (counts for counts in kinds.values() if len(counts) == 2):
+    for kind, counts in (each for each in kinds.items() if len(each[1]) == 2):
         (usual, many), (odd, few) = counts.most_common()
-        if few < many and len(odd) == 1 and odd.isdisjoint(usual):
+        in_order = [frozenset(each) for device, each in own.items() if family(device) == kind]
+        are_further = few > 1 and usual == below and in_order[:many] == [usual] * many
+        if (few < many or are_further) and len(odd) == 1 and odd.isdisjoint(usual):
             return cables[marks.index(min(odd))]
     return None

@@ -7,7 +7,7 @@ from functools import cache
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.sheets.cells import links_of
-from fabricsearch.fabric.sheets.known import KnownDevices, key_of
+from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
 from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, Table
 
@@ -21,6 +21,11 @@ _ONE_NUMBER = re.compile(
     re.I,
 )
 """A few words in any language, and a number with no unit."""
+_OTHER_COUNT = re.compile(
+    r"\b(length|ports|optics|transceivers|modules|gpus|nics|price|cost|power|watts|weight|"
+    r"drawing|order|quote|project|ticket|ref|reference|invoice)\b",
+    re.I,
+)
 _SERIAL = re.compile(r"(\D{0,20})([0-9]{1,9})")
 _YEARS, _SPEEDS = range(2000, 2100), (200, 400, 800, 1600)
 
@@ -62,6 +67,8 @@ def check_numbering(
     for table in () if has_bundles else contents.tables:  # A bundle may have its first's number.
         for column in table.header.having("unknown", "harmless"):
             gaps = _gaps(table, column, losses[-1])
+            if gaps and _starts_the_uplinks(kept, table, column, gaps, upper):
+                continue
             # Scattered rows leave no gap for the last of them.
             are_scattered = gaps and gaps[-1] - gaps[0] >= len(gaps) >= each / 2
             if are_scattered or len(gaps) in losses:
@@ -102,10 +109,25 @@ def _gaps(table: Table, column: int, most: int) -> list[int]:
     return sorted(set(range(1, max(numbers))) - numbers) if is_count else []
 
 
+def _starts_the_uplinks(
+    kept: list[Cable], table: Table, column: int, gaps: list[int], upper: set[str]
+) -> bool:
+    """Uplinks may have a range of numbers of their own. A lost first spine shows in the names."""
+    if gaps[-1] - gaps[0] >= len(gaps) or not all(map(has_number, upper)):
+        return False
+    name = cache(plain_name)
+    rows = ((c, _SERIAL.fullmatch(c.row.cell(column))) for c in kept if c.table is table)
+    return all(
+        upper.isdisjoint((name(cable.a), name(cable.b))) == (int(serial[2]) < gaps[0])
+        for cable, serial in rows
+        if serial
+    )
+
+
 def _lone_number(line: Line) -> int:
-    """0 if it has none, or one that is more likely a year or a speed."""
+    """0 if it has none, or one that is more likely a year, a speed or that of something else."""
     found = _ONE_NUMBER.fullmatch(text := " ".join(" ".join(line.cells).split())[:200])
-    number = int(re.sub(r"\D", "", found[1])) if found else 0
+    number = int(re.sub(r"\D", "", found[1])) if found and not _OTHER_COUNT.search(text) else 0
     return 0 if (number in _YEARS or number in _SPEEDS) and "total" not in text.lower() else number
 
 

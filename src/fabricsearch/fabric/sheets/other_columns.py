@@ -33,6 +33,8 @@ _COUNT = re.compile(
 )
 _PORTS = re.compile(r"[0-9] ?[-\u2013,;+&] ?[a-z]*[0-9]", re.I)
 _LAST_NUMBER = re.compile(r"([^0-9]*|.*[^0-9])([0-9]{1,9})")
+_LINES = re.compile(r"[#\w]+(:[#\w]+)+")
+"""DOT draws an edge with such a colour as several side by side."""
 _PANEL = re.compile(r"dcim\.(front|rear)port")
 _VOID = re.compile(r"[-\u2013\u2014]+|none|n/?a|0", re.I)
 _INDEX = re.compile(r"(lag |link |cable |uplink )?(member|index|#|no\.?|number)|link|lane", re.I)
@@ -141,7 +143,7 @@ class OtherColumns:
             if title in ("rail", "tray") and len(cells) > 1 and "".join(cells).isdigit():
                 continue
             for cell, cable in reversed(cells.items()):
-                if _may_count(
+                if (title == "color" and _LINES.fullmatch(cell)) or _may_count(
                     cell, "unknown" if title.endswith("label") and len(cells) < len(among) else role
                 ):
                     raise ask_count(cable, column, self._mapping)
@@ -265,7 +267,13 @@ def _own_words(cells: set[str], role: Role, title: str) -> dict[str, str]:
         is_lone = are_numbered and own == cell
         words[cell] = unknown_words(own) if is_lone or (len(own) > 1 and not is_place) else ""
         words[cell] *= not is_a_way(cell, title)
+    if role == "harmless" and len({_form(cell) for cell in cells}) == 1:
+        return {}  # All are what the title says, such as installers' names.
     return words if any(words.values()) else {}
+
+
+def _form(cell: str) -> tuple[bool, ...]:
+    return cell.istitle(), cell.islower(), cell.isupper(), " " in cell, has_number(cell)
 
 
 def _mark(cell: str, role: Role, title: str = "") -> str:

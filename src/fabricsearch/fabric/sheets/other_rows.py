@@ -12,7 +12,14 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.sheets.columns import gives_ranks, is_inventory
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import is_a_way, is_gone, is_other_network, set_apart
+from fabricsearch.fabric.sheets.marks import (
+    is_a_way,
+    is_gone,
+    is_other_network,
+    set_apart,
+    unknown_words,
+)
+from fabricsearch.fabric.sheets.places import PLACES
 from fabricsearch.fabric.sheets.tables import (
     Cable,
     Contents,
@@ -25,6 +32,7 @@ from fabricsearch.fabric.sheets.tables import (
 
 _UPLINKS = re.compile(r"spine|uplink|inter-?switch", re.I)
 _NAME = re.compile(r"[^\W\d_][\w.-]{0,60}[0-9]")
+_GOES_ON = re.compile(r"\b(and|page|part|cont|continued)\b")
 _LEAST_ROWS = 8
 
 
@@ -108,8 +116,28 @@ class OtherRows:
         odd = next((mark for mark in kinds if is_gone(mark) or is_other_network(mark)), None)
         if odd:
             return cables[marks.index(odd)]
-        cable = set_apart(cables, marks, upper)
+        cable = set_apart(cables, marks, upper) or self._of_a_further_set(cables, marks, upper)
         return None if cable and is_a_way(marks[cables.index(cable)]) else cable
+
+    def _of_a_further_set(
+        self, cables: list[Cable], marks: list[str], upper: set[str]
+    ) -> Cable | None:
+        """Spines of the same leaves are in sets, whose marks do not show that all are built."""
+        own: dict[str, dict[str, Cable]] = defaultdict(dict)
+        below: dict[str, set[str]] = defaultdict(set)
+        for cable, mark in zip(cables, marks, strict=True):
+            if len(lower := (pair := self._pair(cable)) - upper) == 1:
+                for spine in pair - lower:
+                    own[spine].setdefault(mark, cable)
+                    below[spine] |= lower
+        peers: dict[frozenset[str], list[dict[str, Cable]]] = defaultdict(list)
+        for spine, leaves in below.items():
+            peers[frozenset(leaves)].append(own[spine])
+        for spines in peers.values():
+            sets = Counter(mark for each in spines for mark in each)
+            if len(sets) > 1 and sets.total() == len(spines) and not _are_parts(sets, self._known):
+                return [cable for each in spines for mark, cable in each.items() if mark][-1]
+        return None
 
     def _sheets(self, but: str | None = None) -> list[str]:
         sheets = (table.sheet for table in self._contents.tables if table.sheet != but)
@@ -209,6 +237,15 @@ class OtherRows:
             f"it out with `{mapping_line('sheets', self._sheets())}` in a mapping, the file "
             "NAME.mapping.yaml"
         )
+
+
+def _are_parts(sets: Counter[str], known: KnownDevices) -> bool:
+    """Whether marks, each of so many spines, only divide up a list, as `Rack 1` and `Rack 2` do."""
+    names = {family(_GOES_ON.sub("", plain_name(known.without(mark)))) for mark in sets}
+    if len(names) > 1:
+        return len(sets) == sets.total() > 2
+    words = {word.removesuffix("s") for name in names for word in name} - PLACES
+    return len(sets) == sets.total() or len(sets) > 2 or not unknown_words(" ".join(words))
 
 
 def _first_of_a_table(lines: list[Line]) -> Line | None:

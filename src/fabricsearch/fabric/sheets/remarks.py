@@ -1,6 +1,7 @@
 """Where rows leave their number or their speed unsaid, no other words in the file may say it."""
 
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache
@@ -14,7 +15,8 @@ from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, question
 from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, unknown_words
 from fabricsearch.fabric.sheets.other_columns import ask_count
-from fabricsearch.fabric.sheets.tables import Cable, Contents, by_table
+from fabricsearch.fabric.sheets.places import PLACES
+from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, by_table
 
 _IN_WORDS = {"two": 2, "twice": 2, "double": 2, "doubled": 2, "dual": 2, "twin": 2, "pair": 2}
 _IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 6, "eight": 8}
@@ -26,7 +28,7 @@ _UNSPACED = re.compile(r"[\u3040-\u9fff\uac00-\ud7af]+")
 """Chinese, Japanese and Korean set no number apart from its words."""
 _NUMBER = re.compile(
     rf"(?:(?<![\w.:/#-])|(?<=\b[x\xd7]))(?P<number>[0-9]{{1,2}}|{'|'.join(_IN_WORDS)})"
-    r"(?:(?=[x\xd7])|\b(?![.,:/-][0-9]))(?! ?(?:m|ft|[gt]b?|ru?|u)\b)"
+    r"(?:(?=[x\xd7])|\b(?![.,:/-][0-9]))(?! ?(?:k?m|ft|[gt]b?|ru?|u)\b)"
     rf"(?![\sx\xd7-]*(?:(?!{_LINK})\w+[ -])?(?:{_THING}))"
 )
 """But not a length, a part of a date or a name, or a number of other things."""
@@ -36,6 +38,7 @@ _MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec january february marc
 _MONTHS += " august september october november december"
 _NAMING = re.compile(
     r"\b(rev|revision|ver|version|issue|page)[.:]? *[0-9]+\b(?! ?[x\xd7*]| (?:up)?link| cable)|"
+    r"\b[0-9]+\.? [^\W\d]+\.? 20[0-9]{2}\b|"
     rf"^[0-9]+\. |\b[0-9]+ ({_MONTHS.replace(' ', '|')})\b(?= [0-9]|\W*$)"
 )
 """A revision, a numbered heading or a date."""
@@ -47,11 +50,14 @@ _SPINES = re.compile(
     r"\b(?![ -](?:port|(?:up)?link|cable|[0-9]))|"
     r"^\W*(?:number of )?spine(?:s|[ -]switch(?:es)?)?[:= ]+[x\xd7]?([0-9]{1,4})\W*$"
 )
-_IN_A_BILL = re.compile(r"\bspine(?:s|[ -]switch(?:es)?) ([0-9]{1,4})(?: [$€£]?[0-9.,]+)*$")
+_IN_A_BILL = re.compile(
+    r"(?<!for )(?<!for the )\bspine(?:s|[ -]switch(?:es)?) ([0-9]{1,4})(?: (?:pcs|ea|units)\.?)?"
+    r"(?: [$€£]?[0-9.,]+)*$"
+)
 """As in `QM9700, Spine switch, 4`, with any prices."""
 _IN_A_NAME = re.compile(
     r"\b(layer|tier|level|rack|row|pod|plane|hall|room|phase|gen|spectrum|quantum|tomahawk|trident|"
-    r"jericho) [0-9]+"
+    r"jericho|building|floor|site|dc|option) [0-9]+"
 )
 _COUNT_IN_WORDS = re.compile(r"\b(three|four|six|eight|sixteen)\b")
 _MOST_SPINES_A_LEAF = 16
@@ -66,11 +72,25 @@ _NOT_NOW = re.compile(
 )
 _A_SPINE_IS = re.compile(r"\bspine(?: ?[0-9]+)? (?:is|was|has been|will be) (\w+(?: \w+)?)", re.I)
 _ENGLISH = re.compile(r"\b(the|is|are|has|have|runs|and)\b", re.I)
+_OF_A_TITLE = re.compile(
+    r"\b(for|of|by|to|with|from|all|cabling|wiring|cluster|fabric|network|list|quote|design)\b",
+    re.I,
+)
+"""English too, though of no sentence."""
+_APIECE = re.compile(r"(?:^|[,;(] ?|links )[^\W\dA-Z]{1,2} ([0-9]{1,2})\)?$")
+"""As in `je 2` and `30 m, à 2`."""
+_OF_A_SWITCH = re.compile(
+    rf"\b(({'|'.join(sorted(PLACES))}) \w*[0-9]\w*|"
+    r"subnet manager|(open)?sm|ufm|connects|in|on|at)\b",
+    re.I,
+)
+"""Where it stands and what it runs."""
 _NEGATION = re.compile(r"\b(no|not|never|without|out|off|hold|only|if)\b|n't", re.I)
 _ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
 _MOST_OVERSUPPLY = 4
 """No leaf has more uplinks than this for each of its GPUs' links."""
 _MOST_PORTS = 4
+_SENTENCE_WORDS, _SENTENCE_SIGNS = 4, 6
 _LONGEST = 2000
 
 
@@ -83,7 +103,7 @@ class Remarks:
         remarks = [(f"the sheet {shown(each.sheet)}", each.sheet) for each in contents.tables]
         remarks += [
             (f"line {line.place}", " ".join(cell for cell in line.cells if cell.strip()))
-            for lines in contents.loose.values()
+            for lines in (*contents.loose.values(), _without_devices(contents))
             for line in lines
             if plain_name(f"line={line.place}") not in skipped
         ]
@@ -133,7 +153,8 @@ class Remarks:
                         continue  # Such as lengths, or the rows' own numbers.
                     counts = _counts_in(cell, most, is_short, is_strict)
                     is_count = counts and not known.named_in(cell)
-                    if is_count or (is_strict and unknown_words(cell) and not has_number(cell)):
+                    is_unknown = is_strict and unknown_words(cell) and not has_number(cell)
+                    if is_count or (is_unknown and not _is_english(cell)):
                         raise ask_count(cable, column, self._mapping)
 
     def _check_words(
@@ -143,7 +164,7 @@ class Remarks:
         for text, place in reversed(self._places.items()):
             is_about_links = is_short or re.search(_LINK, text, re.I) or len(text.split()) < 4
             counts = _counts_in(text, most, is_short) if is_about_links else []
-            if not all(explains(text, each) for each in counts):
+            if not all(explains(text, each) for each in counts) or (is_short and _is_foreign(text)):
                 raise question(
                     f"line {cable.line} has no ports, and {place} says {shown(text)}, which may "
                     "give its quantity. If so, put that in a column Quantity, or in DOT's `count`. "
@@ -184,7 +205,10 @@ class Remarks:
             _UPLINKS: (max(uplinks.values(), default=0), inf),
             _CABLES: (max(total, rows), inf),
         }
-        sizes[_IN_A_BILL], known = sizes[_SPINES], KnownDevices(upper)
+        known, lines = KnownDevices(upper), map(str.lower, self._places)
+        # Beside a line that has the spines, others have their parts, such as power cords.
+        if not any(_IN_A_BILL.search(text) and str(len(upper)) in text.split() for text in lines):
+            sizes[_IN_A_BILL] = sizes[_SPINES]
         for text, place in reversed(self._places.items()):
             if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
                 continue
@@ -225,7 +249,29 @@ def _may_take_back(words: str) -> bool:
     """Only an English sentence can be seen to do no such thing."""
     if _ENGLISH.search(words) and not _NEGATION.search(words):
         return is_gone(words)
-    return bool(unknown_words(words))
+    return bool(unknown_words(_OF_A_SWITCH.sub(" ", words).strip()))
+
+
+def _without_devices(contents: Contents) -> Iterator[Line]:
+    """Rows of a table such as `Spine, 4`, which have words in place of a cable's ends."""
+    for table in contents.tables:
+        a, _, b, _ = table.header.ends
+        for line in table.lines:
+            words = "" if line.cell(a) and line.cell(b) else line.cell(a) or line.cell(b)
+            if words and _ABOVE.search(words) and not has_number(words):
+                yield line
+
+
+def _is_english(text: str) -> bool:
+    return bool(_ENGLISH.search(text) or _OF_A_TITLE.search(text))
+
+
+def _is_foreign(text: str) -> bool:
+    """A sentence in which no quantity could be seen, as its letters show it is not English."""
+    if signs := "".join(_UNSPACED.findall(text)):
+        return len(signs) >= _SENTENCE_SIGNS or any(unicodedata.numeric(s, 0) > 1 for s in signs)
+    words = [word for word in re.findall(r"\w+", text) if word.isalpha()]
+    return len(words) >= _SENTENCE_WORDS and any(w.islower() and not w.isascii() for w in words)
 
 
 def _counts_in(text: str, most: float, is_short: bool, is_strict: bool = False) -> list[int]:
@@ -235,6 +281,8 @@ def _counts_in(text: str, most: float, is_short: bool, is_strict: bool = False) 
     """
     words = _NAMING.sub(" ", _UNSPACED.sub(r" \g<0> ", text[:_LONGEST].lower()))
     counts = [*_numbers_in(words)]
+    if is_short and (apiece := _APIECE.search(text[:_LONGEST])):
+        counts.append(int(apiece[1]))
     for found in _NUMBER.finditer(words := _IN_A_NAME.sub(" ", words)) if is_short else ():
         if found["number"].isdigit() and (is_strict or _A_WORD.match(words, found.end())):
             counts.append(int(found["number"]))

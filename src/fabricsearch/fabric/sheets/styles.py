@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import NamedTuple
 from xml.parsers import expat
 
-from fabricsearch.fabric.sheets.looks import PLAIN, STRUCK, Look, together
+from fabricsearch.fabric.sheets.looks import BOLD, PLAIN, STRUCK, UNDERLINED, Look, together
 from fabricsearch.fabric.sheets.number_formats import has_words, how_shown
 
 _LONGEST_COMMENT = 2000
@@ -203,6 +203,10 @@ def look_of_tag(tag: str, attributes: dict[str, str]) -> Look:
             return Look(gone=STRUCK)
         case "i" if is_on:
             return Look(slant="in italics")
+        case "b" if is_on:
+            return Look(weight=BOLD)
+        case "u" if attributes.get("val") != "none":
+            return Look(weight=UNDERLINED)
         case "sz" if _TINY.fullmatch(attributes.get("val", "")):
             return Look(slant="in tiny type")
         case "diagonal" if attributes.get("style", "none") != "none":

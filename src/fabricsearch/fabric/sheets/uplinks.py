@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
+from itertools import groupby
 from typing import NamedTuple
 
 from fabricsearch.fabric.cable_doubts import SWITCH_WORD, parts_of
@@ -16,6 +17,7 @@ from fabricsearch.fabric.sheets.ranks import natural, varying
 from fabricsearch.fabric.sheets.tables import Cable
 
 _COUNT = re.compile(r"[0-9]+ ")
+_OF_A_PORT = ("", "p", "u", "port", "uplink", "cage", "osfp", "qsfp")
 _SIGN = re.compile(r"[^\w .-]")
 
 
@@ -53,8 +55,8 @@ class Uplinks:
             return {}
         doubts = dict(self._vague_names())
         if self._are_short():
-            doubts = self._skipped_ports(found) | self._bonds() | doubts
-        return doubts
+            doubts = self._skipped_ports(found) | doubts
+        return self._bonds() | doubts
 
     def _vague_names(self) -> Iterator[tuple[str, str]]:
         """Without ports, only a name shows that there is one switch: it is formed as others are."""
@@ -115,14 +117,24 @@ class Uplinks:
         before, after = parts[: places[0]], parts[places[0] + 1 :]
         ports = ("".join(map(str, (*before, number, *after))) for number in span)
         taken = listed.union(plug.port for each in plugs for plug in each)
+        peers = {int(natural(plug.port)[places[0]]): plug.peer for plug in plugs[1]}
+        runs = [{*run} for is_used, run in groupby(map(peers.get, span), bool) if is_used]
+        if all(map(has_number, peers.values())) and any(run != runs[0] for run in runs):
+            return []  # Only the first or the last spine can be lost, and it would take turns.
         return [port for port in ports if port not in taken]
 
     def _bonds(self) -> dict[str, str]:
-        """Whatever a bond is called, it is not named as ports are, and a neighbour has only one."""
-        for leaf, up in self._up.items():
-            stems = {stem_of(plug.port) for plug in self._down.get(leaf, ())}
-            is_port = any(stem_of(p.port) in ("", *stems) or SWITCH_PORT.match(p.port) for p in up)
-            if is_port or len({plug.peer for plug in up}) < len(up):
+        """Whatever a bond is called, it is not named as ports are, and a neighbour has only one.
+
+        Its speed may be its cables' sum, so only a row for each of the hosts' shows it is none.
+        """
+        if len(self._down) < 2 or not self._upper:
+            return {}
+        for leaf, down in self._down.items():
+            stems, up = {*_OF_A_PORT, *(stem_of(p.port) for p in down)}, self._up.get(leaf, [])
+            is_port = any(stem_of(p.port) in stems or SWITCH_PORT.match(p.port) for p in up)
+            is_port |= not all(plug.port for plug in down)  # There is none to be unlike.
+            if is_port or not 0 < len({plug.peer for plug in up}) == len(up) < len(down):
                 return {}
         leaf, (plug, *_) = next(iter(self._up.items()))
         return {

@@ -171,7 +171,7 @@ class _Scan:
                     self._value = ""
                     self._parser.CharacterDataHandler = self._add_text
                     self._parser.EndElementHandler = self._end
-            case "strike" | "color" | "i" | "sz" if self._type == "inlineStr":
+            case "strike" | "color" | "i" | "b" | "u" | "sz" if self._type == "inlineStr":
                 self._mark(look_of_tag(name, attributes))
             case "conditionalFormatting" | "extLst":
                 self._type = ""

@@ -1,0 +1,205 @@
+"""Pairs of files that differ by little: the sound one is read, and the other is asked about."""
+
+import re
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.fabric.design import CableList
+from tests.fabric.hall import DOWN, HEADER, TWO_SPEEDS, leaf
+from tests.fabric.readings import built, design_of, dot, sheet
+from tests.fabric.workbooks import as_csv, as_workbook
+
+GPUS = [["a", "b", "gbps"], *([f"gpu{gpu}", leaf(gpu), 400] for gpu in range(48))]
+
+
+def uplinks(spines=4, each=1, name="spine{}".format, port="swp{}".format, step=1):
+    """A leaf has six hosts, so it is short of uplinks unless it has as many."""
+    return [
+        [f"lf{low}", port(10 + step * (top * each + at)), name(top + 1), port(low * each + at + 1)]
+        for low in range(8)
+        for top in range(spines)
+        for at in range(each)
+    ]
+
+
+def listed(rows):
+    return [[a, b, 400] for a, _, b, _ in rows]
+
+
+def meant(spines=4, each=1):
+    return built(CableList(as_csv(GPUS + listed(uplinks(spines, each))).decode()))
+
+
+UP = uplinks()
+BARE = [[a, "", b, ""] for a, _, b, _ in UP]
+FIRST, FURTHER = ([row for row in UP if (row[2] < "spine3") == is_so] for is_so in (True, False))
+
+
+def titled(title, rows=UP):
+    return as_csv([title.split("|"), [], HEADER, *DOWN, *rows])
+
+
+def with_column(title, of_uplink, rows=UP, below=""):
+    return sheet(
+        [[*row, below] for row in DOWN] + [[*row, of_uplink(row)] for row in rows], [*HEADER, title]
+    )
+
+
+def in_halves(one, other):
+    sheets = {"Hosts": DOWN, one: FIRST, other: FURTHER}
+    return as_workbook({name: [HEADER, *rows] for name, rows in sheets.items()})
+
+
+def with_style(style, applies, rows=UP):
+    def touch(page):
+        for at, row in enumerate(DOWN + rows, 1):
+            if applies(row):
+                page.write_row(at, 0, row, page.book.add_format(style))
+
+    return as_workbook({"A": [HEADER, *DOWN, *rows]}, touch)
+
+
+def with_bill(*lines):
+    return as_workbook({"A": [HEADER, *DOWN, *UP], "BOM": [["Item", "Qty"], *lines]})
+
+
+SOUND = {
+    "every other port": sheet(DOWN + uplinks(step=2)),
+    "ports named U": sheet(DOWN + uplinks(port="U{}".format)),
+    "ports named Uplink": sheet(DOWN + uplinks(port="Uplink {}".format)),
+    "odd spines": sheet(DOWN + uplinks(name=lambda n: f"spine{2 * n - 1}")),
+    "spines by racks": sheet(DOWN + uplinks(name=lambda n: f"r{n + 2 * (n > 2)}-spine")),
+    "spines by addresses": sheet(DOWN + uplinks(name=lambda n: f"10.0.0.{n + 1}")),
+    **{
+        title: titled(title)
+        for title in (
+            "Subnet manager: spine1",
+            "spine1 in rack A12",
+            "Order 96",
+            "Total length|104",
+        )
+    },
+    **{
+        title: titled(title, BARE)
+        for title in ("DC 2 Frankfurt", "Stand: 3. März 2027", "Uplink schedule, not checked")
+    },
+    **{
+        cell: with_column("Type", lambda _, cell=cell: cell, BARE)
+        for cell in ("InfiniBand", "structured cabling", "MPO-12 APC 2 km")
+    },
+    "one installer's spine": with_column(
+        "Installer", lambda row: "Bob" if row[2] == "spine2" else "Ann", below="Ann"
+    ),
+    "uplinks numbered apart": sheet(
+        [[*row, at + 16 * (at > 48)] for at, row in enumerate(DOWN + UP, 1)], [*HEADER, "Cable ID"]
+    ),
+    "parts for spines": with_bill(["Rail kits for spine switches", 8]),
+    "parts beside spines": with_bill(["Spine switch", 4], ["Optics, spine switch", 32]),
+    "a right count": sheet([*DOWN, *UP, ["Spine", 4, "", ""]]),
+    "sheets by racks": in_halves("Rack N1", "Rack N2"),
+    "sheets by spines": in_halves("Spines 1 and 2", "Spines 3 and 4"),
+    "sheets that go on": in_halves("Uplinks", "Uplinks (cont.)"),
+    "every other spine shaded": with_style(
+        {"bg_color": "silver"},
+        lambda row: row[2] in ("spine2", "spine4"),
+        sorted(UP, key=lambda row: row[2]),
+    ),
+    "last rows underlined": with_style(
+        {"underline": 1}, lambda row: "mlx5_10" in row or row[1] == "swp13"
+    ),
+    "first rows in bold": with_style({"bold": True}, lambda row: row[1] == "swp10"),
+}
+
+
+@pytest.mark.parametrize("case", SOUND)
+def test_a_sound_file_needs_no_mapping(case):
+    assert built(design_of(SOUND[case])) == meant()
+
+
+def test_parallel_rows_are_no_copy():
+    assert built(design_of(sheet(DOWN + sorted(BARE * 2)))) == meant(each=2)
+    numbered = [[*row, f"C{at}"] for at, row in enumerate(DOWN + BARE * 2)]
+    design = design_of(sheet(numbered, [*HEADER, "Label"]))
+    assert built(design) == built(design_of(design.csv.encode())) == meant(each=2)
+    three = listed(uplinks(3))
+    assert built(design_of(as_csv(GPUS + three + three))) == meant(3, each=2)
+
+
+DOUBTFUL = {
+    "pasted twice": (sheet(DOWN + BARE + BARE), "from line 82 on repeat those from line 50"),
+    "with its header": (sheet([*DOWN, *BARE, HEADER, *BARE]), "pasted twice"),
+    "in a plain list": (as_csv(GPUS + listed(uplinks(6)) * 2), "pasted twice"),
+    "a count among the rows": (sheet([*DOWN, *UP, ["Spine", 6, "", ""]]), "'Spine 6'"),
+    "a count of pieces": (with_bill(["Spine switch", "6 pcs"]), "6 pcs"),
+    "ports that go on": (sheet(DOWN + uplinks(port="swp{}+".format, step=2)), "how many cables"),
+    **{
+        title: (titled(title, BARE), title)
+        for title in (
+            "Uplinks je 2",
+            "Chaque liaison est doublée",
+            "每行两根线缆",
+            "各二本",
+        )
+    },
+    "a count after a length": (with_column("Length", lambda _: "30 m, je 2", BARE), "je 2"),
+    "edges drawn double": (
+        dot(DOWN)[:-1] + dot(BARE, "", '{0} -- {2} [color="black:black"]'),
+        "black:black",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", DOUBTFUL)
+def test_a_doubt_is_named(case):
+    data, cause = DOUBTFUL[case]
+    with pytest.raises(InputError, match=cause):
+        design_of(data)
+
+
+def test_a_bond_is_asked_about_though_its_speed_is_its_cables_sum():
+    rows = [[*row, 200] for row in DOWN] + [[*row, 400] for row in uplinks(3, port="Agg{}".format)]
+    with pytest.raises(InputError, match="bond"):
+        design_of(sheet(rows, [*HEADER, "Speed"]), question=TWO_SPEEDS)
+
+
+FURTHER_SPINES = {
+    "a sheet": in_halves("Uplinks", "Erweiterung"),
+    "numbered sheets": in_halves("Stufe 1", "Stufe 2"),
+    "a heading": sheet([*DOWN, *FIRST, ["扩容", "", "", ""], *FURTHER]),
+    "a column": with_column("Stufe", lambda row: 1 + (row in FURTHER), below=1),
+    "grey": with_style({"font_color": "gray"}, FURTHER.__contains__),
+    "bold": with_style({"bold": True}, FURTHER.__contains__),
+    "bold, spine by spine": with_style(
+        {"bold": True}, FURTHER.__contains__, sorted(UP, key=lambda row: row[2])
+    ),
+    "underlined": with_style({"underline": 1}, FURTHER.__contains__),
+}
+
+
+@pytest.mark.parametrize("case", FURTHER_SPINES)
+def test_as_many_further_spines_are_asked_about_and_either_answer_is_right(case):
+    with pytest.raises(InputError) as refusal:
+        design_of(data := FURTHER_SPINES[case])
+    [keep] = re.findall(r"give `(.*?)`", str(refusal.value))
+    assert built(design_of(data, keep)) == meant(4)
+    assert built(design_of(data, str(refusal.value).splitlines()[1])) == meant(2)
+
+
+UNSEEN = {
+    "a plain list pasted twice": as_csv(GPUS + listed(uplinks(3)) * 2),
+    "edges pasted twice": dot(DOWN)[:-1] + dot(BARE * 2, "", "{0} -- {2}"),
+    "a part that counts in German": with_column("Cable type", lambda _: "AOC doppelt", BARE),
+    "a title that counts in German": titled("Alle Uplinks doppelt", BARE),
+    "bonds above hosts without ports": sheet(
+        [[*row[:3], ""] for row in DOWN] + uplinks(port="Agg{}".format)
+    ),
+    "as many bonds as hosts": sheet(DOWN + uplinks(6, port="Agg{}".format)),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-row-s-number-of-cables-is-guessed.md")
+@pytest.mark.parametrize("case", UNSEEN)
+def test_a_row_that_may_be_no_single_cable_is_asked_about(case):
+    with pytest.raises(InputError):
+        design_of(UNSEEN[case])
