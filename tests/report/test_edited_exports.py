@@ -2,6 +2,7 @@
 
 import csv
 import io
+from pathlib import Path
 
 import pytest
 
@@ -53,3 +54,9 @@ def test_the_ranks_in_netbox_comments_are_read_wherever_they_stand(save):
 def test_a_lone_uplink_that_had_no_port_reads_back(format):
     design = design_of(sheet(DOWN + [[f"lf{low}", "", "spine1", ""] for low in range(8)]))
     assert built(design_of(export(QUESTION, design, format).packed()[1])) == built(design)
+
+
+@pytest.mark.parametrize("format", ["cables", "dot", "graphml"])
+def test_an_export_that_was_zipped_reads_back(format):
+    [data] = export(QUESTION, DESIGN, format).at(Path("order.zip")).values()
+    assert built(design_of(data)) == built(DESIGN)

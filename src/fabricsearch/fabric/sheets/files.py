@@ -36,6 +36,7 @@ ZIP_MARK = b"PK\x03\x04"
 MAX_UNPACKED_BYTES = 512 * 2**20
 
 _OLD_OFFICE_MARK = b"\xd0\xcf\x11\xe0"
+_EXPORTED = ("cables.csv", ".dot", ".graphml")
 _START = 2**16
 _MOST_CELLS = 2**25
 _COUNTS = re.compile(r"[0-9]|pair|twin|dual|double|quad|dozen|bundle|lane", re.I)
@@ -81,13 +82,17 @@ def contents_of_text(text: str, mapping: Mapping) -> Contents:
 
 
 def contents_of_zip(data: bytes, mapping: Mapping) -> Contents:
-    """Those of a workbook, or of the files that `export` writes for NetBox."""
+    """Those of a workbook, or of the files that `export` has zipped."""
     try:
         archive = zipfile.ZipFile(io.BytesIO(data))
         if sum(each.file_size for each in archive.infolist()) > MAX_UNPACKED_BYTES:
             raise refusal(f"unpacked, it is larger than {MAX_UNPACKED_BYTES // 2**20} MiB")
         if "xl/workbook.xml" in archive.namelist():
             return _workbook_contents(data, archive, mapping)
+        if len(names := archive.namelist()) == 1 and names[0].endswith(_EXPORTED):
+            if archive.getinfo(names[0]).file_size > (most := cable_list.MAX_CABLE_LIST_BYTES):
+                raise refusal(f"unpacked, it is larger than {most // 2**20} MiB")
+            return contents_of_text(text_of(archive.read(names[0]), shown(names[0])), mapping)
         if not {"cables.csv", "devices.csv"} <= set(archive.namelist()):
             raise refusal("it is a zip, but neither a workbook nor for NetBox; save it as .xlsx")
         contents = _csv_contents(text_of(archive.read("cables.csv"), "cables.csv"), mapping)
