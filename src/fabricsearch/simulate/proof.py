@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from collections.abc import Mapping
 
 import msgspec
 
@@ -27,37 +28,49 @@ _CAMPAIGN = {
         }
     ],
 }
-_GENOMES = (
-    Genome(
-        (
-            Attached(gbps=200, group=6, copies=2, stride=2),
-            Upper(parent=0, gbps=200, uplinks=2, switches=2),
-        )
-    ),
-    Genome(
-        (
-            Attached(gbps=200, group=4, stride=2, dimensions=(Dimension("ring", 200, 12),)),
-            Attached(gbps=200, group=10),
-            Upper(parent=1, gbps=200, uplinks=3, switches=4),
-        )
-    ),
+_LAYERS = {"layers": 7, "hidden": 1024, "seq_len": 2048}
+_UNEVEN = {
+    "cluster": {"gpus": 24, "gpus_per_server": 6, "nic_failover": "server", "scattered_share": 0},
+    "workloads": [
+        {"name": "straddling", "model": _LAYERS, "parallel": {"pp": 3}, "global_batch": 24},
+        {
+            "name": "side-by-side",
+            "model": _LAYERS | {"experts": 4, "top_k": 2, "moe_layers": 2},
+            "parallel": {"pp": 3, "ep": 4, "virtual_stages": 2, "order": ["tp", "pp", "dp"]},
+            "global_batch": 24,
+        },
+    ],
+}
+"""Stages that share servers. A dead leaf leaves half of a server's GPUs with no port."""
+_SPINES = Upper(parent=0, gbps=200, uplinks=2, switches=2)
+_RING_AND_TREE = (
+    Attached(gbps=200, group=4, stride=2, dimensions=(Dimension("ring", 200, 12),)),
+    Attached(gbps=200, group=10),
+    Upper(parent=1, gbps=200, uplinks=3, switches=4),
+)
+_KNOWN: tuple[tuple[str, Mapping[str, object], Genome], ...] = (
+    ("ecmp", {}, Genome((Attached(gbps=200, group=6, copies=2, stride=2), _SPINES))),
+    ("spray", {}, Genome(_RING_AND_TREE)),
+    ("spray", _UNEVEN, Genome((Attached(gbps=200, group=3), _SPINES))),
 )
 
 
-def small_evaluator(routing: str) -> Evaluator:
-    """That of the known wirings."""
-    return Evaluator(parse_campaign(json.dumps(_CAMPAIGN | {"routing": routing}).encode()))
+def small_evaluator(routing: str, **sections: object) -> Evaluator:
+    """That of the known wirings, perhaps with other sections in its campaign."""
+    campaign = _CAMPAIGN | sections | {"routing": routing}
+    return Evaluator(parse_campaign(json.dumps(campaign).encode()))
 
 
 def proof_digest() -> str:
     """A digest of the keys, costs and scores of the known wirings, in both stages and routings."""
     digest = hashlib.sha256()
-    for routing, genome in zip(("ecmp", "spray"), _GENOMES, strict=True):
-        evaluator = small_evaluator(routing)
+    for routing, sections, genome in _KNOWN:
+        evaluator = small_evaluator(routing, **sections)
         candidate = evaluator.prepare(genome)
         for stage in STAGES:
             result = evaluator.score(candidate, stage)
-            scores = result.step_time_s, result.resilience, result.workloads
+            step = result.step_time_s, result.step_time_error_s
+            scores = *step, result.resilience, result.workloads
             digest.update(msgspec.json.encode([result.key, result.cost, *scores]))
     return digest.hexdigest()[:32]
 

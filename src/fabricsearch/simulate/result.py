@@ -30,7 +30,7 @@ NO_FRONT = Rivals(most_s=10.0)
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
-PROOF = "2ef313861d2e76dc6e88759e6ce82f72"
+PROOF = "cefead031171afc09ed7596595a519c4"
 """What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
 

@@ -28,7 +28,7 @@ _LEAST_LIMIT = 30
 """In times a part's counted work, so that a part that is known to be long is not called hung."""
 _PROOF_LIMIT_S = 60
 _SLOW_PROOF_S = 3
-"""Twelve times the usual. On such a machine a sound wiring might reach its limit."""
+"""Ten times the usual. On such a machine a sound wiring might reach its limit."""
 
 _JOB = msgspec.msgpack.Decoder(Job)
 

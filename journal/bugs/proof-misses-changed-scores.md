@@ -1,0 +1,14 @@
+# Scores changed four times, and the proof's digest did not
+
+Kind: broken promise. Status: fixed.
+
+Found by the developer of the simulators. The digest is meant to change with any score, and runs of `benchmarks/search` with equal digests are pooled.
+
+Cause: no known wiring had stages that straddle servers or lie side by side, or GPUs that borrow ports. The digest also left out the saved error.
+
+Fix: a third known wiring has all of those, and the error is in the digest. Three of the four changes each give that wiring other scores.
+The fourth concerns large fabrics and coarse replays, which take too long for a worker's start. The proof still does not reach them.
+
+Test: `tests/simulate/test_proof.py`.
+
+Cost: about 0.07 s for each proof, which took 0.4 s on the same busy machine.
