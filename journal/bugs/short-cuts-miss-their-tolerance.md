@@ -1,15 +1,18 @@
-# Fine steps miss their tolerance of 0.5%, and the saved error leaves that out
+# Fine steps miss their tolerance of 0.5%
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: open.
 
-Found by the project's own journal. Scattered runs are up to 1.9% too fast at 4,096 GPUs, and some runs were 2.7% off at 16,384.
+Found by the project's own journal. Scattered runs are up to 1.9% too fast at 4,096 GPUs, and some runs were 2.7% off at 16,384. The saved error left that out.
 
 Cause: a replay leaves cool resources out, pools those with equal loads, or lets each serve its loads as if no other held them up.
 
 We tried 13 finer replays on eight runs that missed. Only one that keeps every resource, with none pooled and a narrow window, met the tolerance on all that finished.
-It took 0.4 to 4 s for one seed at 1,024 to 4,096 GPUs, against 0.01 to 0.06 s, and it cannot be run for a mixture of experts at 16,384. So the misses remain.
+It took 0.4 to 4 s for one seed at 1,024 to 4,096 GPUs, against 0.01 to 0.06 s, and it cannot be run for a mixture of experts at 16,384.
 
-Fix: the saved error covers them. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
+Open: the misses remain, in 33 of 377 runs. The pick and "beats" go by the step time and not by its error, so a miss can still decide them.
+At 16,384 GPUs a mixture of experts has no full reference, so nothing shows that the error covers its misses.
+
+Mended: the saved error allows for them. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
 communication. The runs' errors are added up, since nearly all are too fast. Against a replay of every flow, and allowing 0.05% for that:
 
 | Runs | Over two errors off | Over three | The most |
@@ -22,6 +25,6 @@ as pacing does, so that a replay corrects 0.1% and misses 0.9%.
 
 Two runs seemed to miss by far more. Their builds had the same name as others, and `validation.fine.at_scale --folder` gave them the others' references. It names the graph too.
 
-Test: `tests/simulate/fine/test_errors.py`.
+Test: `tests/simulate/fine/test_errors.py`, which has an expected failure for the miss itself.
 
 Cost: no work. On textbook builds of `examples/16k.yaml` the saved error averages 0.35%, where it was 0.15%, so more wirings tie.

@@ -122,3 +122,14 @@ def test_no_faster_gpu_lengthens_a_random_step_of_sends_by_a_hundredth(seed):
         evaluator = Evaluator(with_cluster(campaign, gpu_tflops=tflops))
         steps_s.append(evaluator.score(evaluator.prepare(genome), "screen").step_time_s)
     assert (steps_s / np.minimum.accumulate(steps_s)).max() < 1.01
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the screen grows by 0.8%, and the fine step by 13%"
+)
+@pytest.mark.parametrize(("stage", "seed", "tflops"), [("screen", 83, 2000), ("fine", 257, 1000)])
+def test_no_faster_gpu_lengthens_a_step_of_sends_beyond_the_tolerance(stage, seed, tflops):
+    campaign, genome = built_job(seed, SIDE_BY_SIDE, light=True)
+    evaluators = (Evaluator(with_cluster(campaign, gpu_tflops=n * tflops)) for n in (1, 4))
+    slow_s, fast_s = (one.score(one.prepare(genome), stage).step_time_s for one in evaluators)
+    assert fast_s <= 1.005 * slow_s

@@ -57,11 +57,22 @@ def miss_and_error(case):
     return abs(run.estimate().mean_s / every_flow_s(case) - 1), run.short_cut_error()
 
 
-def test_the_error_covers_a_replay_that_follows_no_flows():
+@pytest.fixture(scope="module")
+def coarse_replay():
+    """The miss and error of a sprayed, scattered job whose flows are not followed."""
     campaign = cut(*DENSE).model_copy(update={"routing": "spray"})
     graph = textbook("multi-plane:25.6T:2x400G:4:1", campaign).graph
-    miss, error = miss_and_error(Case(campaign, graph, shuffle=0))
+    return miss_and_error(Case(campaign, graph, shuffle=0))
+
+
+def test_the_error_covers_a_replay_that_follows_no_flows(coarse_replay):
+    miss, error = coarse_replay
     assert miss / 2 < error < 2 * miss
+
+
+@pytest.mark.xfail(strict=True, reason="a replay that follows no flows is 0.7% too fast")
+def test_a_scattered_run_is_within_the_tolerance_of_the_short_cuts(coarse_replay):
+    assert coarse_replay[0] < 0.005
 
 
 @pytest.mark.parametrize("build", ["fat-tree:25.6T:2x400G", "fat-tree:51.2T:1x800G"])
