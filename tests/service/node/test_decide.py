@@ -352,3 +352,17 @@ def test_positions_stay_exact_in_javascript_however_many_eras_follow_a_clock_tha
     positions = [jumped(jumps, revision) for revision in range(1, 5100)]
     assert positions == sorted(set(positions)) and positions[-1] < 2**53
     assert jumps[-1].to - jumps[-2].to == 10**6
+
+
+def beside_a_node_that_will_not_stop():
+    """After an outage, a node of 0.4.0 may start alone, and keeps running."""
+    return steps_of(held("a"), running("b"), held("c"), waited_s=10 * PATIENCE_S)[0]
+
+
+def test_a_node_that_waits_for_another_to_stop_says_to_upgrade_it():
+    assert "upgrade" in beside_a_node_that_will_not_stop().reason
+
+
+@pytest.mark.xfail(strict=True, reason="logs are compared only while all members are stopped")
+def test_an_outage_in_an_upgrade_ends_by_itself():
+    assert not isinstance(beside_a_node_that_will_not_stop(), Wait)

@@ -315,7 +315,10 @@ def _gather(view: View, sight: Sight) -> Step:
     """Members stay stopped until a majority may start, so no log changes while it is taken."""
     me, newest = view.me, sight.newest
     if sight.running:
-        return Wait(f"the logs are compared once {', '.join(sight.running)} has stopped")
+        return Wait(
+            f"the logs are compared once {', '.join(sight.running)} has stopped. Nodes of 0.4.0 "
+            "or earlier do not stop for that: if any are left, upgrade them"
+        )
     if newest is None or sight.ahead:
         return Wait(_lacking(sight, sight.ahead))
     if strangers := _strangers(view, sight):
