@@ -48,6 +48,8 @@ class _Made(NamedTuple):
     fields: dict[str, object]
     marks: list[bytes]
     parts: dict[str, str]
+    version: str
+    """Made from the rest, so that it stands for the same page on every server."""
 
 
 class _Page:
@@ -59,7 +61,7 @@ class _Page:
         self._logs = logs
         self.refresh = Coalesced(partial(self._refresh, backend, campaign, stage))
         self._made: _Made
-        self._name = ""
+        self._made_from = ""
         self._begun_at_s = self._current_at_s = -math.inf
         self._versions: OrderedDict[str, _Version] = OrderedDict()
         self._answers = lru_cache(_ANSWERS)(self._changes_since)
@@ -81,7 +83,7 @@ class _Page:
         return self._answers(have if have in self._versions else "")
 
     def _changes_since(self, have: str) -> bytes:
-        new, old = self._versions[self._name], self._versions.get(have, _Version([], {}))
+        new, old = self._versions[self._made.version], self._versions.get(have, _Version([], {}))
         places = {digest: place for place, digest in enumerate(old.marks)}
         marks: list[list[int] | msgspec.Raw] = []
         for digest, mark in zip(new.marks, self._made.marks, strict=True):
@@ -94,7 +96,7 @@ class _Page:
         parts = {
             k: html for k, html in self._made.parts.items() if old.parts.get(k) != new.parts[k]
         }
-        changes = {"version": self._name, "marks": marks, "parts": parts}
+        changes = {"version": self._made.version, "marks": marks, "parts": parts}
         return msgspec.json.encode(self._made.fields | changes)
 
     async def _refresh(self, backend: Backend, campaign: str, stage: Stage | None) -> None:
@@ -107,15 +109,15 @@ class _Page:
         # Fronts are megabytes, and say at their start which prefix they are of.
         fronts = sources.front[:1000], sources.screen_front[:1000]
         prefixes = [each.partition(b'"members":')[0] for each in fronts]
-        records = sources.status, sources.proposals, prefixes, sources.marked, sources.other_marked
-        name = hashlib.blake2b(msgspec.msgpack.encode(records), digest_size=12).hexdigest()
-        if name == self._name:
+        results = sources.marked, sources.other_marked, sources.every_result
+        made_from = _digest(sources.status, sources.proposals, prefixes, *results)
+        if made_from == self._made_from:
             return
         made = await in_proportion(backend, sources.status.team, _make, *sources)
-        self._made, self._name = made, name
+        self._made, self._made_from = made, made_from
         self._answers.cache_clear()
         parts = {place: hash(html) for place, html in made.parts.items()}
-        self._versions[name] = _Version(list(map(hash, made.marks)), parts)
+        self._versions[made.version] = _Version(list(map(hash, made.marks)), parts)
         if len(self._versions) > _VERSIONS:
             self._versions.popitem(last=False)
 
@@ -147,4 +149,9 @@ async def in_proportion(
 def _make(*sources: Any) -> _Made:
     fields = msgspec.structs.asdict(pages.front_page(Sources(*sources).overview()))
     marks, parts = fields.pop("marks"), fields.pop("parts")
-    return _Made(fields, list(map(msgspec.json.encode, marks)), parts)
+    contents = fields, list(map(msgspec.json.encode, marks)), parts
+    return _Made(*contents, _digest(*contents))
+
+
+def _digest(*values: object) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()[:24]
