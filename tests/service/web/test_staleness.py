@@ -154,3 +154,24 @@ def test_a_wrong_token_gets_a_plain_message(browser, service):
             page.goto(service.url)
             sign_in(page, token)
             expect(page.locator("#sign-in .notice")).to_contain_text("That token is wrong")
+
+
+def test_a_cancel_that_failed_in_an_outage_is_still_reported_after_it(page, service):
+    campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=10**6)))
+    try:
+        page.goto(f"{service.url}/#/campaigns/{campaign.id}")
+        expect(page.locator("#cancel")).to_be_visible()
+        page.on("dialog", lambda dialog: dialog.accept())
+        page.context.set_offline(True)
+        page.locator("#cancel").click()
+        expect(page.locator("#problem")).to_contain_text("Not up to date")
+        page.context.set_offline(False)
+        expect(page.locator("#problem")).to_be_hidden()
+        expect(page.get_by_role("alert").filter(has_text="may not have worked")).to_contain_text(
+            "Cancel"
+        )
+        page.locator("#cancel").click()
+        expect(page.locator("#cancel")).to_be_hidden()
+        expect(page.locator("#failure")).to_be_hidden()
+    finally:
+        campaign.cancel()

@@ -127,15 +127,21 @@ function showProblem(place, error) {
   place.textContent = error?.message ?? "";
 }
 
-/** Run what a button does, and keep it from being pressed twice. A failure shows in `place`. */
-async function attempt(button, action, place = byId("problem")) {
+/**
+ * Run what a button does, and keep it from being pressed twice. A failure stays in `place` until
+ * the next attempt. One that is shown away from its button names the button.
+ */
+async function attempt(button, action, place = byId("failure")) {
   const view = button.closest("main");
   button.disabled = true;
   showProblem(place, null);
   try {
     await action();
   } catch (error) {
-    if (view.isConnected) showProblem(place, error); // Or it would show on another page.
+    const isAway = button.matches("button") && place.id === "failure";
+    const outcome = error.passing ? "may not have worked" : "failed";
+    const message = `${isAway ? `“${button.textContent}” ${outcome}: ` : ""}${error.message}`;
+    if (view.isConnected) showProblem(place, { message }); // Or it would show on another page.
   } finally {
     button.disabled = false;
   }

@@ -37,7 +37,7 @@ function signInView(signal) {
 async function route() {
   leaving.abort();
   const { signal } = (leaving = new AbortController());
-  showProblem(byId("problem"), null);
+  for (const alert of byId("alerts").children) showProblem(alert, null);
   if (!session.token) return signInView(signal);
   byId("view").replaceChildren(); // The last page's buttons must not act under this address.
   while (!signal.aborted) {
