@@ -77,7 +77,7 @@ def test_the_evidence_is_that_of_the_whole_log_however_often_it_is_read():
 def test_a_status_from_before_open_families_is_read():
     stored = msgspec.to_builtins(trust_of([scored(1, 1, 1, 1)]))
     del stored["open_families"]
-    assert msgspec.convert(stored, Trust).advice().endswith("so extend the search.")
+    assert msgspec.convert(stored, Trust).advice().endswith("so search longer.")
 
 
 def test_fine_results_and_users_own_are_not_evidence():

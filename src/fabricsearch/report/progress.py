@@ -135,7 +135,10 @@ def status_notes(status: Status) -> list[str]:
         repeats = text.count(status.disagreements, "repeat")
         notes.append(f"ALARM: {repeats} disagreed with the saved score, so a worker is faulty.")
     if status.archived:
-        notes.append("It is archived: only its input and its fronts are kept here.")
+        notes.append(
+            "It is archived: only its input and its fronts are kept here. To search longer, submit"
+            " a new campaign --from it."
+        )
     return notes
 
 
@@ -151,8 +154,8 @@ def trust_sentence(status: Status) -> str:
         return _STALLED
     return {
         "settled": "The search has settled. Before a large order, still try another seed.",
-        "moving": "The search had not settled, so extend it before you order.",
-        "too_short": "The search was too short to trust, so extend it before you order.",
+        "moving": "The search had not settled, so search longer before you order.",
+        "too_short": "The search was too short to trust, so search longer before you order.",
     }[status.search.verdict if status.search else "too_short"]
 
 
@@ -191,7 +194,7 @@ def unscored_sections(status: Status) -> list[Section]:
         sentence = (
             "Saved wirings are proved to beat these textbook builds in cost, step time and "
             "resilience, so their long screens were given up. To score one, save its design from "
-            "search.beaten in the status's JSON, and give it to the score command."
+            "search.beaten in the status's JSON, and give it to the evaluate command."
         )
         cells = [[family, f"{count:,}"] for family, count in sorted(builds.items())]
         return [Section("Left unscored", [sentence], Table(["Family", "Builds"], cells))]
@@ -207,7 +210,7 @@ def unscored_sections(status: Status) -> list[Section]:
         if unmatched
         else "The front matches the best scores that any of them could have.",
         "Each row gives the best case of its cheapest wiring. To score that wiring, save its "
-        "design from search.unscored in the status's JSON, and give it to the score command.",
+        "design from search.unscored in the status's JSON, and give it to the evaluate command.",
     ]
     columns = ["Family", "Wirings", "Cost", "Step at least", "Resilience at most", "Matched"]
     cells = [

@@ -54,7 +54,7 @@ def left_out_note(left_out: Sequence[LeftOut]) -> str | None:
     return (
         f"the front may be incomplete: no worker could score {len(left_out):,} of its wirings"
         f" (the {first.stage} stage of {name} {first.problem}). The status's `search.left_out`"
-        " has their designs, and extending the campaign tries them again"
+        " has their designs. If the campaign can still be extended, that tries them again"
     )
 
 
@@ -109,7 +109,7 @@ class Trust(Struct, frozen=True, kw_only=True):
         return {
             "settled": f"{moved}: it has settled. That cannot rule out a family that the search "
             "never came near, so try another seed before a large order.",
-            "moving": f"{moved}, and it has not been still for long enough, so extend the search."
+            "moving": f"{moved}, and it has not been still for long enough, so search longer."
             + still_open,
             "too_short": f"{moved}, but {self.evaluations:,} evaluations are too few to tell."
             + still_open,

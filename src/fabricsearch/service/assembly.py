@@ -41,7 +41,11 @@ class Server(NamedTuple):
 
 
 def new_context(store: Store, settings: Settings) -> Context:
-    workers, room, versions = Workers(settings.name), Room(store), Versions(SIMULATOR)
+    workers, room, versions = (
+        Workers(settings.name),
+        Room(store, settings.serves_a_folder),
+        Versions(SIMULATOR),
+    )
     clock, counters, queue = Clock(), Counters(), BreederQueue()
     return Context(settings, store, clock, counters, workers, room, versions, queue, Pace())
 

@@ -17,7 +17,9 @@ _PARTITIONS = 2
 
 
 async def _serve(config: EmbeddedConfig) -> None:
-    settings = Settings(cluster=_NAME, name=_NAME, url=config.url, partitions=_PARTITIONS)
+    settings = Settings(
+        cluster=_NAME, name=_NAME, url=config.url, partitions=_PARTITIONS, serves_a_folder=True
+    )
     listener = socket.socket(fileno=config.listener)
     await serve_until_told(
         SqliteStore(Path(config.store)), settings, config, listener, BreederProcesses()

@@ -67,6 +67,16 @@ def is_plain(world, text):
     return world.physics.kind_of(key) == "plain" and world.physics.still_fits(key) and is_new
 
 
+@simulated()
+async def test_an_archived_quote_is_not_to_be_extended(world):
+    api, new = api_of(world), await quote(world, await put_away(world, 500))
+    await world.until(lambda: world.store.results[new])
+    await api.cancel(None, new)
+    await asyncio.sleep(2)
+    status = await api.archive(None, new, checks.newest_position(world, new))
+    assert "It stopped before" in status.reuse and "Extend" not in status.reuse
+
+
 @pytest.mark.parametrize("loses_the_earlier", [False, True])
 def test_a_cancelled_quote_stops_at_once_and_resumes_if_extended(loses_the_earlier):
     @simulated()

@@ -35,6 +35,7 @@ from fabricsearch.report.document import Section
 from fabricsearch.report.records import Status
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
+from fabricsearch.service.wire.protocol import Simulators
 from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
 _POLL_S = 0.25
@@ -79,14 +80,17 @@ def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict
     if folder.is_file():
         raise InputError(f"{folder} is an archive, which takes no more results. Use `evaluate`.")
     assemble(design, Saved(folder).input())  # Refuse it before starting anything.
+    if not (folder / STORE).exists():
+        raise InputError(f"{folder} has no {STORE}, so it takes no more results. Use `evaluate`.")
     with locked(folder):
-        stored = check_nothing_lost(folder) if (folder / STORE).exists() else None
+        stored = check_nothing_lost(folder)
+        if stored:
+            _check_simulators(stored.header.simulators, folder)
         if not stored or stored.control.state != "done" or not (folder / STATUS).exists():
             raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
         prepare_to_write(folder)
         with local_service(folder / STORE, folder / LOG, workers=1) as service:
             finished = service.client.campaign(stored.campaign)
-            _check_simulators(finished, folder)
             service.wait_for_worker()
             results = {stage: finished.score(design, stage, name=name) for stage in STAGES}
             _write_files(finished, folder, cores)
@@ -163,7 +167,7 @@ def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | Non
     if stored:
         ours = list(stored.values())[-1]
         _check_is_no_copy(ours, campaign, folder)
-        _check_simulators(ours, folder)
+        _check_simulators(_simulators_of(ours), folder)
     else:
         ours = client.submit(campaign.model_dump(mode="json"), reuse=copy.id if copy else None)
     status, wanted = ours.status(), campaign.search.evaluations
@@ -196,12 +200,16 @@ def _close_outdated(folder: Path, cores: int) -> None:
         if status.active:
             service.persist(lambda: old.wait(patience_s=_PATIENCE_S))
             _write_files(old, folder, cores)
-        _check_simulators(old, folder)
+        _check_simulators(_simulators_of(old), folder)
 
 
-def _check_simulators(campaign: Remote, folder: Path) -> None:
+def _simulators_of(campaign: Remote) -> Simulators:
+    return {stage: campaign.front(stage).simulator for stage in STAGES}
+
+
+def _check_simulators(simulators: Simulators, folder: Path) -> None:
     for stage in STAGES:
-        if (pinned := campaign.front(stage).simulator) != SIMULATOR[stage]:
+        if (pinned := simulators[stage]) != SIMULATOR[stage]:
             raise InputError(
                 f"This run was scored by {pinned}, and this fabricsearch has {SIMULATOR[stage]}."
                 " Its files can still be read. To search on from its front, choose another --out"

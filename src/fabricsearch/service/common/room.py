@@ -13,22 +13,24 @@ It is below the share at which nodes clear etcd's alarm, so that results alone n
 """
 LEAST_FREE_BYTES = 1024**3
 _LOOK_S = 0.5
-_ADVICE = "archive or delete a finished campaign, or free disk space"
+_FREE, _DROP = "free disk space", "archive or delete a finished campaign"
 
 
 class Room:
     """What this server last saw of the store. Its heartbeats tell whether any write is taken."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, is_a_folder: bool = False) -> None:
         self.refuses_writes = False
         self._store = store
         self._is_crowded = False
+        self._advice = _FREE if is_a_folder else f"{_DROP}, or {_FREE}"
+        self._advice_on_quota = _FREE if is_a_folder else _DROP
 
     @property
     def problem(self) -> str | None:
         """Why no result can be saved, if none can."""
         if self.refuses_writes or self._is_crowded:
-            return f"the store is full, so no result can be saved: {_ADVICE}"
+            return f"the store is full, so no result can be saved: {self._advice}"
         return None
 
     def check(self) -> None:
@@ -42,12 +44,12 @@ class Room:
         if free_bytes < LEAST_FREE_BYTES:
             raise StoreFull(
                 f"the store's disk is nearly full ({free_bytes / 2**20:,.0f} MiB free, and new work"
-                f" needs {LEAST_FREE_BYTES / 2**20:,.0f}): free disk space"
+                f" needs {LEAST_FREE_BYTES / 2**20:,.0f}): {_FREE}"
             )
         if used_bytes > NEW_WORK_SHARE * quota_bytes:
             raise StoreFull(
                 f"the store is nearly full ({used_bytes / quota_bytes:.0%} of"
-                f" {quota_bytes / 2**20:,.0f} MiB used): archive or delete a finished campaign"
+                f" {quota_bytes / 2**20:,.0f} MiB used): {self._advice_on_quota}"
             )
 
     async def check_fits(self, size_bytes: int) -> None:
@@ -55,7 +57,7 @@ class Room:
         self.check()
         usage = await self._store.usage()
         if _is_crowded(usage._replace(used_bytes=usage.used_bytes + size_bytes)):
-            raise StoreFull(f"the store is too full for {size_bytes:,} more bytes: {_ADVICE}")
+            raise StoreFull(f"the store is too full for {size_bytes:,} more bytes: {self._advice}")
 
     async def until_results_fit(self) -> None:
         while self._is_crowded:

@@ -16,6 +16,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     url: str
     partitions: int
     jumps: tuple[Jump, ...] = ()
+    serves_a_folder: bool = False
+    """Its store is that of a `run`, whose user has no campaign to archive or delete."""
     run: str = field(default_factory=lambda: secrets.token_hex(6))
 
     @property

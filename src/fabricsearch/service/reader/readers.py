@@ -297,6 +297,7 @@ class Readers:
             problems.append(
                 f"{counts.disagreements} repeated computations disagreed: check the workers"
             )
+        can_resume = not control.archived and context.versions.can_search(header.simulators)
         return Status(
             id=campaign,
             name=header.name,
@@ -304,7 +305,7 @@ class Readers:
             state="queued" if running and progress.started_at is None else control.state,
             stopped_because=control.stopped_because,
             message="; ".join(filter(None, problems)) or None,
-            reuse=progress.reuse or _reusing(progress.inheritance, running),
+            reuse=progress.reuse or _reusing(progress.inheritance, running, can_resume),
             reusing=progress.inheritance.saved_in_all if progress.inheritance else 0,
             budget=control.budget,
             spent=counts.spent,
@@ -331,13 +332,15 @@ def _progress(notes: list[Entry]) -> Progress:
     return decode(notes[0], Progress) if notes else Progress()
 
 
-def _reusing(inheritance: Inheritance | None, running: bool) -> str | None:
+def _reusing(inheritance: Inheritance | None, running: bool, can_resume: bool) -> str | None:
     if inheritance is None:
         return None
     results = f"the earlier campaign's {inheritance.saved_in_all:,} results"
     if running:
         return f"It prices {results} again, and then searches on."
-    return f"It stopped before it had reused all of {results}. Extend it to go on."
+    return (
+        f"It stopped before it had reused all of {results}." + " Extend it to go on." * can_resume
+    )
 
 
 def _is_final(control: Control, progress: Progress, added_to: bool) -> bool:

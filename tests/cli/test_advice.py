@@ -1,0 +1,55 @@
+"""What a message says to do can be done."""
+
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.cli.local import run
+from fabricsearch.report.progress import trust_section, trust_sentence
+from fabricsearch.service.common.room import Room
+from fabricsearch.store.base import StoreFull, Usage
+from tests.cli.test_client_commands import vendor_cable_list
+from tests.cli.test_destinations import first_run as first_run
+from tests.cli.test_destinations import here as here
+from tests.report import samples
+from tests.search.world import trust_of
+
+
+@pytest.mark.parametrize("verdict", ["moving", "too_short"])
+def test_an_archived_campaign_is_to_be_searched_on_in_a_new_one(verdict):
+    trust = replace(trust_of([samples.result(1, 100, 1.0, 0.5, stage="screen")]), verdict=verdict)
+    status = samples.status(search=trust, archived=True)
+    said = " ".join([trust_sentence(status), *trust_section(status).sentences])
+    assert "extend" not in said and "--from" in said
+
+
+def test_score_does_not_ask_for_an_old_run_to_be_finished(here, command, monkeypatch):
+    stored = run.check_nothing_lost(Path("out"))
+    old = mock.Mock(
+        header=replace(stored.header, simulators={"screen": "screen-3", "fine": "fine-3"}),
+        control=replace(stored.control, state="failed"),
+    )
+    monkeypatch.setattr(run, "check_nothing_lost", lambda _: old)
+    outcome = command("score", "out", vendor_cable_list(here / "vendor.csv"))
+    assert outcome.status == 2 and "--from out" in outcome.err
+
+
+def test_score_does_not_ask_for_a_folder_with_no_store_to_be_run(here, command):
+    shutil.copytree("out", "files", ignore=shutil.ignore_patterns("store.*"))
+    outcome = command("score", "files", vendor_cable_list(here / "vendor.csv"))
+    assert outcome.status == 2 and "Use `evaluate`" in outcome.err
+
+
+@pytest.mark.parametrize("is_a_folder", [False, True])
+async def test_only_a_service_s_user_is_told_to_archive(is_a_folder):
+    store = mock.Mock(usage=mock.AsyncMock(return_value=Usage(90, 100, 2**40)))
+    room = Room(store, is_a_folder)
+    for refused in room.check_for_new_work, lambda: room.check_fits(1):
+        with pytest.raises(StoreFull) as refusal:
+            await refused()
+        assert ("archive" in str(refusal.value)) != is_a_folder
+    room.refuses_writes = True
+    assert ("archive" in room.problem) != is_a_folder
