@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from fabricsearch.cli.local import run
+from fabricsearch.cli.local.folder import locked
 from fabricsearch.client import InputError, Saved
 from fabricsearch.service.system.lifetime import module_command
 from tests.cli.support import spawn
@@ -113,3 +114,23 @@ def test_a_new_quote_that_cannot_copy_the_store_says_so_and_can_be_repeated(here
     assert ended.returncode == 1 and "Traceback" not in ended.stderr
     assert "could not be copied to" in ended.stderr
     assert command(*line, "--workers", 1, "--json").json["reuse"].startswith("All ")
+
+
+def test_a_new_quote_writes_nothing_in_the_earlier_folder(here, command):
+    """The times show it where modes are not enforced, as for root."""
+    paths = [Path("out"), *Path("out").iterdir()]
+    for path in paths:
+        path.chmod(0o555)
+    before = [path.stat().st_mtime_ns for path in paths]
+    try:
+        done = command("run", "c.yaml", "--out", "new", "--from", "out", "--workers", 1, "--json")
+    finally:
+        Path("out").chmod(0o755)
+    assert done.json["reuse"].startswith("All ")
+    assert [path.stat().st_mtime_ns for path in paths] == before
+
+
+def test_a_new_quote_is_refused_while_a_run_has_the_earlier_folder(here, command):
+    with locked(Path("out")):
+        outcome = command("run", "c.yaml", "--out", "new", "--from", "out")
+    assert outcome.status == 2 and "Another run is using out" in outcome.err

@@ -37,6 +37,23 @@ async def test_everything_is_there_after_reopening(folders, how):
     assert await values(folders / how / "store.db") == VALUES
 
 
+@pytest.mark.parametrize("how", ["closed", "crashed", "only in the log"])
+async def test_a_store_is_copied_without_a_change_to_its_files(folders, how):
+    folder, saved = folders / how, VALUES
+    if how == "only in the log":
+        store = SqliteStore(folders / "closed/store.db")
+        await store._run(lambda: store._db.execute("PRAGMA wal_autocheckpoint = 0"))
+        await store.commit(Transaction(puts=[(b"k/last", b"last")]))
+        folder, saved = shutil.copytree(folders / "closed", folders / "a #1?%"), [*VALUES, b"last"]
+        await store.close()
+    before = {path: path.read_bytes() for path in folder.iterdir()}
+    store = SqliteStore(folder / "store.db", read_only=True)
+    await store.copy_to(folders / "copy.db")
+    await store.close()
+    assert await values(folders / "copy.db") == saved
+    assert {path: path.read_bytes() for path in folder.iterdir()} == before
+
+
 @pytest.mark.parametrize("share", [0, 0.5, 0.99])
 @pytest.mark.parametrize("harm", ["cut", "flipped", "left behind"])
 async def test_no_harm_to_the_log_loses_a_commit_that_returned(folders, harm, share):

@@ -30,8 +30,9 @@ _SCHEMA = f"""
     PRAGMA user_version = {FORMAT};
     COMMIT;
 """
+_EXCLUSIVE = "locking_mode = EXCLUSIVE"
 _PRAGMAS = (
-    "locking_mode = EXCLUSIVE",
+    _EXCLUSIVE,
     "journal_mode = WAL",
     "synchronous = FULL",
     "wal_autocheckpoint = 1",
@@ -52,13 +53,14 @@ class SqliteStore:
     checksum, the head has their total, and a file beside the database holds the last revision.
     """
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, *, read_only: bool = False) -> None:
+        """If it is `read_only` nothing is written or locked, so the caller keeps writers out."""
+        self._path, self._read_only = path, read_only
         self._mark = path.with_name(f"{path.name}-mark")
         self._thread = ThreadPoolExecutor(1, "store")
         path.parent.mkdir(parents=True, exist_ok=True)
         with self._explained():
-            self._db = sqlite3.connect(path, timeout=1, check_same_thread=False)
+            self._db = sqlite3.connect(self._uri(), timeout=1, check_same_thread=False, uri=True)
             try:
                 self._open()
             except BaseException:
@@ -99,16 +101,28 @@ class SqliteStore:
         with self._explained():
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
 
+    def _uri(self) -> str:
+        """SQLite would make a write-ahead log unless it is `immutable`, and then ignores one."""
+        uri = self._path.absolute().as_uri()
+        if not self._read_only:
+            return uri
+        has_log = self._path.with_name(f"{self._path.name}-wal").exists()
+        return f"{uri}?mode=ro&{'vfs=unix-none' if has_log else 'immutable=1'}"
+
     def _open(self) -> None:
-        for pragma in _PRAGMAS:
+        for pragma in (_EXCLUSIVE,) if self._read_only else _PRAGMAS:
             self._db.execute(f"PRAGMA {pragma}")
         saved = int.from_bytes(self._mark.read_bytes()) if self._mark.exists() else 0
         (found,) = self._db.execute("PRAGMA user_version").fetchone()
+        if found == 0 and self._read_only:
+            raise self._damaged("it is empty")
         if found == 0:
             self._db.executescript(_SCHEMA)
         elif found != FORMAT:
             raise InputError(f"{self._path} has format {found}, and this version reads {FORMAT}")
         self._verify(saved)
+        if self._read_only:
+            return
         self._mark.touch()
         if self._revision > saved:
             self._write_mark()

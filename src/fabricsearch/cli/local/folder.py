@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
+import fcntl
+import os
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -66,6 +69,22 @@ def locked(folder: Path) -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def _locked_to_read(folder: Path) -> Iterator[None]:
+    """Keep runs out of a folder that may be read-only."""
+    with contextlib.ExitStack() as stack:
+        try:
+            lock = os.open(folder / _LOCK, os.O_RDONLY | os.O_CREAT, 0o666)
+            stack.callback(os.close, lock)
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"Another run is using {folder}.") from None
+        except OSError as error:  # With no lock's file, no run is at work.
+            if error.errno not in (errno.EACCES, errno.EPERM, errno.EROFS):
+                raise
+        yield
+
+
 def prepare_to_write(folder: Path) -> None:
     """Refuse to write through a link, and clear what a killed run left. Hold the lock first."""
     for path in (folder / name for name in _WRITTEN):
@@ -80,7 +99,7 @@ def check_store(store: Path) -> None:
     asyncio.run(SqliteStore(store).close())
 
 
-def check_nothing_lost(folder: Path) -> View | None:
+def check_nothing_lost(folder: Path, *, read_only: bool = False) -> View | None:
     """Refuse a store that is damaged, emptied or swapped for an older copy: the files hold more.
 
     Returns the folder's campaign, if it has one yet. No server may have the store open.
@@ -91,7 +110,7 @@ def check_nothing_lost(folder: Path) -> View | None:
     if (folder / RESULTS).exists():
         with (folder / RESULTS).open("rb") as lines:
             counts[RESULTS] = sum(1 for _ in lines)
-    view = asyncio.run(_stored_campaign(folder / STORE, status.id if status else None))
+    view = asyncio.run(_stored_campaign(folder / STORE, status.id if status else None, read_only))
     stored = sum(view.tally.counts().saved.values()) if view else 0
     for name, written in counts.items():
         if written > stored:
@@ -109,9 +128,9 @@ def _status_in(folder: Path) -> Status | None:
     return None
 
 
-async def _stored_campaign(path: Path, name: str | None) -> View | None:
+async def _stored_campaign(path: Path, name: str | None, read_only: bool) -> View | None:
     """With no name the newest, since any other is the copy of an earlier run's."""
-    store = SqliteStore(path)
+    store = SqliteStore(path, read_only=read_only)
     try:
         [entries] = (await store.read(prefix(layout.HEADERS))).spans
         for entry in sorted(entries, key=lambda entry: -entry.revision):
@@ -148,15 +167,15 @@ def _create_store(folder: Path, earlier: Path | None) -> None:
         return
     if not all((earlier / name).is_file() for name in (STORE, STATUS)):
         raise InputError(f"{earlier} is not the folder of a run.")
-    with locked(earlier):
-        if not check_nothing_lost(earlier):
+    with _locked_to_read(earlier):
+        if not check_nothing_lost(earlier, read_only=True):
             raise InputError(f"{earlier / STORE} does not hold the campaign of its {STATUS}.")
         with atomic_path(folder / STORE) as partial:
             asyncio.run(_copy_store(earlier / STORE, partial))
 
 
 async def _copy_store(path: Path, to: Path) -> None:
-    store = SqliteStore(path)
+    store = SqliteStore(path, read_only=True)
     try:
         await store.copy_to(to)
     finally:
