@@ -2,8 +2,8 @@
 
 import contextlib
 import fcntl
+import os
 import signal
-import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -27,7 +27,7 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
     """One with damaged records is written only under a new name, and still counts as a failure."""
     check_destination(out)
     _discard_abandoned(out)
-    with _unwinding_on_signals(), output_path(out, private=True) as new, new.open("wb") as file:
+    with _unfinished(out) as new, new.open("wb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         made = backup.salvage(admin, disk, file) if disk else backup.back_up(admin, file)
         file.flush()
@@ -58,13 +58,30 @@ def doubts_in(manifest: Manifest) -> str:
 
 
 @contextlib.contextmanager
-def _unwinding_on_signals() -> Iterator[None]:
-    """A backup that is told to end takes its unfinished file with it."""
+def _unfinished(out: Path) -> Iterator[Path]:
+    """Where to write. A backup that is told to end takes that file with it.
+
+    It ends at once, as an exception would come up in whichever task or finalizer was running.
+    """
+    new: Path | None = None
+    told: list[int] = []
+
+    def end(number: int, _: object = None) -> None:
+        told.append(number)
+        if new:
+            with contextlib.suppress(OSError):
+                if new in unfinished_of(out.resolve()):
+                    new.unlink()
+            os._exit(128 + number)
+
     numbers = [n for n in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(n) == signal.SIG_DFL]
     for number in numbers:
-        signal.signal(number, lambda number, _: sys.exit(128 + number))
+        signal.signal(number, end)
     try:
-        yield
+        with output_path(out, private=True) as new:
+            if told:
+                end(told[0])
+            yield new
     finally:
         for number in numbers:
             signal.signal(number, signal.SIG_DFL)
