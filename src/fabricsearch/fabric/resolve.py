@@ -51,6 +51,8 @@ def design_from_json(value: object, campaign: Campaign) -> Design:
         if "\n" in value.strip():
             return as_cable_list(Upload(csv=value), campaign)
         return named_baseline(value, campaign).candidate.design
+    if isinstance(value, dict) and isinstance(file := value.get("file"), str):
+        value = value | {"file": file.replace("\r", "").replace("\n", "")}  # Base64 in lines.
     try:
         design: Genome | Upload = msgspec.convert(value, Genome | Upload)
     except msgspec.ValidationError as error:

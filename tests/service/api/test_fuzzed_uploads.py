@@ -105,3 +105,13 @@ async def test_no_damage_crashes_a_parser_or_makes_it_pass_a_limit(kind):
         assert await offload.run(read, kind, whole)
         outcomes = [await offload.run(read, kind, damage(whole, dice)) for _ in range(CASES)]
     assert not all(outcomes)
+
+
+@pytest.mark.parametrize("ending", ["\n", "\r\n"])
+def test_base64_may_come_in_lines(ending):
+    lines = base64.encodebytes(SHEET).decode().splitlines()
+    plain, wrapped = (
+        design_from_json({"kind": "cables", "file": text}, CAMPAIGN)
+        for text in ("".join(lines), ending.join([*lines, ""]))
+    )
+    assert wrapped == plain
