@@ -18,6 +18,7 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.report.shortlist import LEANINGS, shortlist
 from fabricsearch.search.front import front_of
 from tests.cli.support import small, spawn, write_campaign
+from tests.cli.test_client_commands import vendor_cable_list
 from tests.report import samples
 from tests.report.test_verdicts import folder_of
 
@@ -65,6 +66,18 @@ def test_an_export_by_key_says_whose_names_it_lacks(command, out, tmp_path):
     assert command("score", out, cables, "--json").json["key"] == key
     done = command("export", out, key, "--format", "dot", "--out", tmp_path / "order.dot")
     assert "was proposed as acme.csv" in done.err
+
+
+def test_explain_and_compare_show_a_proposal_s_name(command, out, tmp_path):
+    folder, cables = shutil.copytree(out, tmp_path / "out"), vendor_cable_list(tmp_path / "v.csv")
+    key = command("score", folder, cables, "--name", "Zenith", "--json").json["key"]
+    for line in [
+        ("explain", folder, key),
+        ("compare", folder, "recommended", cables),
+        ("explain", folder / "campaign.json", f"{folder}/{key}"),
+    ]:
+        done = command(*line)
+        assert (done.status, "Zenith" in done.out) == (0, True), done.err
 
 
 def test_digits_that_a_wiring_off_the_front_shares_are_refused(tmp_path):

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from fabricsearch.cli.client.source import Source
     from fabricsearch.fabric.design import Design
     from fabricsearch.report.filters import Filters
+    from fabricsearch.report.records import Proposal
     from fabricsearch.simulate.result import Result
 
 StageName = Literal["screen", "fine"]
@@ -91,8 +92,15 @@ def open_campaign(argument: str) -> "tuple[Campaign, Source | None]":
 
 def names_a_role(argument: str) -> bool:
     """Whether a DESIGN argument is a role on a shortlist."""
-    key = _KEY.fullmatch(argument)
-    return bool(key and re.fullmatch(_ROLES, key[2], re.I)) and not Path(argument).is_file()
+    key = _as_key(argument)
+    return bool(key and re.fullmatch(_ROLES, key[2], re.I))
+
+
+def proposals_about(arguments: list[str], source: "Source | None") -> "list[Proposal]":
+    """Those of the campaign, and of any other whose results these DESIGN arguments name."""
+    others = {key[1]: None for each in arguments if (key := _as_key(each)) and key[1]}
+    holders = filter(None, [source, *map(open_source, others)])
+    return list(dict.fromkeys(each for holder in holders for each in holder.proposals()))
 
 
 def open_saved(
@@ -105,7 +113,7 @@ def open_saved(
     """The saved result that a DESIGN argument names, if it names one, and its campaign."""
     from fabricsearch.report.progress import archived_notes, unfinished_notes
 
-    if not (key := _KEY.fullmatch(argument)) or Path(argument).is_file():
+    if not (key := _as_key(argument)):
         return None
     holder = open_source(key[1]) if key[1] else source
     if holder is None:
@@ -152,6 +160,11 @@ def open_priced(
     if lines := inferred(design):
         note("\n  ".join([f"How {argument} was read:", *lines]))
     return campaign, source.complete(design) if source else design
+
+
+def _as_key(argument: str) -> re.Match[str] | None:
+    key = _KEY.fullmatch(argument)
+    return None if not key or Path(argument).is_file() else key
 
 
 def _may_be_id(argument: str) -> bool:

@@ -95,12 +95,14 @@ def statuses_view(statuses: Iterable[Status]) -> RenderableType:
     return _Fitted(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
 
 
-def dossier_view(dossier: "Dossier") -> RenderableType:
+def dossier_view(dossier: "Dossier", proposals: Iterable[Proposal] = ()) -> RenderableType:
     """One design."""
-    return sections_view([_scores(dossier), *_sections(dossier)])
+    return sections_view([_scores([dossier], proposals), *_sections(dossier)])
 
 
-def comparison_view(first: "Dossier", second: "Dossier") -> RenderableType:
+def comparison_view(
+    first: "Dossier", second: "Dossier", proposals: Iterable[Proposal] = ()
+) -> RenderableType:
     """Two designs' scores and their difference, then each section side by side."""
     grid = rich.table.Table.grid(padding=(1, 4), expand=True)
     grid.add_column(ratio=1)
@@ -108,7 +110,7 @@ def comparison_view(first: "Dossier", second: "Dossier") -> RenderableType:
     grid.add_row(*(Text(d.key[:KEY_DIGITS], style="bold underline") for d in (first, second)))
     for pair in zip(_sections(first), _sections(second), strict=True):
         grid.add_row(*(sections_view([section]) for section in pair))
-    return Group(sections_view([_scores(first, second)]), "", grid)
+    return Group(sections_view([_scores([first, second], proposals)]), "", grid)
 
 
 def _sections(dossier: "Dossier") -> list[Section]:
@@ -117,8 +119,9 @@ def _sections(dossier: "Dossier") -> list[Section]:
     )
 
 
-def _scores(*dossiers: "Dossier") -> Section:
-    scored = [point for d in dossiers if d.result for point in points([d.result])]
+def _scores(dossiers: "list[Dossier]", proposals: Iterable[Proposal]) -> Section:
+    names = given_names(proposals)
+    scored = [point for d in dossiers if d.result for point in points([d.result], names)]
     difference = scored[1].difference(scored[0]) if len(scored) == 2 else None
     table = Table(COLUMNS, [point.cells() for point in scored], (0, 1), difference)
     return Section("Screen scores", [], table)

@@ -17,6 +17,7 @@ from fabricsearch.cli.arguments import (
     open_priced,
     open_saved,
     priced_as_saved,
+    proposals_about,
 )
 from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
 from fabricsearch.cli.output import JsonOption, note, print_json, show
@@ -24,6 +25,7 @@ from fabricsearch.report.exports.options import ExportFormat, ExportOptions, Gpu
 
 if TYPE_CHECKING:
     from fabricsearch.report.dossier import Dossier
+    from fabricsearch.report.records import Proposal
     from fabricsearch.simulate.result import Stage
 
 T = TypeVar("T")
@@ -65,11 +67,11 @@ def explain(
     """Describe one wiring: tiers, parts, bottlenecks, failures."""
     from fabricsearch.report.terminal import dossier_view
 
-    [dossier] = _study(campaign, [design], stress)
+    [dossier], proposals = _study(campaign, [design], stress)
     if json:
         print_json(dossier)
     else:
-        show(dossier_view(dossier))
+        show(dossier_view(dossier, proposals))
 
 
 @app.command()
@@ -83,11 +85,11 @@ def compare(
     """Show two wirings side by side."""
     from fabricsearch.report.terminal import comparison_view
 
-    dossiers = _study(campaign, [first, second], stress)
+    dossiers, proposals = _study(campaign, [first, second], stress)
     if json:
         print_json(dossiers)
     else:
-        show(comparison_view(*dossiers))
+        show(comparison_view(dossiers[0], dossiers[1], proposals))
 
 
 @app.command()
@@ -165,12 +167,15 @@ def export(
         note("\n".join(f"Wrote {path}." for path in files))
 
 
-def _study(campaign: str, designs: list[str], stress: bool) -> "list[Dossier]":
+def _study(
+    campaign: str, designs: list[str], stress: bool
+) -> "tuple[list[Dossier], list[Proposal]]":
     question, source = open_campaign(campaign)
     wanted = [open_priced(design, question, source) for design in designs]
+    proposals = proposals_about(designs, source)
     from fabricsearch.report.study import study
 
-    return _simulate(lambda: [study(*each, stress) for each in wanted], "screen")
+    return _simulate(lambda: [study(*each, stress) for each in wanted], "screen"), proposals
 
 
 def _simulate(work: Callable[[], T], stage: "Stage") -> T:
