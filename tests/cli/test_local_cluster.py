@@ -30,6 +30,19 @@ def test_a_copy_neither_passes_for_the_original_nor_stops_it(command, folder, tm
     assert group(node["pid"])
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_folder_whose_copy_has_gone_on_says_so(command, folder, tmp_path, nodes):
+    assert up(command, folder, nodes).status == 0
+    assert command("cluster", "down", "--data", folder).status == 0
+    copy = shutil.copytree(folder, tmp_path / "copies" / "copy")
+    try:
+        assert up(command, copy, nodes).status == 0
+    finally:
+        command("cluster", "down", "--data", copy)
+    refusal = up(command, folder, nodes)
+    assert refusal.status == 1 and "If a copy of this folder has run" in refusal.err
+
+
 def test_only_the_servers_answer_a_caller_with_no_certificate(command, folder):
     [url] = up(command, folder).json["servers"]
     assert httpx.get(f"{url}/healthz", timeout=60, trust_env=False).is_success

@@ -40,6 +40,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     used_bytes: int | None = None
     file_bytes: int | None = None
     short_of_disk: bool = False
+    old_disk: bool = False
+    """It is stopped, and its disk lacks data that it had saved."""
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):
@@ -255,7 +257,7 @@ class Admin:
             if report.name != name:
                 node.awaiting = f"its own folder: that of {report.name} runs at its address"
                 return node
-            node.short_of_disk = report.short_of_disk
+            node.short_of_disk, node.old_disk = report.short_of_disk, report.held and report.is_old
             if not report.serving:
                 return node
             node.awaiting = "its etcd member to answer"

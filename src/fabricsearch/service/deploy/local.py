@@ -206,6 +206,13 @@ def _wait_for_service(folder: Path, running: Running, timeout_s: float) -> None:
         status = admin.status()
         for node in running.nodes:
             _check_alive(folder, node)
+        if all(node.old_disk for node in status.nodes):
+            raise Unavailable(
+                f"every node's disk in {folder} lacks data that it had saved, so none will serve."
+                " If a copy of this folder has run since, it has that data: run `cluster down`"
+                " here, and go on with the copy. To go on without that data, use `cluster restore`,"
+                " on a backup or on `cluster backup --from-disk`"
+            )
         answers = status.available and any(node.servers_up for node in status.nodes)
         if answers:
             give_up = min(give_up, time.monotonic() + STRAGGLER_S)
