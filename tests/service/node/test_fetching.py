@@ -37,6 +37,18 @@ async def put(nodes, count, value, *, kind=b"fill"):
         await asyncio.gather(*map(put_some, range(writers)))
 
 
+async def leave_behind(nodes, name, stored_mb):
+    """So far that the leader would send it a copy of the store."""
+    await put(nodes, stored_mb, bytes(1_000_000))
+    nodes.kill(name)
+    await put(nodes, PAST_THE_LOG, b"small", kind=b"more")
+    await nodes.save()
+
+
+def slow_copy(request, piece):
+    return len(piece) / 200_000 if request.startswith(b"POST /raft/snapshot") else 0
+
+
 async def values_at(nodes, name, key):
     async with nodes.store(name) as store:
         return [each.value for each in (await patiently(lambda: store.read(Span(key)))).spans[0]]
@@ -157,15 +169,8 @@ async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):
 async def test_a_follower_gives_up_a_copy_that_lasts_and_the_leader_s_pages_are_free_again(cluster):
     """Here the copy would take minutes. Until it ends, the leader's file can only grow."""
     nodes = await cluster(5)
-    await put(nodes, 50, bytes(1_000_000))
-    nodes.kill("n5")
-    await put(nodes, PAST_THE_LOG, b"small", kind=b"more")
-    await nodes.save()
-
-    def pause_for(request, piece):
-        return len(piece) / 200_000 if request.startswith(b"POST /raft/snapshot") else 0
-
-    async with relayed(nodes, "n5", pause_for):
+    await leave_behind(nodes, "n5", stored_mb=50)
+    async with relayed(nodes, "n5", slow_copy):
         nodes.start("n5")
         await nodes.check()
         steps = re.findall("Start|refuses its copy|Inherit", nodes.log("n5"))

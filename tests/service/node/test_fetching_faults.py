@@ -17,13 +17,14 @@ from tests.service.node.links import relayed
 from tests.service.node.nodes import Nodes
 from tests.service.node.odd_node import REFUSAL
 from tests.service.node.test_fetching import (
-    PAST_THE_LOG,
     PRICE,
     change_the_price,
     flush,
     holds_itself,
+    leave_behind,
     own_status,
     put,
+    slow_copy,
     store_file,
     values_at,
 )
@@ -61,6 +62,14 @@ async def refuse_a_write(nodes, remote):
     return via, member_id
 
 
+async def returns_without_the_write(nodes):
+    nodes.start("n3")
+    await nodes.check()
+    assert await values_at(nodes, "n3", b"refused") == []
+    await holds_itself(nodes, "n3", b"refused", [])
+    assert "given up" not in nodes.log("n3")
+
+
 async def test_a_node_that_fetches_after_an_alarm_does_not_apply_what_was_refused(cluster, odd):
     """etcd 3.4 saves the end of an alarm but not its place, and so applies what it had refused."""
     odd("quiet")
@@ -69,11 +78,7 @@ async def test_a_node_that_fetches_after_an_alarm_does_not_apply_what_was_refuse
         via, member_id = await refuse_a_write(nodes, remote)
         await patiently(lambda: remote._alarm(via, "DEACTIVATE", member_id))
     nodes.cut_power("n3")
-    nodes.start("n3")
-    await nodes.check()
-    assert await values_at(nodes, "n3", b"refused") == []
-    await holds_itself(nodes, "n3", b"refused", [])
-    assert "given up" not in nodes.log("n3")
+    await returns_without_the_write(nodes)
 
 
 async def test_a_node_that_is_killed_after_an_alarm_does_not_apply_what_was_refused(cluster, odd):
@@ -84,11 +89,7 @@ async def test_a_node_that_is_killed_after_an_alarm_does_not_apply_what_was_refu
         await patiently(lambda: remote.clear_alarm(*alarm))
     await flush(nodes, "n3")
     nodes.kill("n3")
-    nodes.start("n3")
-    await nodes.check()
-    assert await values_at(nodes, "n3", b"refused") == []
-    await holds_itself(nodes, "n3", b"refused", [])
-    assert "given up" not in nodes.log("n3")
+    await returns_without_the_write(nodes)
 
 
 async def test_a_damaged_voter_does_not_make_a_node_give_up_good_data(cluster, odd):
@@ -166,16 +167,9 @@ async def test_a_node_that_is_always_outrun_takes_the_leader_s_copy_in_the_end(c
 async def test_even_the_last_copy_is_given_up_once_it_crowds_the_leader_s_store(cluster, odd):
     """Here the copy would take minutes."""
     nodes = await cluster(quota_mib=64)
-    await put(nodes, 51, bytes(1_000_000))
-    nodes.kill("n3")
-    await put(nodes, PAST_THE_LOG, b"small", kind=b"more")
-    await nodes.save()
-
-    def pause_for(request, piece):
-        return len(piece) / 200_000 if request.startswith(b"POST /raft/snapshot") else 0
-
+    await leave_behind(nodes, "n3", stored_mb=51)
     odd("out_of_tries")
-    async with relayed(nodes, "n3", pause_for):
+    async with relayed(nodes, "n3", slow_copy):
         nodes.start("n3")
         await nodes.check()
     assert "step: Hold(damaged=False)" in nodes.log("n3")

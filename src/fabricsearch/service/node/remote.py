@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterable
 from http import HTTPStatus
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
@@ -304,13 +304,22 @@ class Remote:
 
 
 async def _first(calls: Iterable[Coroutine[None, None, Agreement | None]]) -> Agreement | None:
-    attempts = [asyncio.create_task(call) for call in calls]
-    try:
-        for attempt in asyncio.as_completed(attempts):
+    async with as_answered(calls) as attempts:
+        for attempt in attempts:
             with contextlib.suppress(Unavailable):
                 if agreement := await attempt:
                     return agreement
         return None
+
+
+@contextlib.asynccontextmanager
+async def as_answered(
+    calls: Iterable[Coroutine[None, None, Agreement | None]],
+) -> AsyncIterator[Iterable[Awaitable[Agreement | None]]]:
+    """Make the calls at once, and give up those that are unanswered at the end."""
+    attempts = [asyncio.create_task(call) for call in calls]
+    try:
+        yield asyncio.as_completed(attempts)
     finally:
         for task in attempts:
             task.cancel()

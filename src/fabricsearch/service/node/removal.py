@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.ledger import Ledger
-from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.remote import Agreement, Remote, as_answered
 from fabricsearch.service.node.report import majority_of
 from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
@@ -42,16 +42,12 @@ async def remove_node(
 
 async def _majority_confirms(remote: Remote, voters: Sequence[Address]) -> bool:
     """It waits for no more of them than that."""
-    calls, confirmed = [asyncio.create_task(remote.agreement([at])) for at in voters], 0
-    try:
-        for call in asyncio.as_completed(calls):
+    confirmed = 0
+    async with as_answered(remote.agreement([at]) for at in voters) as calls:
+        for call in calls:
             if (confirmed := confirmed + bool(await call)) >= majority_of(len(voters)):
                 return True
         return False
-    finally:
-        for each in calls:
-            each.cancel()
-        await asyncio.gather(*calls, return_exceptions=True)
 
 
 async def succeed(site: Site, remote: Remote, is_serving: Callable[[], bool]) -> None:
