@@ -385,3 +385,14 @@ def test_the_nics_that_are_offered_give_each_gpu_a_port_in_each_plane(name, per_
         design_of(data, "gbps: 200", TWO_SPEEDS)
     offered = ", ".join(f"[{name(0, gpu)}, {name(1, gpu)}]" for gpu in range(4))
     assert str(refusal.value).splitlines()[1] == f"  nics: [{offered}]"
+
+
+@pytest.mark.parametrize("number", [lambda p, gpu: 4 * p + gpu, lambda p, gpu: 2 * gpu + p])
+def test_the_offered_nics_follow_the_spines_planes_where_names_tell_nothing(number):
+    ends = [(gpu // 4, gpu % 4, plane) for gpu in range(48) for plane in (0, 1)]
+    rows = [[f"n{n}", f"ib{number(p, gpu)}", f"lf{p}-{gpu}", ""] for n, gpu, p in ends]
+    rows += [[f"lf{p}-{gpu}", "", f"spine{p}", ""] for p in (0, 1) for gpu in range(4)]
+    with pytest.raises(InputError, match="may also be") as refusal:
+        design_of(sheet(rows), "gbps: 200", TWO_SPEEDS)
+    offered = ", ".join(f"[ib{number(0, gpu)}, ib{number(1, gpu)}]" for gpu in range(4))
+    assert str(refusal.value).splitlines()[1] == f"  nics: [{offered}]"

@@ -79,7 +79,7 @@ def find_hosts(
         notes.append(f"Each port's GPU is in the column {shown(by_column.title)}.")
         hosts = Hosts(names, size, by_column.gpus(size) or {})
     else:
-        nics = nics if mapping.nics else _nics_that_fit({host: plugs[host] for host in real}, size)
+        nics = nics if mapping.nics else _nics_that_fit(real, plugs, size)
         listed = [" + ".join(at[:60] for at in ports) or NOTHING for ports in nics]
         notes.append(
             "Ports of a host's GPUs, in order: "
@@ -261,7 +261,8 @@ def _mapped_nics(hosts: list[_Host], mapping: Mapping) -> list[list[str]]:
     return nics
 
 
-def _nics_that_fit(named: dict[str, _Host], size: int) -> list[list[str]]:
+def _nics_that_fit(names: list[str], plugs: Plugs, size: int) -> list[list[str]]:
+    named = {host: plugs[host] for host in names}
     hosts = list(named.values())
     ports = sorted({port for host in hosts for port in host}, key=natural)
     if "" in ports:
@@ -286,7 +287,11 @@ def _nics_that_fit(named: dict[str, _Host], size: int) -> list[list[str]]:
             _check_rails(named, in_turn)
             _check_listed_order(hosts, ports, size)
             return in_turn
-    likely, other = ([_as_entry(own) for own in each] for each in _likely_nics(hosts, ports, size))
+    above = {
+        name: frozenset(peer for peer, _ in own.values() if peer not in named)
+        for name, own in plugs.items()
+    }
+    likely, other = ([*map(_as_entry, each)] for each in _likely_nics(hosts, ports, size, above))
     rival = f". It may also be `{mapping_line('nics', other)}`" * (other != likely)
     raise question(
         f"hosts have {size} GPUs and {len(ports)} ports ({some([*map(shown, ports)])}), which can "
@@ -302,11 +307,14 @@ def _as_entry(ports: list[str]) -> str | list[str]:
     return ports[0] if len(ports) == 1 else ports[:8] or NOTHING
 
 
-def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[list[str]]]:
+def _likely_nics(
+    hosts: list[_Host], ports: list[str], size: int, above: dict[str, frozenset[str]]
+) -> list[list[list[str]]]:
     """Neighbouring ports for each GPU, and ports that are dealt round; the likelier first.
 
     The fabric's ports are the many that have one speed and go to one kind of switch. A GPU's own
-    go to different leaves, or have the same last number, as `a3` and `b3` do.
+    go to different leaves, or have the same last number, as `a3` and `b3` do, or go to leaves
+    that have different switches `above` them.
     """
     plugs = {port: plug for host in hosts for port, plug in host.items()}
     usual = max(groups(ports, lambda port: (family(plugs[port][0]), plugs[port][1])), key=len)
@@ -317,9 +325,10 @@ def _likely_nics(hosts: list[_Host], ports: list[str], size: int) -> list[list[l
     in_turn = [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
     dealt = [ports[gpu::size] for gpu in range(size)] if len(ports) == each * size else in_turn
 
-    def evidence(nics: list[list[str]]) -> tuple[int, bool]:
+    def evidence(nics: list[list[str]]) -> tuple[int, bool, int]:
         leaves = sum(len({plugs[port][0] for port in own}) for own in nics)
-        return leaves, all(len({str(natural(port)[-2:]) for port in own}) == 1 for own in nics)
+        are_alike = all(len({str(natural(port)[-2:]) for port in own}) == 1 for own in nics)
+        return leaves, are_alike, sum(len({above[plugs[port][0]] for port in own}) for own in nics)
 
     return sorted([in_turn, dealt], key=evidence, reverse=True)
 
