@@ -25,6 +25,8 @@ _PLACE = b"consistent_index"
 _NO_KEY = b"~"
 """Reads delete it, to go through the log."""
 _DEACTIVATE = 2
+_NEAR = 500
+"""From 3.5 on, etcd's place moves with reads too. Going through a whole log file takes seconds."""
 _Changes = Sequence[tuple[bytes, bytes | None]]
 """One revision's keys, with their values unless it deleted them."""
 log = logging.getLogger(__name__)
@@ -68,7 +70,8 @@ def _by_log(noted: int, revisions: Sequence[_Changes], etcd_folder: Path, held: 
     begins = held.snapshot.end.position if held.snapshot else 0
     if noted > held.end.position:
         return noted
-    if noted > begins and any(x.makes_last for x in _read(etcd_folder, noted - 1, revisions)[:1]):
+    near = _read(etcd_folder, max(begins, noted - _NEAR), revisions) if noted > begins else ()
+    if any([each.makes_last for each in near if each.writes and each.position <= noted][-1:]):
         return noted
     starts = [at for at in map(position_in, segments(etcd_folder)) if at <= begins]
     entries = _read(etcd_folder, max(starts), revisions)
