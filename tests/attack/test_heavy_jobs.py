@@ -1,10 +1,13 @@
 """Laws that both stages keep when a job's traffic outweighs its computation."""
 
+from random import Random
+
 import numpy as np
 import pytest
 from msgspec.structs import astuple
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job
@@ -40,6 +43,28 @@ def test_faster_gpus_never_lengthen_the_step(seed, stage):
     faster = with_cluster(campaign, gpu_tflops=2 * campaign.cluster.gpu_tflops)
     slack = 1.005 if stage == "fine" else 1.001
     assert packed_s(faster, graph, stage) <= slack * packed_s(campaign, graph, stage)
+
+
+def with_few_cables_on_one_server(seed):
+    """Stages lie side by side, and so share the ports that the first server has left."""
+    random = Random(seed)
+    size = random.choice([4, 8])
+    campaign, genome = built_job(seed, SIDE_BY_SIDE, size, light=random.random() < 0.5)
+    fast = {"gpu_tflops": random.choice([2000, 8000]), "scale_up_gbps": 14400}
+    campaign = with_cluster(campaign, nic_failover="server", **fast)
+    graph = Evaluator(campaign).prepare(genome).wiring.graph
+    kept = ~np.isin(graph.a, random.sample(range(size), random.randint(size // 2, size - 1)))
+    return campaign, Graph(*graph[:2], *(column[kept] for column in graph[2:]))
+
+
+TOO_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is up to 18% short")
+
+
+@pytest.mark.parametrize("stage", [pytest.param("screen", marks=TOO_SHORT), "fine"])
+@pytest.mark.parametrize("seed", [179, 205, 281])
+def test_no_step_is_shorter_than_its_stages_take_to_share_a_port(seed, stage):
+    case = with_few_cables_on_one_server(seed)
+    assert packed_s(*case, stage) >= through_ports_s(*case) * 0.999
 
 
 def test_the_weights_gather_shares_a_nic_with_the_first_all_to_alls():
