@@ -2,40 +2,37 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-350 are fixed, and 29 are open.
+413 are fixed, and 26 are open.
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
-| Loss | [After a loss of power, a lagging node copies a changed place in the log](bugs/changed-place-is-copied-to-a-lagging-node.md) |
-| Loss | [Damage that no checksum covers wins if the leader sends its copy first](bugs/leader-s-copy-spreads-its-damage.md) |
-| Loss | [A new quote that is made during an upgrade can lose the earlier quote's names](bugs/quote-loses-names-in-an-upgrade.md) |
 | Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
 | Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
 | Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
 | Loss | [Five nodes can lose results to two old disks, if the node that has them boots late](bugs/two-old-disks-outvote-a-late-node.md) |
-| Wrong answer | [Under `max_watts`, a dear protocol on offer can raise a bill](bugs/dear-protocol-hides-cooler-parts.md) |
+| Wrong answer | [A row is taken for one cable where only its language or its order says otherwise](bugs/a-row-s-number-of-cables-is-guessed.md) |
 | Wrong answer | [After a wrong `cluster trust`, a deposed leader's last writes take positions that were given out](bugs/deposed-leader-reuses-a-position-after-trust.md) |
-| Wrong answer | [Faster GPUs make the screen's step longer where it mostly waits for pipeline sends](bugs/faster-gpus-lengthen-a-step-of-sends.md) |
+| Wrong answer | [Faster GPUs make a step longer where it mostly waits for pipeline sends](bugs/faster-gpus-lengthen-a-step-of-sends.md) |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
 | Wrong answer | [A backup of a deposed leader's disk gives positions again](bugs/from-disk-reuses-positions.md) |
-| Wrong answer | [A lone node gives a key that changes as it runs, until it next looks](bugs/lone-node-gives-a-changed-key-for-a-while.md) |
+| Wrong answer | [A lone node believes a key that changes between a crash and its next start, if it was written just before](bugs/lone-node-s-last-keys-have-no-note.md) |
 | Wrong answer | [A list that has lost rows is priced too low](bugs/lost-rows-are-not-missed.md) |
+| Wrong answer | [A leader's copy that the majority needs confirms the leader's damage](bugs/needed-copy-confirms-the-leader-s-damage.md) |
 | Wrong answer | [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
-| Wrong answer | [Fine steps miss their tolerance of 0.5%, and the saved error leaves that out](bugs/short-cuts-miss-their-tolerance.md) |
-| Wrong answer | [With `pp` before `dp`, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
+| Wrong answer | [Under ECMP, fine resilience is far noisier than the report allows for](bugs/resilience-has-no-error.md) |
+| Wrong answer | [Fine steps miss their tolerance of 0.5%](bugs/short-cuts-miss-their-tolerance.md) |
+| Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
+| Wrong answer | [The screen's step is shorter than its traffic allows where stages share a few ports](bugs/stages-outrun-a-shared-port.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
-| Wrong answer | [Fine resilience is too high where the screen ranks the worst failure too low](bugs/worst-failure-never-tried.md) |
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
-| Hang | [An evaluation waits for ever at a server whose workers cannot save it](bugs/evaluation-waits-for-workers-that-cannot-save.md) |
-| Hang | [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
-| Broken promise | [A sound wiring is left out because evaluators keep being killed](bugs/killed-evaluators-cost-a-sound-wiring.md) |
-| Broken promise | [Unused summaries stay until their campaign is archived, and some until it is deleted](bugs/unused-summaries-stay-until-archiving.md) |
+| Hang | [If all nodes reboot in the middle of an upgrade, they may wait until the rest are upgraded](bugs/outage-in-an-upgrade-waits-for-the-rest.md) |
+| Broken promise | [Unused summaries stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Fixed bugs
@@ -47,6 +44,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A backup took one node's damaged record unchecked, and replaced a good backup](bugs/backup-copies-one-nodes-damage.md)
 - [A backup replaces the only backup of another cluster](bugs/backup-replaces-another-clusters.md)
 - [A backup replaces the last copy of what an old disk forgot](bugs/backup-replaces-what-an-old-disk-forgot.md)
+- [After a loss of power, a lagging node copies a changed place in the log](bugs/changed-place-is-copied-to-a-lagging-node.md)
 - [A node with one changed bit acknowledges results that no other has](bugs/damaged-assignment-loses-results.md)
 - [A damaged key on one node gets results overwritten on all](bugs/damaged-key-overwrites-results.md)
 - [Deleting a campaign from a full store takes a cancelled quote's names with it](bugs/deleting-in-a-full-store-loses-names.md)
@@ -57,7 +55,9 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`--from-disk` took another cluster's store, and labelled it as this one's](bugs/from-disk-takes-wrong-cluster.md)
 - [The first node of a grown cluster founded it afresh, and the others wiped their stores](bugs/grown-node-founds-again.md)
 - [After a loss of power, a lagging node can still side with a damaged one](bugs/lagging-node-can-side-with-a-damaged-one.md)
+- [Damage that no checksum covers wins if the leader sends its copy first](bugs/leader-s-copy-spreads-its-damage.md)
 - [A lone node served from an old copy of its data, and gave the lost positions again](bugs/lone-node-reuses-positions.md)
+- [A lone node takes a zeroed sector in its log for the end](bugs/lone-node-serves-less-after-a-hole-in-its-log.md)
 - [With `/dev/shm` full, the proof of a disk stopped advancing, and would have passed an old one](bugs/mark-left-behind.md)
 - [`node --data DIR` deleted a folder named `etcd` that was not its own](bugs/node-deletes-foreign-etcd-folder.md)
 - [A client of 0.4.0 archives a newer campaign without one of its fields](bugs/old-client-archives-without-a-field.md)
@@ -69,10 +69,12 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After `cluster replace` during a rejoin, one node of three acknowledged results alone](bugs/one-of-three-acknowledges.md)
 - [An export to standard output replaces the file behind it](bugs/out-to-stdout-replaces-the-file.md)
 - [After a loss of power, one changed bit on one disk reaches all three nodes](bugs/outage-spreads-one-disk-s-damage.md)
+- [A new quote that is made during an upgrade can lose the earlier quote's names](bugs/quote-loses-names-in-an-upgrade.md)
 - [Two `cluster replace` in a row left one voter](bugs/replace-twice-leaves-one-voter.md)
 - [A restored cluster relayed requests to the old cluster's servers](bugs/restored-cluster-relays-to-old.md)
 - [`run` resumed without saved results when one bit of SQLite's log was damaged](bugs/run-resumes-without-saved-results.md)
 - [A restored cluster's seed started it afresh, and the nodes that held the results gave them up](bugs/seed-starts-cluster-afresh.md)
+- [With etcd 3.5 or 3.6, a sound store's place is set back too far](bugs/sound-place-is-set-back-too-far.md)
 - [`cluster trust` started a disk that the node could know was old](bugs/trust-starts-a-disk-known-to-be-old.md)
 - [In a cluster of five, two nodes alone acknowledged results](bugs/two-of-five-acknowledge.md)
 - [`cluster up` on a copy of a running cluster's folder succeeded, and handed over the original](bugs/up-on-a-copy-runs-the-original.md)
@@ -83,15 +85,21 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An audit passes a damaged archive](bugs/audit-passes-a-damaged-archive.md)
 - [A sound workbook with bands or a filter is refused, and a filter hides that rows are struck out](bugs/banded-or-filtered-workbooks-are-refused.md)
 - [Under a limit, a bare textbook name stands for a variant](bugs/bare-name-means-shared-or-packed.md)
+- [A proposal that screened wirings beat is called the better buy](bugs/beaten-proposal-called-the-better-buy.md)
 - [A blank field beside `<<` cancels the merged value](bugs/blank-field-cancels-a-merge.md)
 - [A cable listed from both ends counts twice if its ports are spelt in two ways](bugs/both-ends-count-twice.md)
 - [The mapping that is offered puts PCI addresses out of order](bugs/bus-addresses-offered-out-of-order.md)
 - [A sheet's first cable is taken for its header](bugs/cable-row-taken-as-header.md)
+- [A cancel can make a new quote say that a user's wiring is left out](bugs/cancel-says-a-seed-is-left-out.md)
+- [A changed bit in `node.json` gives a node other settings](bugs/changed-bit-in-node-json.md)
+- [After a loss of power, a lagging node copies a changed note of compaction](bugs/changed-compaction-is-copied-to-a-lagging-node.md)
+- [After a loss of power, a changed last revision outvotes the sound node](bugs/changed-last-revision-outvotes-the-sound-node.md)
 - [Time lost to failures counts copper where the bill buys optics](bugs/cheap-optics-counted-as-copper.md)
 - [After `cluster trust` of an old disk, a client's front kept results that were not saved](bugs/client-keeps-lost-results.md)
 - [The Python client crashes on numpy's numbers, and reads a misspelt stage as empty](bugs/client-refuses-numpy-and-takes-any-stage.md)
 - [`Client.submit` turns NaN into a blank field](bugs/client-sends-nan-as-a-blank.md)
 - [Traffic within servers is booked as computation](bugs/compute-includes-tensor-traffic.md)
+- [A table pasted twice, or a later set of spines, was bought](bugs/copies-and-further-spines-were-bought.md)
 - [With a tight `max_cost` a campaign ended `exhausted` and empty, though wirings fit](bugs/cost-cap-exhausted-and-empty.md)
 - [A total on a cover is missed, and a model is taken for a count](bugs/counts-in-titles-misjudged.md)
 - [A node that dies as a full store gets room again differs for good](bugs/crash-as-room-returns-diverges.md)
@@ -100,11 +108,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A rejoining node takes a voter's damage, and blames the sound voter](bugs/damage-spreads.md)
 - [A damaged kernel cache gets sound wirings saved as failed](bugs/damaged-kernel-fails-sound-wirings.md)
 - [A damaged key on one node hides a third of a campaign's results](bugs/damaged-key-hides-results.md)
+- [A run of GPUs with no live port all borrow one neighbour's](bugs/dead-gpus-all-borrow-one-port.md)
+- [Under `max_watts`, a dear protocol on offer could raise a bill](bugs/dear-protocol-hides-cooler-parts.md)
 - [A filter with a decimal comma is read as a thousand times its figure](bugs/decimal-comma-in-a-filter.md)
 - [A switch with and without its domain is bought twice](bugs/domain-name-makes-a-second-switch.md)
 - [DOT's invisible edges are bought, and an edge's count is ignored](bugs/dot-layout-edges-become-cables.md)
 - [An edge's speed in DOT is ignored](bugs/dot-speed-ignored.md)
 - [An extended campaign's duration includes the time that it lay ended](bugs/duration-includes-idle-time.md)
+- [An edited export was scored as it had been, or lost its ranks](bugs/edited-export-keeps-its-ranks.md)
 - [One empty seed gave a restored cluster whose nodes held different stores](bugs/empty-seed-diverges.md)
 - [Results change their positions after a reboot on a full disk](bugs/era-in-a-full-store-moves-positions.md)
 - [After a clock has gone back once, later eras take positions past 2^53](bugs/eras-after-a-clock-step-outgrow-javascript.md)
@@ -116,6 +127,8 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [While a run was extended, `audit` failed it and `results` silently gave only the old ones](bugs/extended-run-fails-its-audit.md)
 - [All uplinks are dropped for one word](bugs/fabric-links-dropped-as-management.md)
 - [A failed formula's mark is bought as a switch](bugs/failed-formula-becomes-a-switch.md)
+- [One failed switch has two fine times, by whether the screen ranks it worst](bugs/failure-s-time-depends-on-its-rank.md)
+- [A family's name exports another build than the one shown under it](bugs/family-name-is-not-the-build-shown.md)
 - [Under `fsdp`, GPUs that are twice as fast make the step 7% longer](bugs/faster-gpus-lengthen-the-step.md)
 - [Links without which a job has no route count as no stop](bugs/fatal-links-counted-as-survivable.md)
 - [A filter on a page hides the warning that a screened proposal is the better buy](bugs/filtered-page-hides-a-better-proposal.md)
@@ -144,6 +157,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The list does not count the results of a queued campaign](bugs/list-misses-a-queued-campaigns-results.md)
 - [A spine that is listed, but whose rows are lost, passes](bugs/listed-spine-without-rows-passes.md)
 - [Bonds and subinterfaces are bought as cables](bugs/logical-links-count-as-cables.md)
+- [A lone node gives a key that changes as it runs, until it next looks](bugs/lone-node-gives-a-changed-key-for-a-while.md)
 - [A lone node gave a changed position or key as if it were right](bugs/lone-node-misses-a-changed-position.md)
 - [One step of over 60 s gets a sound wiring saved as failed](bugs/long-step-fails-sound-wiring.md)
 - [One missing cable makes resilience count all 256 GPUs as cut off, where 8 are](bugs/lost-servers-overcounted.md)
@@ -155,6 +169,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Spines that had one name in two planes were read as one](bugs/name-in-two-planes-is-one-switch.md)
 - [Rows under a name that is shown once are dropped](bugs/name-shown-once-drops-rows.md)
 - [A campaign that is being deleted lists no proposals, with status 200](bugs/names-read-beside-a-delete-are-missing.md)
+- [A wiring that barely beats a proposal hides a much cheaper one that ties](bugs/narrow-win-hides-a-cheaper-tie.md)
 - [The NetBox and DOT exports read back as another wiring](bugs/netbox-reads-back-as-another-wiring.md)
 - [A new quote drops results that no worker could price again, and says that they no longer fit](bugs/new-quote-drops-what-no-worker-could-price.md)
 - [`run --from` took a folder whose store lacked results, and said that all were reused](bugs/new-quote-from-stale-store-says-all-reused.md)
@@ -163,10 +178,12 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Lucky seeds clear a proposal with useless cables](bugs/nothing-beats-it-by-noise.md)
 - [A quantity in a cell's number format was ignored](bugs/number-format-not-read.md)
 - [The mapping that is offered for NICs named by bus address has the wrong order](bugs/offered-nics-in-the-wrong-order.md)
+- [The `nics` that a refusal offered put both of a GPU's ports in one plane](bugs/offered-nics-pair-within-a-plane.md)
 - [A node of 0.4.0 serves in a later era, with no results or wrong positions](bugs/old-node-serves-in-a-later-era.md)
 - [Scores that are known to be wrong are shown with no warning](bugs/old-scores-are-not-marked.md)
 - [One changed bit shifts the position of every later result](bugs/one-flipped-bit-shifts-all-positions.md)
 - [Lost links stop a job in a cluster of one server](bugs/one-server-stops-under-stress.md)
+- [Two servers give one version to different pages](bugs/one-version-for-two-pages.md)
 - [A summary or a change log adds cables](bugs/other-sheet-adds-cables.md)
 - [`--out -` writes a file called `-`, and `--out bom.xlsx` writes CSV](bugs/out-names-that-mislead.md)
 - [A tier with a 4:1 leaf is called not oversubscribed](bugs/oversubscription-is-a-mean.md)
@@ -179,6 +196,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A cheaper, hotter part on offer removed wirings that can keep `max_watts`](bugs/power-limit-refuses-buildable-wirings.md)
 - [A small `price_per_watt` is rounded without a word](bugs/price-of-power-is-rounded.md)
 - [Prices that are quoted in millions print as 1 and 0](bugs/prices-in-millions-lose-their-figures.md)
+- [A quantity in another language, or outside the cells, was ignored](bugs/quantities-in-other-languages.md)
 - [A quantity under another name is ignored](bugs/quantity-column-ignored.md)
 - [A quantity in a note, a footnote or a comment is ignored](bugs/quantity-in-a-remark-ignored.md)
 - [On racks, `rail-only` names two builds](bugs/rail-only-name-hides-the-rack-build.md)
@@ -191,6 +209,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A proposal that has both stages' scores is said to have only one's](bugs/scored-proposal-said-to-lack-scores.md)
 - [The screen's step is 12% shorter than its own traffic takes to leave one NIC](bugs/screen-step-beats-the-nic.md)
 - [A proposal with only screen scores is in no shortlist or report](bugs/screened-proposal-vanishes.md)
+- [A sheet with a smaller offer was taken for repeats of the first](bugs/second-offer-taken-for-repeats.md)
 - [A second sheet's cables are dropped if their ports are a dash](bugs/second-sheet-loses-equal-rows.md)
 - [A step's breakdown shows pipeline sends as data-parallel time](bugs/sends-are-shown-as-gradients.md)
 - [The screen makes all-to-alls that never leave a server wait for the fabric](bugs/sends-hold-up-all-to-alls-within-servers.md)
@@ -205,7 +224,10 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A list could lack cables of the job's GPUs, and had to have those of its spares](bugs/spares-are-taken-to-be-the-last-gpus.md)
 - [A speed in a footnote, a port or a column of units is overruled](bugs/speed-in-a-remark-overruled.md)
 - [A lane's or a bundle's speed is taken for the link's](bugs/speed-of-lane-or-bundle-taken-for-link.md)
+- [A spine that the file took back was bought](bugs/spine-taken-back-by-other-means.md)
+- [A bill of materials with more spines than the rows was not noticed](bugs/spines-in-a-bill-not-counted.md)
 - [An export puts copper and optics in one split port](bugs/split-port-mixes-copper-and-optics.md)
+- [The screen is up to twice as slow as the fine stage where pipeline stages straddle servers](bugs/stages-that-straddle-servers.md)
 - [Columns of GPUs and ranks are ignored](bugs/stated-ranks-overruled.md)
 - [A stated speed is taken to be missing](bugs/stated-speed-overruled.md)
 - ["On hold" in a column of lengths or owners is passed over](bugs/status-in-a-harmless-column.md)
@@ -219,15 +241,20 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A point between thousands is read as a decimal point](bugs/thousands-point-read-as-decimal.md)
 - [`To spend more` buys nothing](bugs/to-spend-more-is-slower.md)
 - [Trays that are named before their rack are dealt into wrong racks](bugs/tray-first-names-mix-racks.md)
+- [Twin ports were read at twice the speed, or as half the cables](bugs/twin-ports-misread.md)
 - [The ports `swp1s0-1` are read as one cable](bugs/two-lanes-read-as-one-cable.md)
 - [Spare GPUs with no cable take a share of the failures](bugs/uncabled-spares-lower-the-stops.md)
 - [An unknown field in a design is ignored](bugs/unknown-field-in-a-design-ignored.md)
 - [A filter that cannot be read is ignored](bugs/unreadable-filter-is-ignored.md)
 - [A formula with no saved value is read as empty](bugs/unsaved-formula-read-as-blank.md)
 - [A word for a free port is bought as a switch](bugs/unused-ports-become-a-switch.md)
+- [`cluster up` notes the first admin token after it was replaced](bugs/up-notes-a-revoked-token.md)
+- [During an upgrade, an upgraded server has uploads read and pages made by the old release](bugs/upgraded-server-relays-to-an-old-one.md)
 - [A workbook's sheet of uplinks is skipped](bugs/uplinks-sheet-skipped.md)
+- [A vague name with no ports was bought as one spine](bugs/vague-names-become-one-spine.md)
 - [The last column of What was asked is clipped](bugs/what-was-asked-is-clipped.md)
 - [Rows that are whited or blacked out are read as cables](bugs/whited-out-rows-are-read.md)
+- [Fine resilience is too high where the screen ranks the worst failure too low](bugs/worst-failure-never-tried.md)
 - [A study's last row hides the GPUs that a switch cuts off](bugs/worst-switch-row-hides-the-cut-off.md)
 - [After a checksum error, a server serves a wrong front](bugs/wrong-front-after-a-checksum-error.md)
 - [Without the textbook, a search might never try ZCube](bugs/zcube-never-drawn.md)
@@ -249,6 +276,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A revoked worker goes on for up to 10 s, or for as long as the store does not answer](bugs/revoked-worker-goes-on.md)
 - [Connections that send nothing are kept until a server can take no other caller](bugs/silent-connections-stop-a-server.md)
 - [Valid tokens are written to the node's log](bugs/token-written-to-the-log.md)
+- [A worker can end another worker's task, or answer for it](bugs/worker-ends-another-workers-task.md)
 
 ### Hangs
 
@@ -263,18 +291,25 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After a loss of power, one damaged store kept all three nodes down](bugs/damaged-file-after-an-outage.md)
 - [A damaged cable list leaves its campaign running for ever, and a new quote with it](bugs/damaged-list-or-input-runs-for-ever.md)
 - [An emptied node never rejoined once its first peers had been replaced](bugs/emptied-node-knows-no-peer.md)
+- [An evaluation waits for ever at a server whose workers cannot save it](bugs/evaluation-waits-for-workers-that-cannot-save.md)
 - [A server that cannot run a breeder keeps its campaigns for ever](bugs/failing-server-keeps-its-campaigns.md)
+- [A node that is far behind never returns if its disk cannot hold two stores](bugs/far-behind-node-needs-room-for-two-stores.md)
 - [After a loss of power, four of five nodes waited for ever](bugs/four-of-five-not-enough.md)
+- [A full disk under a node's folder stops its first start after an upgrade](bugs/full-disk-stops-the-first-start-after-an-upgrade.md)
 - [A store at its quota whose campaign was not yet repacked could be freed only by deleting it](bugs/full-store-only-delete.md)
+- [One garbled role is copied, and stops the cluster for good](bugs/garbled-role-stops-the-cluster.md)
 - [A voter that hangs just after a slow spell holds a server up for a minute](bugs/hung-voter-is-waited-for-after-a-slow-spell.md)
 - [An evaluator that is killed again and again hangs the campaign](bugs/killed-for-memory-hangs-campaign.md)
+- [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md)
 - [A commit that has landed is not acknowledged while the machines stay starved](bugs/landed-commit-unconfirmed-on-starved-machines.md)
 - [A number of 20 digits in a design stops other teams' campaigns](bugs/large-number-in-a-design-stops-workers.md)
 - [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md)
 - [`node --listen HOST` with a host's name never started](bugs/listen-on-a-name-never-starts.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
 - [A node whose list of withdrawn keys is lost refuses every new caller](bugs/lost-list-of-keys-shuts-everybody-out.md)
+- [A node whose revision once jumped stops comparing its store](bugs/mended-node-stops-comparing.md)
 - [A new quote of a campaign with over 12,500 users' results stays queued](bugs/new-quote-outgrows-a-transaction.md)
+- [A damaged node whose revision is far behind is never mended](bugs/node-far-behind-is-never-mended.md)
 - [A node that is upgraded while it rejoins stays out, and advises a restore](bugs/node-upgraded-while-rejoining-stays-out.md)
 - [Servers of two releases keep taking a partition from each other](bugs/old-and-new-servers-fight-over-a-partition.md)
 - [One cut link keeps a rebooted node out](bugs/one-cut-link-keeps-a-rebooted-node-out.md)
@@ -287,6 +322,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An upgraded node that reboots cannot rejoin nodes of 0.3.0](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md)
 - [Replacing a successor that never ran leaves the old node a voter for ever](bugs/replacing-a-successor-keeps-the-old-node.md)
 - [Saving stops, instead of slowing, on machines that are starved](bugs/saving-stops-on-starved-machines.md)
+- [A server uses only the members that it knew when it started](bugs/servers-know-only-the-first-nodes.md)
 - [A slow disk cost its node the vote, so five nodes then survived only one more loss](bugs/slow-disk-costs-a-vote.md)
 - [One slow disk stopped all saving if its node was in the bare majority that started](bugs/slow-disk-in-a-bare-majority.md)
 - [No result is saved while reads of the store take 3 s](bugs/slow-reads-stop-all-saving.md)
@@ -297,6 +333,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A learner that could not start kept every other node from rejoining](bugs/stuck-learner-blocks-all-joins.md)
 - [A task that takes its whole worker down is tried for ever, and the status says nothing](bugs/task-that-ends-its-worker-is-tried-for-ever.md)
 - [Campaigns stall while no worker reaches both their breeder and every partition](bugs/two-cut-workers-stall-every-campaign.md)
+- [A worker that stays up takes no work from a lone node that has been rolled back](bugs/worker-ignores-a-rolled-back-node.md)
 - [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md)
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
 
@@ -305,19 +342,24 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One empty kernel file keeps every worker on a machine from starting](bugs/damaged-cache-never-mended.md)
 - [A changed bit in `member.json` could end a node with an unforeseen error](bugs/damaged-record-of-a-node.md)
 - [A result with only the documented fields breaks the page and the report](bugs/documented-result-breaks-the-page.md)
+- [A backup that is told to end prints a traceback](bugs/ended-backup-prints-a-traceback.md)
 - [A switch speed that has no cable crashed the textbook](bugs/hpn-without-a-cable.md)
+- [`run --from` ends in a traceback if either folder's disk is full](bugs/new-quote-crashes-on-a-full-disk.md)
 - [Two mistakes in YAML end in a traceback, or a 500](bugs/odd-yaml-crashes-the-reader.md)
 - [No worker starts where no kernel cache can be written](bugs/read-only-cache-stops-workers.md)
 - [The pages' exports of a stored cable list hold memory without limit](bugs/readers-of-a-cable-list-exhaust-memory.md)
 - [A small DOT file exhausts a node's memory](bugs/small-upload-exhausts-node-memory.md)
 - [`check` crashed if a switch had a speed for which there was no cable](bugs/speed-without-a-cable-crashes-check.md)
 - [A workbook with prefixed XML passes the limit on cells](bugs/workbook-passes-the-cell-limit.md)
+- [A worker exits for want of open files that it could have had](bugs/worker-runs-out-of-open-files.md)
 
 ### Other broken promises
 
 - [`cluster add` beside a `cluster remove` made a voter that the operator could not see](bugs/add-beside-remove-loses-a-node.md)
+- [Messages advise what would be refused](bugs/advice-that-is-refused.md)
 - [`explain` and `export` refuse an archive whose name does not end in `.zip`](bugs/archive-known-only-by-its-ending.md)
 - [A backup fails on a sound cluster whose nodes have changed](bugs/backup-asks-the-folders-nodes.md)
+- [The API refuses base64 with line breaks](bugs/base64-in-lines-refused.md)
 - [A paused worker takes a resumed campaign past its budget](bugs/budget-passed-after-a-cancel.md)
 - [A campaign that is cancelled and at once extended passes its new budget](bugs/budget-passed-when-an-extension-follows-a-cancel.md)
 - [A late copy of `cancel` or `extend` undoes a later command](bugs/cancel-and-extend-applied-twice.md)
@@ -336,8 +378,10 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Nodes take an upgrade to etcd 3.6 from a release that it reads wrongly](bugs/etcd-3.6-too-soon.md)
 - [A team's evaluations take a whole evaluator where its share is a part of one](bugs/evaluations-pass-a-small-share.md)
 - [One team's short evaluations take every evaluator](bugs/evaluations-starve-other-teams.md)
+- [`explain` and `compare` show proposals without their names](bugs/explain-leaves-out-proposals-names.md)
 - [`export` replaced the mapping file that it had just read](bugs/export-replaces-the-mapping.md)
 - [Extending a very small campaign searched no further](bugs/extension-adds-nothing-past-the-builds.md)
+- [A Cancel that fails in an outage leaves no message](bugs/failed-cancel-is-forgotten.md)
 - [One far node makes the sound nodes as slow as itself](bugs/far-voter-slows-sound-nodes.md)
 - [A node that rejoins votes on values that nobody has compared](bugs/fetched-member-votes-on-unchecked-values.md)
 - [A filter that is typed as shown rejects its wiring in the terminal](bugs/filter-rejects-the-figure-shown.md)
@@ -345,10 +389,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A valid cable list is saved as failed for a fixed limit of 8 GiB](bugs/fixed-memory-limit-fails-valid-list.md)
 - [A backup from a disk calls a sound log damaged](bugs/from-disk-calls-a-sound-log-damaged.md)
 - [`--from-disk` refuses a sound disk, or takes another cluster's, on the word of `member.json`](bugs/from-disk-trusts-member-json.md)
+- [`front` shows proposals without their names](bugs/front-leaves-out-proposals-names.md)
 - [While the store was at its quota, a lost node could not be replaced or removed](bugs/full-store-blocks-replace.md)
+- [Ports such as `0x0c` were taken for quantities, and a `.zip` could be no zip](bugs/hexadecimal-ports-and-zip-names.md)
+- [An interrupted `cluster init`, `restore` or first `up` is refused when it is typed again](bugs/interrupted-init-is-in-its-own-way.md)
 - [An interrupted new quote is given advice that cannot be followed](bugs/interrupted-new-quote-gets-wrong-advice.md)
 - [A killed backup leaves a hidden part of its zip for good](bugs/killed-backup-leaves-its-zip.md)
 - [A backup that was stopped left a copy of the store in the operator's folder](bugs/killed-backup-leaves-store-copy.md)
+- [A sound wiring is left out because evaluators keep being killed](bugs/killed-evaluators-cost-a-sound-wiring.md)
 - [A sound wiring is given up for good because its workers were killed](bugs/killed-workers-cost-a-sound-wiring.md)
 - [A user's sound wiring is refused because its workers were killed](bugs/killed-workers-refuse-a-sound-evaluation.md)
 - [A wiring's score differs in its last bit with what its evaluator scored before](bugs/last-bit-depends-on-worker-history.md)
@@ -356,9 +404,11 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A long `score` gives up at once when its server fails](bugs/long-score-has-no-patience-left.md)
 - [One lost cable list stops a new quote from reusing anything](bugs/lost-cable-list-stops-a-quote-s-reuse.md)
 - [One `token create` whose reply is lost leaves two valid tokens](bugs/lost-reply-makes-two-tokens.md)
+- [Two refusals pointed away from their causes](bugs/module-column-and-leaves-as-hosts.md)
 - [A monitor never sees that the store is down](bugs/monitor-never-sees-the-store-down.md)
 - [NetBox refuses a second site's interfaces](bugs/netbox-refuses-a-second-site.md)
 - [Names that NetBox refuses are exported](bugs/netbox-refuses-site-names.md)
+- [`run --from` fails on a read-only folder](bugs/new-quote-from-a-read-only-folder.md)
 - [A new quote takes minutes if the earlier campaign has thousands of names](bugs/new-quote-stalls-on-many-names.md)
 - [A new quote's answer waits for a commit for each name](bugs/new-quote-waits-for-every-name.md)
 - [After a new simulator, `--from` builds each of users' wirings before it answers](bugs/new-simulator-quote-waits-for-every-own-wiring.md)
@@ -370,6 +420,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The pages export with default options only](bugs/pages-export-without-options.md)
 - [One click on a page can make two tokens, or cancel twice](bugs/pages-repeat-requests.md)
 - [The test of a planted bug fails on starved machines](bugs/planted-bug-missed-on-starved-machines.md)
+- [Scores changed four times, and the proof's digest did not](bugs/proof-misses-changed-scores.md)
 - [A proposal that breaks a new quote's limit disappears without a word](bugs/proposal-vanishes-from-new-quote.md)
 - [A queued new quote lists none of the earlier campaign's names](bugs/queued-quote-shows-no-names.md)
 - [A quote of a quote says that all is reused, though it lacks users' named wirings](bugs/quote-of-a-quote-drops-named-wirings.md)
@@ -388,13 +439,16 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [From the safe copy of the operator's folder, `cluster replace` made a second n4](bugs/safe-copy-gives-a-name-twice.md)
 - [A list that was scored is refused after an upgrade](bugs/saved-list-refused-after-upgrade.md)
 - [A user's wiring that the search had screened gets no fine score](bugs/saved-proposal-never-rechecked.md)
+- [The editors' schema marked values that `check` takes](bugs/schema-marks-what-check-takes.md)
 - [`score` tries for an hour, where other commands give up after 20 s](bugs/score-does-not-give-up.md)
 - [The screen simulates no failure if any switch loses servers](bugs/screen-simulates-no-failure.md)
 - [A quote of a quote ignores `start_from_known: false`](bugs/second-quote-ignores-start-from-known.md)
 - [`settled` was said on less evidence than 0.4.0 promised](bugs/settled-on-less-than-was-promised.md)
 - [Commands refuse half of the roles that the shortlist shows](bugs/shown-role-is-refused.md)
+- [A campaign says nothing while its breeders keep dying with their servers](bugs/silent-while-breeders-die-with-their-servers.md)
 - [A small budget ended `done` without the textbook builds](bugs/small-budget-drops-textbook.md)
 - [Some sound files that 0.4.0 read were refused until a mapping answered a question](bugs/sound-files-need-a-mapping.md)
+- [Sound files that 0.4.0 read were asked about](bugs/sound-files-taken-for-slips.md)
 - [Spines called backbone1 are refused](bugs/spines-by-another-name-refused.md)
 - [A copy of a node's folder, started elsewhere, evicted the live node again and again](bugs/stale-copy-evicts-live-node.md)
 - [An editor marks a mistake in the file that `init` writes](bugs/starter-fails-its-schema.md)
@@ -404,6 +458,12 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An uncabled spare server is refused with words about forwarding](bugs/uncabled-server-blamed-on-forwarding.md)
 - [An unfinished front has no warning in CSV or JSON](bugs/unfinished-front-without-a-warning.md)
 - [Routes without a query ignore any parameter](bugs/unknown-query-parameter-ignored.md)
+- [An export whose leaves had one uplink with no port did not read back](bugs/unnamed-uplinks-do-not-read-back.md)
 - [A quote of a quote does not say that a user's wiring without a name is missing](bugs/unnamed-wiring-lost-from-a-second-quote.md)
+- [`cluster up` refuses its own `--port`, and ignores a new `--quota-mib` in silence](bugs/up-misjudges-its-options.md)
 - [After a container restarted, `cluster up` took one node's process for another's](bugs/up-takes-one-node-for-another.md)
+- [`cluster up` waits out its time on a folder whose copy has gone on](bugs/up-waits-on-old-disks.md)
 - [During an upgrade, an upgraded server says that a campaign's contenders do not exist](bugs/upgraded-server-relays-an-old-404.md)
+- [The client takes a web page for the service's answer](bugs/web-page-taken-for-an-answer.md)
+- [The Python client refuses a campaign that ruamel.yaml has loaded](bugs/yaml-library-s-numbers-refused.md)
+- [An export to a `.zip` did not read back](bugs/zipped-export-does-not-read-back.md)

@@ -1,6 +1,6 @@
 # An export to a `.zip` did not read back
 
-Kind: wrong refusal. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by the tester of the readers. `export --format cables --out order.zip` wrote a zip that every command refused as a DESIGN, and so did `dot` and `graphml`.
 
