@@ -1,9 +1,9 @@
 # Climbing from finds
 
 The list and the neighbours ([the bug](bugs/plain-wirings-left-to-chance.md)) had been added with nothing tuned. This time every result was logged with its origin, and
-each miss was printed beside the nearest member that the run had. [docs/search.md](../docs/search.md#how-much-it-finds) has the figures on campaigns that were held out.
+each miss was printed beside the nearest member that the run had. [docs/search.md](../docs/search.md#how-much-it-finds) has today's figures.
 
-All runs here are single seeds, with screens cut off at 0.5 s. Each reference pools that campaign's runs, so small differences mean nothing.
+Until [the regression](#mending-the-regression), all runs here are single seeds, with screens cut off at 0.5 s. Each reference pools that campaign's runs, so small differences mean nothing.
 
 ## Where finds came from
 
@@ -69,7 +69,35 @@ Its log was not kept, so whether it settles under the full rule is not known.
 - That smaller copies of the hard campaigns would do for tuning. At 1,024 and 2,048 GPUs every search matched 96% or more.
 - That the missed crossing needed a stride and a fold at once. It needed twice the links.
 
+## Mending the regression
+
+On four small campaigns that had been held out, that search's worst seed of 50,000 matched 94.9%, 99.1%, 97.1% and 93.8%, where 0.4.0's matched 91.8%, 99.9%, 99.0% and 96.4%.
+Those four were then used for tuning, and three new ones were written before any of them was run. For each miss, the run's nearest wiring of the same niche was printed, with that niche's tries.
+
+| Campaign | Missed | Why | Now |
+| --- | --- | --- | --- |
+| `2048-two-cards` | Spines that join a GPU's ports and keep its rails apart | Not listed, and no move changed planes with their stride | Listed, and a move to every cut |
+| `2048-two-cards`, `1152-racks` | Leaves of 51, 103 or 108 GPUs, which fill a switch | Only breeding filled switches | Moves that fill leaves, meshes and spines |
+| `2048-two-cards` | A network for each port, with unlike leaves | Only grafts led there | A move, and unlike pairs are listed |
+| `2048-two-cards`, `384-pipelines` | Crossed tiers on different rails | Not listed | Listed |
+| `512-experts`, `1152-racks` | A slower ring or slower uplinks on the ports that are left | Added links were always the fastest | Two moves |
+| `384-pipelines`, `512-experts` | Pairs of leaves beside rails with no links | Not listed | Listed |
+| `384-pipelines` | Rings of 16 and 15, where the front had 16 and 14 or one ring | One size moved at a time | Two moves |
+| `2048-two-cards` | Niches that came within a tolerance of the front and had under 20 tries | The climber never got down to their rank | The scout |
+
+The climber's share fell from 60% to 40%. Draws found next to nothing after the first 8,000 results, so they give way sooner. The front's members are varied niche by niche, where the fastest went first.
+The front now forms earlier. On `512-experts` the first quarter of 50,000 matches 98% of the reference, where 0.4.0's matches 93%. That is why more runs say `settled` under the same rule.
+
+Two or three seeds a variant could not separate the shares. Without the scout, two of four runs on `2048-two-cards` matched under 97% near the fastest, and with it none of six did. Then a fresh seed with the scout
+matched 91%, so its worth is not shown.
+
+Wrong guesses:
+
+- That the climber's share was the fault, and should follow what it has lately found. Late in a run it finds about twice as much for each try as breeding, so that rule would have kept it near 60%. It was not built.
+- That the scout should reach four tolerances behind the front. It then took a sixth of the late results, for under one find in 1,000.
+- That breeding should leave the newest finds to the climber. With less `lead` and more `wear`, `384-pipelines` matched 75% near the fastest, against 88%.
+
 ## What is left
 
-Each campaign that was looked at closely showed another plain family that the list lacked, so more are likely. Only pairs of like networks are listed side by side.
-The other misses are mostly pairs of rings or dragonfly links of odd sizes under ECMP, 1 to 2 tolerances ahead of the front.
+Each campaign that was looked at closely showed another plain family that the list lacked, so more are likely. The [bug's file](bugs/plain-wirings-left-to-chance.md) names the next.
+The other misses are mostly wirings of four or five parts, with rings or dragonfly links of odd sizes under ECMP, 1 to 2 tolerances ahead of the front.

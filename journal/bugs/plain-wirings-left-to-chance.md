@@ -11,25 +11,18 @@ Fix, in part: Folds come from the cluster's divisors too. Plain wirings are [lis
 No campaign is `settled` until both are done. A [second attempt](../climbing.md) recorded what was still missed, listed five more structures, and gave most proposals to the
 neighbours of recent finds. A long list is now owed only in part, so that a large catalogue's can be finished.
 
-Open: The aims are [not met](../../docs/search.md#how-much-it-finds). On the campaign that it was tuned on most, the share matched rose from 62% to 96%. **On three of the four small campaigns that were held out, the search is now
-worse than 0.4.0's.** These are the shares that the worst seed matched after 50,000 evaluations. The last column is the search before the second attempt, with one seed.
+That attempt left the search worse than 0.4.0's on three of four small campaigns. The climber had taken the turns in which breeding found other plane cuts, full switches
+and second networks, and had no moves for them. A [third attempt](../climbing.md#mending-the-regression) added those moves and five kinds of listed wirings, and gave breeding more turns again.
 
-| Campaign | Now | 0.4.0 | The first attempt |
-| --- | --- | --- | --- |
-| `384-pipelines` | 94.9% | 91.8% | 91.2% |
-| `512-experts` | **99.1%** | 99.9% | 99.9% |
-| `1152-racks` | **97.1%** | 99.0% | 99.2% |
-| `2048-two-cards` | **93.8%** | 96.4% | 98.5% |
+Open: The aims are [still missed](../../docs/search.md#how-much-it-finds) on `384-pipelines` and `2048-two-cards`. **On the latter, one seed of four is worse than any of 0.4.0's three.** It missed
+`Attached(400, 23, stride=8)` in a mesh of 12, beside `Attached(200, 65, stride=8)` in a mesh of 4. No listed mesh has more bandwidth than its leaves' GPUs. The run had a listed
+pair near the front, but made only seven tries in its niche. Listing pairs of meshes at 1:2 is the next thing to add.
 
-Two or three seeds cannot show how much of that is chance. On those three, the best seeds matched 99.7%, 99.5% and 98.7%. One seed of `2048-two-cards` missed a plain fabric that 0.4.0's search found within 4,000 evaluations:
-`Attached(400, 48, copies=2, stride=2)` under `Upper(0, 800, 5, 7, planes=2, plane_stride=2)`. The list cuts planes by port, or by port and rail, and never by rail alone. No move changes
-planes and their stride at once. That is the next thing to add.
+No final run that missed said `settled`, and half of the others did. That is no proof: two trial versions said it on `512-experts` with 98.7% and 98.8% matched.
 
-No run that missed said `settled`. Only one of the seven others does, though most should.
+Test: `tests/search/test_missed.py`, `test_climber.py`, `test_survey.py` and `test_coverage.py`. Two are expected to fail: that pair of meshes, and an irregular wiring far from the front.
 
-Test: `tests/search/test_missed.py`, `test_climber.py`, `test_survey.py` and `test_coverage.py`. Two are expected to fail: that fabric, and an irregular wiring far from the front.
-
-Cost: The breeder's own time is about a quarter more than 0.4.0's. A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
+Cost: The breeder's own time is about 60% more than 0.4.0's. A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
 
 ## What the first attempt measured
 
