@@ -14,7 +14,7 @@ neighbours of recent finds. A long list is now owed only in part, so that a larg
 That attempt left the search worse than 0.4.0's on three of four small campaigns. The climber had taken the turns in which breeding found other plane cuts, full switches
 and second networks, and had no moves for them. A [third attempt](../climbing.md#mending-the-regression) added those moves and five kinds of listed wirings, and gave breeding more turns again.
 
-Open: The aims are [still missed](../../docs/search.md#how-much-it-finds) on `384-pipelines` and `2048-two-cards`. **On the latter, one seed of four is worse than any of 0.4.0's three.** It missed
+Open: The aims are [still missed](../../docs/search.md#how-much-it-finds) on `384-pipelines` and `2048-two-cards`. **On the latter, one seed of four matches less than any of 0.4.0's four.** It missed
 `Attached(400, 23, stride=8)` in a mesh of 12, beside `Attached(200, 65, stride=8)` in a mesh of 4. No listed mesh has more bandwidth than its leaves' GPUs. The run had a listed
 pair near the front, but made only seven tries in its niche. Listing pairs of meshes at 1:2 is the next thing to add.
 
