@@ -78,7 +78,7 @@ def quotes(history, c):
     ]
     gone = earlier.sent("archive", math.inf) or earlier.sent("delete", math.inf)
     if gone and c.sent("cancel", math.inf):
-        reuse = c.statuses[-1][1]["reuse"] or ""
+        reuse = c.statuses[-1][1].get("reuse") or ""
         history.expect(
             "lost_earlier",
             not missing or not reuse.startswith("All"),
@@ -99,7 +99,9 @@ def quotes(history, c):
     unprotected = math.inf if c.sent("cancel", math.inf) else c.submit["t1"]
     lost_one = any(s.sent(op, unprotected) for s in sources[1:] for op in ("archive", "delete"))
     for _, status in c.statuses[-1:]:
-        if found := re.match(r"([\d,]+) of the earlier campaign's ([\d,]+)", status["reuse"] or ""):
+        if found := re.match(
+            r"([\d,]+) of the earlier campaign's ([\d,]+)", status.get("reuse") or ""
+        ):
             # A wiring that a user had scored in the new quote first is not reused.
             reused = sum(r["source"] == "reused" for r in c.log)
             own = sum(r["source"] == "user" and (r["stage"], r["key"]) in offered for r in c.log)
