@@ -14,6 +14,7 @@ from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.disk import BALLAST_BYTES, SHORT_BYTES
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
+from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.upkeep import Upkeep
@@ -109,6 +110,19 @@ def cramped():
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     shutil.disk_usage, shutil.copyfile = lambda _: usage, copy
+
+
+def cramped_later():
+    """Its disk has room for a copy of its store, and is nearly full once that is there."""
+    data, usage = Path(sys.argv[1]) / "data", shutil.disk_usage(sys.argv[1])
+
+    def disk_usage(_):
+        if not all(store_file(data / name).exists() for name in ("etcd", "etcd.next")):
+            return usage
+        freed_bytes = 0 if (data / "ballast").exists() else BALLAST_BYTES
+        return usage._replace(free=SHORT_BYTES - 1 + freed_bytes)
+
+    shutil.disk_usage = disk_usage
 
 
 def unreadable():

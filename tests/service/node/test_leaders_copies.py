@@ -57,13 +57,14 @@ async def test_no_copy_is_taken_while_the_supervisor_does_not_look(cluster):
     assert REFUSAL in nodes.log(late)
 
 
-async def test_a_node_with_no_room_for_a_second_store_fetches_into_its_own(cluster, odd):
+@pytest.mark.parametrize("disk", ["cramped", "cramped_later"])
+async def test_a_node_with_no_room_for_a_second_store_fetches_into_its_own(cluster, odd, disk):
     nodes = await cluster()
     await nodes.save()
     *_, late = await leader_first(nodes)
     nodes.kill(late)
     await run_ahead(nodes)
-    odd("cramped")
+    odd(disk)
     nodes.start(late)
     await nodes.check()
     assert REFUSAL in nodes.log(late) and not (await nodes.report(late)).copied

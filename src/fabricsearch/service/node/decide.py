@@ -56,7 +56,7 @@ class View:
     outrun: bool = False
     """Its member was stopped because the leader, whose log begins too late, sent it a copy."""
     is_cramped: bool = False
-    """It is outrun, and has no room to keep its own store while it fetches into a copy."""
+    """It has no room to keep its own store while it fetches into a copy, but has room for one."""
     copying_s: float = 0.0
     """For how long the leader has been sending its member a copy of the store."""
     may_refuse_copy: bool = True
@@ -233,8 +233,8 @@ def _with_majority(view: View, agreed: Roster) -> Step:
             return Hold(damaged=is_member and view.has_refetched)
         if not (view.outrun and view.may_refuse_copy):
             return Start(takes_copy=view.outrun)
-        if view.is_cramped and not me.short_of_disk:
-            return Hold()
+    if view.is_cramped:
+        return Hold()
     if me.short_of_disk:
         return _FULL
     if not view.fetched:

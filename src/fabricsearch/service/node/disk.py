@@ -152,7 +152,7 @@ class Disk:
         """The folder to fetch into. It goes on from an earlier draft, or the node's own store."""
         ours, new = store_file(self.etcd), store_file(self._draft)
         _make_folders(self._draft)
-        if self.whole and not new.exists() and not self.gate.marked():
+        if self._may_build_on() and not new.exists():
             if in_place:
                 self.whole = False
                 sync(ours.rename(new).parent)
@@ -206,18 +206,19 @@ class Disk:
     def is_short(self) -> bool:
         """Whether the disk is nearly full, not counting what the ballast gave back."""
         try:
-            free_bytes = shutil.disk_usage(self.folder).free
+            return self._spare_bytes() < 0
         except FileNotFoundError:
             return False
-        return free_bytes < SHORT_BYTES + (0 if self._ballast.exists() else BALLAST_BYTES)
 
-    def has_room_for_draft(self) -> bool:
-        """Whether one is begun, or a copy of the store would not leave the disk short."""
+    def is_cramped(self) -> bool:
+        """Whether the disk is short only by a copy of the store, which is begun or is to be."""
         with contextlib.suppress(OSError):  # The fetch deals with that.
+            own_bytes = store_file(self.etcd).stat().st_size
+            spare_bytes = self._spare_bytes()
             if not store_file(self._draft).exists():
-                needed_bytes = store_file(self.etcd).stat().st_size + SHORT_BYTES + BALLAST_BYTES
-                return shutil.disk_usage(self.folder).free >= needed_bytes
-        return True
+                return self.proven and 0 <= spare_bytes < own_bytes + BALLAST_BYTES
+            return self._may_build_on() and -own_bytes <= spare_bytes < 0
+        return False
 
     def mind_ballast(self) -> None:
         """Hold space back, and free it when the disk fills, so that etcd lives to serve reads."""
@@ -226,6 +227,13 @@ class Disk:
         elif not self._ballast.exists():
             with self._ballast.open("wb") as file:
                 os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)
+
+    def _spare_bytes(self) -> int:
+        kept_bytes = SHORT_BYTES + (0 if self._ballast.exists() else BALLAST_BYTES)
+        return shutil.disk_usage(self.folder).free - kept_bytes
+
+    def _may_build_on(self) -> bool:
+        return self.whole and not self.gate.marked()
 
     def _series(self) -> tuple[int, ...]:
         """That of the cluster's oldest etcd, if the store tells. It does not tell the patch."""

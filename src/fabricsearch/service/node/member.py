@@ -292,7 +292,7 @@ class MemberKeeper:
             seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
             fetched=fetched,
             outrun=self._is_outrun,
-            is_cramped=self._is_outrun and self.disk.proven and not self.disk.has_room_for_draft(),
+            is_cramped=not self._etcd and self.disk.is_cramped(),
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
             may_refuse_copy=self._refusals_left > 0,
@@ -354,6 +354,9 @@ class MemberKeeper:
             case decide.Pause(), _:
                 await self._stop()
             case decide.Hold(damaged), _:
+                if agreement and view.is_cramped:
+                    self._recovery.close()
+                    await asyncio.to_thread(self.disk.drop_draft)
                 await self._hold(damaged=damaged)
             case decide.Fence(term), _:
                 await asyncio.to_thread(self.disk.fence, term)
