@@ -1,6 +1,8 @@
 """Pairs of files that differ by little: the sound one is read, and the other is asked about."""
 
+import io
 import re
+import zipfile
 
 import pytest
 
@@ -142,6 +144,18 @@ DOUBTFUL = {
             "各二本",
         )
     },
+    "a count in a bill's fourth line": (with_bill([4, "Spine switch", 6]), "Spine switch 6"),
+    "a count before a year": (titled("2 uplinks 2027", BARE), "2 uplinks"),
+    "a project's total": (titled("Project total: 88 cables"), "88 cables"),
+    **{title: (titled(title), title) for title in ("spine4 in 2028", "spine4 in Q3")},
+    **{
+        cell: (with_column("Notes", lambda _, cell=cell: cell, BARE), cell)
+        for cell in ("LAG to spine", "bundle of fibres", "redundant for HA", "the links are bonded")
+    },
+    "a status for a label": (
+        with_column("Label", lambda row: "Tentative" if "spine4" in row else "Firm", below="Firm"),
+        "Tentative",
+    ),
     "a count after a length": (with_column("Length", lambda _: "30 m, je 2", BARE), "je 2"),
     "edges drawn double": (
         dot(DOWN)[:-1] + dot(BARE, "", '{0} -- {2} [color="black:black"]'),
@@ -155,6 +169,16 @@ def test_a_doubt_is_named(case):
     data, cause = DOUBTFUL[case]
     with pytest.raises(InputError, match=cause):
         design_of(data)
+
+
+@pytest.mark.parametrize("packing", [zipfile.ZIP_DEFLATED, zipfile.ZIP_BZIP2, zipfile.ZIP_LZMA])
+def test_a_zip_is_read_unless_it_is_damaged(packing):
+    with zipfile.ZipFile(file := io.BytesIO(), "w", packing) as archive:
+        archive.writestr("cables.csv", sheet(DOWN + UP))
+    data = file.getvalue()
+    assert built(design_of(data)) == meant()
+    with pytest.raises(InputError, match="damaged"):
+        design_of(data[:70] + b"xxxx" + data[74:])
 
 
 def test_a_bond_is_asked_about_though_its_speed_is_its_cables_sum():

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import lzma
 import re
 import zipfile
 import zlib
@@ -37,6 +38,8 @@ MAX_UNPACKED_BYTES = 512 * 2**20
 
 _OLD_OFFICE_MARK = b"\xd0\xcf\x11\xe0"
 _EXPORTED = ("cables.csv", ".dot", ".graphml")
+_BADLY_PACKED = zipfile.BadZipFile, zlib.error, lzma.LZMAError, OSError
+"""The last is bzip2's."""
 _START = 2**16
 _MOST_CELLS = 2**25
 _COUNTS = re.compile(r"[0-9]|pair|twin|dual|double|quad|dozen|bundle|lane", re.I)
@@ -101,7 +104,7 @@ def contents_of_zip(data: bytes, mapping: Mapping) -> Contents:
             if device.get("role") in ("leaf", "spine", "core", "super"):
                 contents.switches.append(device.get("name") or "")
         return contents
-    except (zipfile.BadZipFile, zlib.error, csv.Error, EOFError, RuntimeError, ValueError) as error:
+    except (*_BADLY_PACKED, csv.Error, EOFError, RuntimeError, ValueError) as error:
         raise refusal(f"the file is damaged ({error}); save or send it again") from None
 
 

@@ -22,8 +22,8 @@ _ONE_NUMBER = re.compile(
 )
 """A few words in any language, and a number with no unit."""
 _OTHER_COUNT = re.compile(
-    r"\b(length|ports|optics|transceivers|modules|gpus|nics|price|cost|power|watts|weight|"
-    r"drawing|order|quote|project|ticket|ref|reference|invoice)\b",
+    r"\b(length|ports|optics|transceivers|modules|gpus|nics|price|cost|power|watts|weight)\b|"
+    r"^(?!.*(cables|links)).*\b(drawing|order|quote|project|ticket|ref|reference|invoice)\b",
     re.I,
 )
 _SERIAL = re.compile(r"(\D{0,20})([0-9]{1,9})")

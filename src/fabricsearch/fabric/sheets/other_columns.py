@@ -267,7 +267,8 @@ def _own_words(cells: set[str], role: Role, title: str) -> dict[str, str]:
         is_lone = are_numbered and own == cell
         words[cell] = unknown_words(own) if is_lone or (len(own) > 1 and not is_place) else ""
         words[cell] *= not is_a_way(cell, title)
-    if role == "harmless" and len({_form(cell) for cell in cells}) == 1:
+    may_say_anything = role != "harmless" or words_of(title) & {"label", "tag"}
+    if not may_say_anything and len({_form(cell) for cell in cells}) == 1:
         return {}  # All are what the title says, such as installers' names.
     return words if any(words.values()) else {}
 

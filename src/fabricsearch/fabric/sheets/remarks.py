@@ -38,7 +38,7 @@ _MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec january february marc
 _MONTHS += " august september october november december"
 _NAMING = re.compile(
     r"\b(rev|revision|ver|version|issue|page)[.:]? *[0-9]+\b(?! ?[x\xd7*]| (?:up)?link| cable)|"
-    r"\b[0-9]+\.? [^\W\d]+\.? 20[0-9]{2}\b|"
+    rf"\b[0-9]+\.? (?!{_LINK})[^\W\d]+\.? 20[0-9]{{2}}\b|"
     rf"^[0-9]+\. |\b[0-9]+ ({_MONTHS.replace(' ', '|')})\b(?= [0-9]|\W*$)"
 )
 """A revision, a numbered heading or a date."""
@@ -77,14 +77,19 @@ _OF_A_TITLE = re.compile(
     re.I,
 )
 """English too, though of no sentence."""
+_SEVERAL = re.compile(
+    r"\b(m?c?lags?\b|lacp|bond|trunk|bundl|aggregat|channel|redundan|both|duplicat|repeat|mirror|"
+    r"parallel|multi(ple|pli)|several)",
+    re.I,
+)
 _APIECE = re.compile(r"(?:^|[,;(] ?|links )[^\W\dA-Z]{1,2} ([0-9]{1,2})\)?$")
 """As in `je 2` and `30 m, à 2`."""
 _OF_A_SWITCH = re.compile(
     rf"\b(({'|'.join(sorted(PLACES))}) \w*[0-9]\w*|"
-    r"subnet manager|(open)?sm|ufm|connects|in|on|at)\b",
+    r"subnet manager|(open)?sm|ufm|connects|(in|on|at)(?! (20[0-9]{2}|[qh][1-4]|fy ?[0-9]+)\b))\b",
     re.I,
 )
-"""Where it stands and what it runs."""
+"""Where it stands and what it runs, but not when."""
 _NEGATION = re.compile(r"\b(no|not|never|without|out|off|hold|only|if)\b|n't", re.I)
 _ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
 _MOST_OVERSUPPLY = 4
@@ -154,7 +159,7 @@ class Remarks:
                     counts = _counts_in(cell, most, is_short, is_strict)
                     is_count = counts and not known.named_in(cell)
                     is_unknown = is_strict and unknown_words(cell) and not has_number(cell)
-                    if is_count or (is_unknown and not _is_english(cell)):
+                    if is_count or (is_unknown and not _counts_nothing(cell)):
                         raise ask_count(cable, column, self._mapping)
 
     def _check_words(
@@ -205,9 +210,9 @@ class Remarks:
             _UPLINKS: (max(uplinks.values(), default=0), inf),
             _CABLES: (max(total, rows), inf),
         }
-        known, lines = KnownDevices(upper), map(str.lower, self._places)
+        known, billed = KnownDevices(upper), map(_IN_A_BILL.search, map(str.lower, self._places))
         # Beside a line that has the spines, others have their parts, such as power cords.
-        if not any(_IN_A_BILL.search(text) and str(len(upper)) in text.split() for text in lines):
+        if not any(line and int(line[1]) == len(upper) for line in billed):
             sizes[_IN_A_BILL] = sizes[_SPINES]
         for text, place in reversed(self._places.items()):
             if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
@@ -262,8 +267,9 @@ def _without_devices(contents: Contents) -> Iterator[Line]:
                 yield line
 
 
-def _is_english(text: str) -> bool:
-    return bool(_ENGLISH.search(text) or _OF_A_TITLE.search(text))
+def _counts_nothing(text: str) -> bool:
+    """That can be seen only of English."""
+    return bool(_ENGLISH.search(text) or _OF_A_TITLE.search(text)) and not _SEVERAL.search(text)
 
 
 def _is_foreign(text: str) -> bool:

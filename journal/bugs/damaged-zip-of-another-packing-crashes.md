@@ -1,0 +1,13 @@
+# A damaged zip that is packed with LZMA or bzip2 is not refused in words
+
+Kind: crash. Status: fixed.
+
+Found by the last tester, with four changed bytes in a zipped cable list. The reader raised the unpacker's own error.
+
+Cause: Only deflate's errors were caught.
+
+Fix: Those of the other two packings are too.
+
+Test: `test_a_zip_is_read_unless_it_is_damaged` in `tests/fabric/test_two_readings.py`.
+
+Cost: none.
