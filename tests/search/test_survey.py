@@ -1,3 +1,4 @@
+import tracemalloc
 from itertools import product
 from pathlib import Path
 from random import Random
@@ -84,3 +85,20 @@ def test_draws_are_legal(shape):
     space = Space(campaign)
     assert genomes
     assert all(space.snap(genome) == genome for genome in genomes)
+
+
+def test_repeats_on_the_list_take_no_memory():
+    def peak_bytes(models):
+        campaign = small_campaign(gpus=96)
+        [model] = campaign.hardware.switches
+        switches = tuple(model.model_copy(update={"name": f"s{n}"}) for n in range(models))
+        hardware = campaign.hardware.model_copy(update={"switches": switches})
+        space = Space(campaign.model_copy(update={"hardware": hardware}))
+        tracemalloc.start()
+        try:
+            assert len(space.plain.wishes()) > 100
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    assert peak_bytes(16) < 3 * peak_bytes(1)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import product
+from itertools import chain, product
 
 from msgspec.structs import replace
 
@@ -18,8 +18,8 @@ class Plain(Pairs):
 
     def wishes(self) -> list[Genome]:
         """Many snap to the same genome, or to none."""
-        found = [wish for ports in self._regular.ways(1) for wish in self._one_network(ports)]
-        return list(dict.fromkeys([*found, *self._pairs()]))
+        singles = map(self._one_network, self._regular.ways(1))
+        return list(dict.fromkeys(chain(*singles, self._pairs())))
 
     def _folds(self, leaf: Leaf, rails: int) -> list[int]:
         """Those other than 1."""
