@@ -62,10 +62,10 @@ def scored(campaign, graph, stage):
     return evaluator.score(evaluator.prepare(CableList(cable_list(graph))), stage)
 
 
-def through_ports_s(campaign, graph):
-    """The longest that a server's ports need for all that it sends in a packed step."""
-    cluster, size = campaign.cluster, campaign.cluster.gpus_per_server
-    job, sent_bytes = place_job(campaign.workloads[0], cluster), np.zeros(cluster.gpus // size)
+def leaving_gigabits(campaign, size, shuffle=None):
+    """All that each block of so many GPUs sends to the others in a step."""
+    job = place_job(campaign.workloads[0], campaign.cluster, shuffle)
+    sent_bytes = np.zeros(-(-campaign.cluster.gpus // size))
     for stage, _, send, times in job.program.step.sends():
         for traffic, steps in job.collective(send.collective).rounds:
             own = traffic.of_stage(stage)
@@ -74,6 +74,12 @@ def through_ports_s(campaign, graph):
             ):
                 leaving = (senders[:, None] != receivers).sum(axis=1)
                 np.add.at(sent_bytes, senders, leaving * message_bytes * steps * times)
+    return 8e-9 * sent_bytes
+
+
+def through_ports_s(campaign, graph, shuffle=None):
+    """The longest that a server's ports need for all that it sends in a step."""
+    cluster, size = campaign.cluster, campaign.cluster.gpus_per_server
     gbps = np.bincount(graph.a, graph.gbps * graph.links)[: cluster.gpus]
     server_gbps = np.minimum(gbps, cluster.host_gbps).reshape(-1, size).sum(axis=1)
-    return float((8e-9 * sent_bytes / server_gbps).max())
+    return float((leaving_gigabits(campaign, size, shuffle) / server_gbps).max())

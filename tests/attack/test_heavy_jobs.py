@@ -57,11 +57,8 @@ def with_few_cables_on_one_server(seed):
     return campaign, Graph(*graph[:2], *(column[kept] for column in graph[2:]))
 
 
-TOO_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is up to 18% short")
-
-
-@pytest.mark.parametrize("stage", [pytest.param("screen", marks=TOO_SHORT), "fine"])
-@pytest.mark.parametrize("seed", [179, 205, 281])
+@each_stage
+@pytest.mark.parametrize("seed", [*range(20), 179, 205, 281])
 def test_no_step_is_shorter_than_its_stages_take_to_share_a_port(seed, stage):
     case = with_few_cables_on_one_server(seed)
     assert packed_s(*case, stage) >= through_ports_s(*case) * 0.999

@@ -34,7 +34,8 @@ def differences(case):
     )
     switches = (graph.gpus + np.flatnonzero(cut_off == 0)).tolist()
     naive = naive_paces(graph, cluster, forwarding, packed.loads, switches)
-    healthy = naive[None] | naive_paces(graph, cluster, forwarding, scattered.loads, [])[None]
+    unfailed = [*scattered.loads, *scattered.whole]
+    healthy = naive[None] | naive_paces(graph, cluster, forwarding, unfailed, [])[None]
     gaps = {"healthy": _gap([screen.pace(load) for load in healthy], list(healthy.values()))}
     if switches:
         nodes = screen.fabric.node_of[cut_off == 0]

@@ -16,13 +16,18 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.workload.costs import Floats
 
+_UNROUTED = np.zeros(2)
+
 
 def least_step_s(
     job: ScreenedJob, known: Mapping[Load, Floats], glimpsed: Mapping[Load, Floats]
 ) -> float:
-    """From the healthy paces of some loads, and of parts of others. With all, it is exact."""
+    """From the healthy paces of some loads, and of parts of others.
+
+    With all it is exact, but for a scattered job's `floor`.
+    """
     if all(load in known for load in job.loads):
-        return job.on(known.__getitem__).healthy_s
+        return job.on(lambda load: known.get(load, _UNROUTED)).healthy_s
     exact = np.zeros(job.width)
     for load, columns in job.columns.items():
         if load in known:

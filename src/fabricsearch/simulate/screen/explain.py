@@ -57,14 +57,18 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     The least time of the whole step grows with them, as far as they take that long in turn.
     """
     program, sent_s = job.program, np.zeros(job.program.step.stages)
-    whole_s, times_s = job.times_s(job.table(screen.pace, 1))[0], [program.least_times_s]
+    paces, floors_s, switched_on = job.table(screen.pace, 1), [0.0], []
+    whole_s, times_s = job.times_s(paces)[0], [program.least_times_s]
     for names in ("context",), ("all_to_all",), ("send_forward", "send_backward"):
         times_s.append(times_s[-1].copy())
         rows = [row for row, one in enumerate(job.collectives) if one.name in names]
         times_s[-1][rows] = whole_s[rows, Moment.USUAL, None]
         sent_s += (program.times_sent[rows] * times_s[-1][rows]).sum(axis=(0, 1))
         times_s[-1][-1, Moment.USUAL] = np.minimum(sent_s, whole_s[-1, Moment.USUAL])
-    steps_s = program.path.steps_s(np.array([*times_s, whole_s])).tolist()
+        switched_on += rows
+        floors_s.append(job.floor_s(paces, switched_on)[0])
+    paths_s = program.path.steps_s(np.array([*times_s, whole_s]))
+    steps_s = np.maximum(paths_s, [*floors_s, job.floor_s(paces)[0]]).tolist()
     costs, stages = program.kinds[0].costs, program.step.stages
     by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
     compute_s = program.micro_batches * float(by_stage_s.max())

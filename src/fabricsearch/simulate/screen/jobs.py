@@ -1,6 +1,6 @@
 """A campaign's jobs as the screen uses them. Jobs that have the same traffic share its pattern."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 import numpy as np
@@ -10,6 +10,7 @@ from fabricsearch.fabric.jit import kernel
 from fabricsearch.simulate.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.floor import Floor, Whole, whole_of
 from fabricsearch.simulate.screen.load import Load, key_of
 from fabricsearch.simulate.screen.stagger import Staggering
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers
@@ -26,14 +27,17 @@ class ScreenedJob:
     It keeps none of the job's traffic, which takes much room.
     """
 
-    def __init__(self, job: Job, transfers: list[Transfer]) -> None:
+    def __init__(self, job: Job, transfers: list[Transfer], whole: Whole | None) -> None:
         self.workload, self.program, self.shuffled = job.workload, job.program, job.shuffled
         self.collectives = [one._replace(rounds=()) for one in job.collectives]
         self.transfers = transfers
         self.together = list(dict.fromkeys(transfer.load for transfer in transfers))
-        """The loads that are not a lone stage's."""
+        """The loads that are neither a lone stage's nor the whole step's."""
+        self.whole = [whole.load] if whole else []
+        """The whole step's, if it needs one. A scattered job routes it only on demand."""
         lone = (one.load for transfer in transfers for one in transfer.alone)
-        self.loads = list(dict.fromkeys([*self.together, *lone]))
+        listed = [] if job.shuffled else self.whole
+        self.loads = list(dict.fromkeys([*self.together, *lone, *listed]))
         """Those that a failure can change the step through, each once."""
         self._healthy = self.loads + [transfer.pooled for transfer in transfers if transfer.pooled]
         columns, end = {}, 0
@@ -44,6 +48,7 @@ class ScreenedJob:
         self.width = max((place.stop for place in self.columns.values()), default=0)
         self._ends = np.array([place.stop for place in self.columns.values()], np.int32)
         self._staggering = Staggering(job, transfers, columns)
+        self._floor = Floor(whole, transfers, columns) if whole else None
         self._paces: Floats = np.zeros(0)
         self.healthy_s = job.program.least_s
         """The step's time with every switch up, under those paces."""
@@ -61,12 +66,12 @@ class ScreenedJob:
             return self
         fitted = object.__new__(ScreenedJob)
         vars(fitted).update(vars(self), _paces=np.concatenate([*map(pace_of, self._healthy)]))
-        fitted.healthy_s = float(fitted.steps_of(fitted._paces[None])[0])
+        fitted.healthy_s = fitted._step_s(fitted._paces[None], pace_of)
         return fitted
 
     def step_s(self, pace_of: PaceOf) -> float:
         """The step's time in one case."""
-        return float(self.steps_of(np.concatenate([*map(pace_of, self.loads), ()])[None])[0])
+        return self._step_s(np.concatenate([*map(pace_of, self.loads), ()])[None], pace_of)
 
     def steps_s(self, pace_of: PaceOf, cases: int) -> Floats:
         """The step's time in each case. A load has one pace, or a row for each case."""
@@ -88,11 +93,16 @@ class ScreenedJob:
     def steps_of(self, paces: Floats) -> Floats:
         """The step's time for each row of a table. It never falls when any pace rises."""
         if len(paces) <= DOUBLES:
-            return self.program.path.steps_s(self.times_s(paces))
+            return self._steps_s(paces, self.times_s(paces))
         keys = np.empty(len(paces), np.uint64)
         _write_keys(paces.view(np.uint64), keys)
         number, unlike = numbered(keys)
-        return self.program.path.steps_s(self.times_s(paces.take(unlike, axis=0))).take(number)
+        paces = paces.take(unlike, axis=0)
+        return self._steps_s(paces, self.times_s(paces)).take(number)
+
+    def floor_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
+        """For each row of a table. See `Floor.least_s`."""
+        return self._floor.least_s(paces, collectives) if self._floor else np.zeros(len(paces))
 
     def times_s(self, paces: Floats) -> Floats:
         """The time of each send, indexed by row of the table and then as `LongestPath` says."""
@@ -104,7 +114,14 @@ class ScreenedJob:
         In `exact`, each load has its healthy pace or 0.
         """
         times_s = self._staggering.times_s(paces[None], exact, kindest=True)
-        return float(self.program.path.steps_s(times_s)[0])
+        return float(self._steps_s(paces[None], times_s)[0])
+
+    def _step_s(self, paces: Floats, pace_of: PaceOf) -> float:
+        step_s = float(self.steps_of(paces)[0])
+        return self._floor.raised_s(step_s, paces, pace_of) if self._floor else step_s
+
+    def _steps_s(self, paces: Floats, times_s: Floats) -> Floats:
+        return np.maximum(self.program.path.steps_s(times_s), self.floor_s(paces))
 
 
 @kernel
@@ -139,15 +156,19 @@ class Loads:
 
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads."""
-        return ScreenedJob(job, list(Transfers(job, partial(self._load, job))))
+        flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
+        load_of = partial(self._load, job.workload.parallel.pp, flows, job.shuffled)
+        # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
+        # As if packed, the load is not summed from parts that only some other job may have.
+        whole = whole_of(job, partial(self._load, 1, 0, False))
+        return ScreenedJob(job, list(Transfers(job, load_of)), whole)
 
     def by_key(self, key: bytes) -> Load:
         """One that a screened job has."""
         return self._known[key]
 
-    def _load(self, job: Job, *parts: tuple[Traffic, float]) -> Load:
-        cluster, stages = self._campaign.cluster, job.workload.parallel.pp
-        flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
-        if (key := key_of(parts, stages, flows, job.shuffled)) not in self._known:
-            self._known[key] = Load(parts, stages, cluster, flows, job.shuffled, key)
+    def _load(self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]) -> Load:
+        cluster = self._campaign.cluster
+        if (key := key_of(parts, stages, flows, shuffled)) not in self._known:
+            self._known[key] = Load(parts, stages, cluster, flows, shuffled, key)
         return self._known[key]

@@ -14,7 +14,7 @@ from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.step import Moment
 from fabricsearch.simulate.workload.traffic import Round, Timing, Traffic
 
-_GIGABITS_PER_BYTE = 8e-9
+GIGABITS_PER_BYTE = 8e-9
 
 
 class Alone(NamedTuple):
@@ -43,6 +43,8 @@ class Transfer(NamedTuple):
     """A hashed all-reduce with all stages in lane 0, since the unluckiest one ends the step."""
     serves: NDArray[np.bool_] | bool = True
     """Where a round has several transfers, each stage's time is in one of them."""
+    in_step: float = 0.0
+    """In one transfer of each round: the gigabits at which its load holds a step's worth of it."""
 
 
 class Transfers:
@@ -70,7 +72,7 @@ class Transfers:
         job, lane = self._job, lane_of_stage(self._stages)
         collective, gigabits = job.collectives[index], np.zeros(self._stages)
         traffic, steps = collective.rounds[place]
-        gigabits[traffic.stage] = traffic.message_bytes * steps * _GIGABITS_PER_BYTE
+        gigabits[traffic.stage] = traffic.message_bytes * steps * GIGABITS_PER_BYTE
         if collective.mirrors:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
         sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), _by_spread(traffic)
@@ -85,7 +87,12 @@ class Transfers:
             pooled = load.pooled() if ends_step and hashed and part is largest else None
             own = gigabits * serves
             latency_s = (own > 0) * (steps * self._hop_s)
-            yield Transfer(index, load, lane, own, latency_s, alone, pooled, serves)
+            in_step = self._in_step(index, collective.rounds[place]) if part is largest else 0.0
+            yield Transfer(index, load, lane, own, latency_s, alone, pooled, serves, in_step)
+
+    def _in_step(self, index: int, one: Round) -> float:
+        times = float(self._job.program.times_sent[index].sum(axis=0).max())
+        return _most_bytes(one.traffic) * one.steps * times * GIGABITS_PER_BYTE
 
     def _prefixes(self, index: int, one: Round) -> Iterator[Transfer]:
         """An all-reduce whose stages share links. Stage j starts before all the stages below it.
@@ -99,8 +106,9 @@ class Transfers:
             if len(sent.stage):
                 load = self._load_of((sent._replace(stage=0 * sent.stage), 1.0))
                 own, lane = steps * (np.arange(stages) == last), np.zeros(stages, np.int32)
-                gigabits = _mean_bytes(sent) * _GIGABITS_PER_BYTE
-                yield Transfer(index, load, lane, own * gigabits, own * self._hop_s)
+                gigabits = _mean_bytes(sent) * GIGABITS_PER_BYTE
+                transfer = Transfer(index, load, lane, own * gigabits, own * self._hop_s)
+                yield transfer._replace(in_step=self._in_step(index, one) * (last == stages - 1))
 
     def _alone(self, timing: Timing, traffic: Traffic, part: Traffic) -> Iterator[Alone]:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
@@ -148,7 +156,7 @@ class Transfers:
                     own.append((one, size if stands_in else own_size))
             like = slice(None) if stands_in else slice(first, first + 1)
             alone = (Alone(self._load_of(*own), first, like),)
-        gigabits = np.full(self._stages, most_bytes * _GIGABITS_PER_BYTE)
+        gigabits = np.full(self._stages, most_bytes * GIGABITS_PER_BYTE)
         load, lane = self._load_of(*parts), lane_of_stage(self._stages)
         yield Transfer(len(job.collectives), load, lane, gigabits, 0 * gigabits, alone)
 

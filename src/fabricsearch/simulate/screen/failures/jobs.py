@@ -31,10 +31,14 @@ class PacedJob(Protocol):
 
     @property
     def together(self) -> list[Load]:
-        """Those that are not of a lone stage. A lone stage's traffic is part of one of these.
+        """Those that bound the others. A lone stage's traffic is part of one of these.
 
         If its pace is UNKNOWN, it is taken to be as slow as with the rest.
         """
+
+    @property
+    def whole(self) -> list[Load]:
+        """That of all the step's traffic, if any. If UNKNOWN, its parts are taken in turn."""
 
     def step_s(self, pace_of: Callable[[Load], Floats]) -> float:
         """In one case."""

@@ -165,7 +165,8 @@ class _Trial:
                 mantissa, exponent = np.frexp(self._screen.growth(self._nodes, load) - 1)
                 self._growth[load] = 1 + np.ldexp(np.ceil(16 * mantissa) / 16, exponent)
         own = {load: np.minimum(common, self._growth[load][chosen]) for load in job.together}
-        return dict.fromkeys(job.loads, np.max(list(own.values()), axis=0)) | own
+        lone = dict.fromkeys(job.loads, np.max(list(own.values()), axis=0))
+        return lone | dict.fromkeys(job.whole, common) | own
 
     def _bounds(self, load: Load, growths: Floats) -> Floats:
         factors, level = np.unique(growths, return_inverse=True)
