@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-413 are fixed, and 26 are open.
+415 are fixed, and 26 are open.
 
 ## Open bugs
 
@@ -221,6 +221,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A proposal that is exported by its key has other names, in silence](bugs/site-names-lost-by-key.md)
 - [A worker with too little memory gets sound wirings saved as failed](bugs/small-worker-saves-failed.md)
 - [Rows were bought though they were red among bands, or their text was struck out within the cell](bugs/some-marks-of-removed-rows-are-missed.md)
+- [Rules that spare sound files a question let slips pass](bugs/spared-questions-let-slips-pass.md)
 - [A list could lack cables of the job's GPUs, and had to have those of its spares](bugs/spares-are-taken-to-be-the-last-gpus.md)
 - [A speed in a footnote, a port or a column of units is overruled](bugs/speed-in-a-remark-overruled.md)
 - [A lane's or a bundle's speed is taken for the link's](bugs/speed-of-lane-or-bundle-taken-for-link.md)
@@ -341,6 +342,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 
 - [One empty kernel file keeps every worker on a machine from starting](bugs/damaged-cache-never-mended.md)
 - [A changed bit in `member.json` could end a node with an unforeseen error](bugs/damaged-record-of-a-node.md)
+- [A damaged zip that is packed with LZMA or bzip2 is not refused in words](bugs/damaged-zip-of-another-packing-crashes.md)
 - [A result with only the documented fields breaks the page and the report](bugs/documented-result-breaks-the-page.md)
 - [A backup that is told to end prints a traceback](bugs/ended-backup-prints-a-traceback.md)
 - [A switch speed that has no cable crashed the textbook](bugs/hpn-without-a-cable.md)
