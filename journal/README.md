@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-415 are fixed, and 26 are open.
+416 are fixed, and 25 are open.
 
 ## Open bugs
 
@@ -25,7 +25,6 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Wrong answer | [Under ECMP, fine resilience is far noisier than the report allows for](bugs/resilience-has-no-error.md) |
 | Wrong answer | [Fine steps miss their tolerance of 0.5%](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
-| Wrong answer | [The screen's step is shorter than its traffic allows where stages share a few ports](bugs/stages-outrun-a-shared-port.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
@@ -228,6 +227,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A spine that the file took back was bought](bugs/spine-taken-back-by-other-means.md)
 - [A bill of materials with more spines than the rows was not noticed](bugs/spines-in-a-bill-not-counted.md)
 - [An export puts copper and optics in one split port](bugs/split-port-mixes-copper-and-optics.md)
+- [The screen's step is shorter than its traffic allows where stages share a port or link](bugs/stages-outrun-a-shared-port.md)
 - [The screen is up to twice as slow as the fine stage where pipeline stages straddle servers](bugs/stages-that-straddle-servers.md)
 - [Columns of GPUs and ranks are ignored](bugs/stated-ranks-overruled.md)
 - [A stated speed is taken to be missing](bugs/stated-speed-overruled.md)
