@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-416 are fixed, and 25 are open.
+417 are fixed, and 26 are open.
 
 ## Open bugs
 
@@ -31,6 +31,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
 | Hang | [If all nodes reboot in the middle of an upgrade, they may wait until the rest are upgraded](bugs/outage-in-an-upgrade-waits-for-the-rest.md) |
+| Broken promise | [A textbook build with one GPU a switch is outside the search's space](bugs/one-gpu-a-switch-is-outside-the-space.md) |
 | Broken promise | [Unused summaries stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
@@ -403,6 +404,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A user's sound wiring is refused because its workers were killed](bugs/killed-workers-refuse-a-sound-evaluation.md)
 - [A wiring's score differs in its last bit with what its evaluator scored before](bugs/last-bit-depends-on-worker-history.md)
 - [A summary that 0.3.0 leaked stays until its campaign is deleted](bugs/leaked-summaries-stay.md)
+- [The list of a long catalogue took five times the memory that it needs](bugs/long-catalogue-s-list-fills-memory.md)
 - [A long `score` gives up at once when its server fails](bugs/long-score-has-no-patience-left.md)
 - [One lost cable list stops a new quote from reusing anything](bugs/lost-cable-list-stops-a-quote-s-reuse.md)
 - [One `token create` whose reply is lost leaves two valid tokens](bugs/lost-reply-makes-two-tokens.md)

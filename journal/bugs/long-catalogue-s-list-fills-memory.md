@@ -1,6 +1,6 @@
 # The list of a long catalogue took five times the memory that it needs
 
-Kind: resource use. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by the tester of the search, with 32 switches of four speeds, six NICs and two cards a GPU on racks of 72. The largest process of a `run` of
 300 evaluations held 1,555 MB.

@@ -74,6 +74,11 @@ def test_the_space_holds_every_textbook_wiring(campaign):
         assert assemble(snapped, campaign).wiring.key == build.candidate.wiring.key, build.name
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the space has no switch of one GPU")
+def test_the_space_holds_the_textbook_wirings_of_a_single_server():
+    test_the_space_holds_every_textbook_wiring(small_campaign(gpus=8, server=8, ports=8))
+
+
 def test_enumeration_misses_nothing_that_is_drawn_or_bred():
     space = Space(small_campaign(gpus=16, ports=8), Scope(2, tiers=2, dimensions=0, bundles=1))
     assert set(genomes(space, 500)) <= set(space.everything())
