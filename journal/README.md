@@ -2,12 +2,13 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-417 are fixed, and 26 are open.
+417 are fixed, and 30 are open.
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
+| Loss | [`run` deletes a damaged SQLite log that may hold the only copy of saved results](bugs/refused-folder-loses-its-log.md) |
 | Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
 | Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
 | Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
@@ -26,12 +27,15 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Wrong answer | [Fine steps miss their tolerance of 0.5%](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
+| Wrong answer | [Spines that are withdrawn or offered twice can still be bought](bugs/withdrawn-spines-are-bought.md) |
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
 | Hang | [If all nodes reboot in the middle of an upgrade, they may wait until the rest are upgraded](bugs/outage-in-an-upgrade-waits-for-the-rest.md) |
+| Hang | [`run` never starts its search under a very low soft limit on open files](bugs/run-waits-for-want-of-open-files.md) |
 | Broken promise | [A textbook build with one GPU a switch is outside the search's space](bugs/one-gpu-a-switch-is-outside-the-space.md) |
+| Broken promise | [Some sound files that 0.4.0 read need a mapping](bugs/some-sound-files-are-still-refused.md) |
 | Broken promise | [Unused summaries stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
