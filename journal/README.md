@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-417 are fixed, and 30 are open.
+417 are fixed, and 31 are open.
 
 ## Open bugs
 
@@ -36,6 +36,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Hang | [`run` never starts its search under a very low soft limit on open files](bugs/run-waits-for-want-of-open-files.md) |
 | Broken promise | [A textbook build with one GPU a switch is outside the search's space](bugs/one-gpu-a-switch-is-outside-the-space.md) |
 | Broken promise | [Some sound files that 0.4.0 read need a mapping](bugs/some-sound-files-are-still-refused.md) |
+| Broken promise | [With a twentieth of a core, a server's health checks and requests time out](bugs/starved-servers-time-out.md) |
 | Broken promise | [Unused summaries stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 

@@ -10,3 +10,5 @@ Cause: the plan was written last, and nothing told an unfinished folder from one
 Fix: the folder is locked, and the plan is first written into `.unfinished`, and moved out of that last. The next command deletes just what that plan names, unless a node has run there.
 
 Test: `tests/cli/test_creating_a_cluster.py`.
+
+Cost: Not timed. It is off the main job's path.

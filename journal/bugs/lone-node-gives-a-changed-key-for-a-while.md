@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-What was left of [the bug of a lone node's keys](lone-node-misses-a-changed-position.md). A bit changes in the key of a header under a running member. Until the node next went over its keys,
+Found as what was left of [the bug of a lone node's keys](lone-node-misses-a-changed-position.md), by the author of that fix. A bit changes in the key of a header under a running member. Until the node next went over its keys,
 a list showed the campaign under another id. That is 30 s, or longer for a large store.
 
 Cause: etcd finds an entry by its index in memory, and then gives the key as its file has it.

@@ -13,3 +13,5 @@ and the bug never took effect. The first run in which it did must catch it, with
 There are at most five runs, and one is repeated only if the bug saw commits of results in it.
 
 Test: `test_a_planted_bug_is_caught` in `tests/faults/test_real_processes.py`.
+
+Cost: Up to four more runs of that test on a starved machine.

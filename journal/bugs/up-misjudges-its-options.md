@@ -10,3 +10,5 @@ Cause: the port was compared with that of whichever node came first, and the oth
 Fix: the port is compared only while `n1` is there. A setting that differs gets a note. It is not refused, since scripts for 0.4.0 may pass one after a restore.
 
 Test: `tests/cli/test_creating_a_cluster.py`.
+
+Cost: Not timed. It is off the main job's path.

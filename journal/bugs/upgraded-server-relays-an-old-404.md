@@ -10,3 +10,5 @@ Cause: the read was passed to the campaign's home, which ran 0.4.0 and has no su
 Fix: a server [passes requests only to those of its release](upgraded-server-relays-to-an-old-one.md). At first it answered by itself after a 404 for that route, which left the other routes as they were.
 
 Test: `tests/service/core/test_upgrade.py`.
+
+Cost: During an upgrade, a server follows old campaigns' logs itself.

@@ -13,6 +13,9 @@ It is read as four spines with no question, as it was by 0.4.0.
 | Such a word under Length, if the other lengths are words | The same. Among lengths such as `30 m` it is asked about. |
 | An `X` on one spine's rows under Label | A lone letter is no mark there. On all of a spine's rows it is asked about under Notes, Status or no title. |
 | A title `spine4 is on backorder` | It passes as English that says where a spine stands. |
+| A blank, or another number, on one spine's rows | Neither counts as a mark. |
+
+The same test has two files that may mean more than their rows: one whose only spine has no number and no ports, and one whose title gives the uplinks in German prose.
 
 Cause: The reader knows a status by lists of words and by its form. Exceptions that [spare sound files a question](sound-files-taken-for-slips.md) let some of these through.
 They were [narrowed once](spared-questions-let-slips-pass.md). No fix was tried for what is left, and stricter rules may [refuse more sound files](some-sound-files-are-still-refused.md).

@@ -30,6 +30,12 @@ DOUBTFUL = {
     "a status among lengths in words": last_spine_marked("Length", "Deferred", "Long"),
     "an X for a label": last_spine_marked("Label", "X", ""),
     "a status in a title": titled("spine4 is on backorder"),
+    "no owner": last_spine_marked("Owner", "", "Anna"),
+    "another VLAN": last_spine_marked("VLAN", "200", "100"),
+    "one spine with no number or ports": sheet(
+        DOWN + [[f"lf{n}", "", "spine", ""] for n in range(8)]
+    ),
+    "uplinks in German prose": titled("Jedes Leaf hat zwei Kabel zu jedem Spine", BARE),
 }
 
 
