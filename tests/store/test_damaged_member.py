@@ -26,6 +26,8 @@ from tests.store.etcd_cluster import EtcdCluster, patiently
 EVERYTHING = Span(b"\x00", b"~")
 PADDING = b"~padding", bytes(2**16)
 """etcd may answer from a copy of a tiny table, and so not meet the damage."""
+LAST = b"~last", b""
+"""etcd 3.4 may answer for the first key of its last commit from memory. That must be this one."""
 
 
 class Stocked(EtcdCluster):
@@ -34,6 +36,9 @@ class Stocked(EtcdCluster):
             for put in [PADDING, *values.items()]:
                 await patiently(lambda put=put: store.commit(Transaction(puts=[put])))
             [self.entries] = (await patiently(lambda: store.read(EVERYTHING))).spans
+            for member in self.members:
+                await self.flush(member)
+            await patiently(lambda: store.commit(Transaction(puts=[LAST])))
         for member in self.members:
             await self.flush(member)
 

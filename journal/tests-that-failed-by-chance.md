@@ -1,0 +1,13 @@
+# Tests that failed by chance
+
+Each of these failed once in a full run, and passed alone. One such failure is enough to block a release, so each was traced.
+
+**A lone member gave a key that had been changed in its file** (`tests/store/test_damaged_member.py`). The test wanted a refusal and got an answer, which was the right one.
+etcd 3.4 keeps recent writes in a buffer, and empties it by setting a count to 0. A lookup of one revision ignores that count (`bucketBuffer.Range`; later releases check it),
+so the first key of the last commit to the file is still given from memory. In the failed run's file, the last key had had a commit to itself.
+
+A first try to repeat it, with pauses between the writes, passed 12 times of 12. With a write and a snapshot right after it, 4 of 10 serializable reads came from memory.
+The test now writes a spare key last, in a commit of its own: 0 of 60 did. It still demands a refusal for every changed bit.
+
+**The test of archived picks** (`tests/cli/test_archived_picks.py`) needs a search whose pick is off the front, and what a search finds depends on timing.
+It now checks each search in full until one has such a pick, eight at most.
