@@ -6,7 +6,14 @@ Found by the tester of clients. `shortlist` recommended "a06ba7a7 (rail-only)", 
 the bill of 368d4ddc, at 755,704. On the tutorial's campaign the two were 2.659M and 4.786M. Only the printed key and cost differed.
 
 Cause: Tables mark every build of a family with its name, and a bare name as DESIGN means one of them.
-Fix: A command that is given a campaign's results and a bare name says so, and asks for the key.
-The name keeps its documented meaning, since scripts rely on it.
 
-The test is in `tests/cli/test_python_values.py`. Cost: One more line on standard error.
+Fix: Given a campaign's results, `evaluate`, `explain` and `compare` refuse a bare name if the recommendation or the shortlist has another build of that family.
+`export` writes what is ordered, so it also counts every build that a filter or a price could pick, and the table of textbook designs.
+The refusal gives the keys, and the usual build's full name. `score` adds a wiring that need not be among the results, and keeps the plain meaning, as the API does.
+
+Wrong guesses: The first fix only printed a note, and still wrote the other bill. Taking the name for the shown build would change a script's answer unseen, and the tutorial's campaign offers three.
+
+Test: `tests/cli/test_bare_names.py`.
+
+Cost: A script that gives a bare name with a campaign's results may be refused. On the tutorial's campaign `export` refuses five of seven families, and the other commands one.
+The full name, or the campaign file in place of the results, gives what it got before.

@@ -78,11 +78,3 @@ def test_an_archive_is_read_whatever_it_is_called(archive, command, tmp_path):
     assert outcome.status == 0 and bill.read_text().startswith("kind,")
     refused = command("score", archive, "fat-tree")
     assert refused.status == 2 and "is an archive" in refused.err
-
-
-def test_a_family_s_name_is_not_taken_for_the_build_that_a_table_shows(archive, command, tmp_path):
-    def notes(design):
-        return command("export", archive, design, "--format", "bom", "--out", tmp_path / "b").err
-
-    assert "give its key" in notes("rail-only")
-    assert "give its key" not in notes("fat-tree:3.2T:2x200G") + notes("recommended")

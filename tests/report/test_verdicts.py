@@ -126,6 +126,23 @@ def test_scores_that_were_not_read_are_not_said_to_be_missing(stage, status, rem
     assert remedy in text
 
 
+@pytest.mark.parametrize(
+    ("simulator", "has_store", "remedy"),
+    [
+        (OURS.simulator, True, "score it with --stage fine"),
+        (OURS.simulator, False, "give its key to `evaluate` with --stage fine"),
+        ("fine-3", True, "score it in a new campaign"),
+    ],
+)
+def test_scoring_is_advised_only_where_it_can_work(tmp_path, simulator, has_store, remedy):
+    fine = [samples.result(1, 100, 2.0, 0.5, simulator=simulator)]
+    folder_of(tmp_path, "done", fine, [screened(2, 70, 2.0, 0.5, source="user")])
+    if has_store:
+        (tmp_path / "store.sqlite").touch()
+    [section] = benchmark_sections(Saved(tmp_path).overview())
+    assert section.sentences[-1] == f"To weigh it, {remedy}."
+
+
 def test_an_old_simulator_s_scores_are_marked_in_place_of_its_verdict(said):
     text = said("done", [samples.result(1, 100, 2.0, 0.5, simulator="fine-2")], [])
     assert "fine-2, an old simulator with known mistakes" in text

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.bare_names import Shown, put_forward, usual_build
 from fabricsearch.cli.output import note
 
 if TYPE_CHECKING:
@@ -126,9 +127,11 @@ def open_saved(
     return holder, holder.named(key[2], filters, gpu_price, stage)
 
 
-def open_design(argument: str, campaign: "Campaign", source: "Source | None") -> "Design":
+def open_design(
+    argument: str, campaign: "Campaign", source: "Source | None", shown: Shown | None = None
+) -> "Design":
     """What a DESIGN argument stands for."""
-    return open_priced(argument, campaign, source)[1]
+    return open_priced(argument, campaign, source, shown)[1]
 
 
 def priced_as_saved(
@@ -142,21 +145,21 @@ def priced_as_saved(
 
 
 def open_priced(
-    argument: str, campaign: "Campaign", source: "Source | None"
+    argument: str, campaign: "Campaign", source: "Source | None", shown: Shown | None = put_forward
 ) -> "tuple[Campaign, Design]":
-    """A DESIGN argument's design, after the quote that prices it."""
+    """A DESIGN argument's design, after the quote that prices it.
+
+    A family's bare name is refused if it could mean one of the source's wirings that are `shown`.
+    """
     from fabricsearch.fabric.baselines import family_named
     from fabricsearch.fabric.resolve import read_design
     from fabricsearch.fabric.sheets.convert import inferred
 
     if saved := open_saved(argument, source):
         return priced_as_saved(campaign, *saved)
-    design = read_design(argument, campaign)
     if source and ":" not in argument and (family := family_named(argument)):
-        note(
-            f"{family} means that family's usual build. Tables mark all its builds ({family}),"
-            " so for one that a table shows, give its key."
-        )
+        return campaign, usual_build(family, campaign, source, shown)
+    design = read_design(argument, campaign)
     if lines := inferred(design):
         note("\n  ".join([f"How {argument} was read:", *lines]))
     return campaign, source.complete(design) if source else design

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
+from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.progress import awaits_rechecks
 from fabricsearch.report.records import Front, Proposal, Status
@@ -49,6 +50,8 @@ class Overview:
 
     It is empty if a release that kept none of those has archived the campaign.
     """
+    is_only_files: bool = False
+    """Whether it is read from files with no store behind them, such as an archive's."""
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""
@@ -65,6 +68,10 @@ class Overview:
         stage = self.front.stage
         known = "screen" if stage == "fine" else "fine"
         remedy = f"score it with --stage {stage}"
+        if outdated_notes(self.front.simulator):
+            remedy = "score it in a new campaign"
+        elif self.is_only_files:
+            remedy = f"give its key to `evaluate` with --stage {stage}"
         if weighs_all(self.status, stage):
             return Gap(f"has only {known} scores", remedy)
         if self.status.archived:

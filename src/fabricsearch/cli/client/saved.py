@@ -28,6 +28,7 @@ Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
 INPUT = "campaign.json"
 STATUS = "status.json"
+STORE = "store.sqlite"
 RESULTS = "results.jsonl"
 MARKED = "marked.json"
 PROPOSALS = "proposals.json"
@@ -111,6 +112,9 @@ class Saved(Source):
             return []
         return self._decode(PROPOSALS, self._read(PROPOSALS), list[Proposal])
 
+    def has_results(self) -> bool:
+        return all((self._root / name).is_file() for name in FRONTS.values())
+
     def cable_list(self, sha256: str) -> str:
         return self._read(_cable_file(sha256)).decode()
 
@@ -129,6 +133,9 @@ class Saved(Source):
         for sha256 in filter(None, {_long_list_of(result) for result in results}):
             if hashlib.sha256(self._read(_cable_file(sha256))).hexdigest() != sha256:
                 raise self._damaged(_cable_file(sha256), "it does not have that hash")
+
+    def _has_store(self) -> bool:
+        return (self._path / STORE).is_file()
 
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[IO[bytes]]:

@@ -57,6 +57,10 @@ class Source(ABC):
     def cable_list(self, sha256: str) -> str:
         """The text of a user's cable list."""
 
+    def has_results(self) -> bool:
+        """Whether its fronts and results can be asked for yet."""
+        return True
+
     def contenders(self, stage: Stage = "fine") -> list[Result]:
         """The results that some filters or some GPU price could make the recommended one."""
         from fabricsearch.report.point import points
@@ -86,6 +90,7 @@ class Source(ABC):
             screen_front=self.front("screen").members if needs_screen else [],
             proposals=proposals,
             every_result=list(weighed(stage)),
+            is_only_files=not self._has_store(),
         )
 
     def whole_overview(self, stage: Stage = "fine") -> "Overview":
@@ -124,6 +129,9 @@ class Source(ABC):
         if isinstance(design, CableList) and not design.csv:
             return CableList(csv=self.cable_list(design.sha256))
         return design
+
+    def _has_store(self) -> bool:
+        return True
 
     def _find(self, start: str) -> Result:
         """Only a whole key spares the reading of every result, in which another may begin alike."""

@@ -19,6 +19,7 @@ from fabricsearch.cli.arguments import (
     priced_as_saved,
     proposals_about,
 )
+from fabricsearch.cli.bare_names import worth_ordering
 from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
 from fabricsearch.cli.output import JsonOption, note, print_json, show
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
@@ -146,7 +147,7 @@ def export(
         notes = saved_notes(result, holder.proposals())
         has_run = holder is source and result.outcome == "scored"
     else:
-        wanted = open_design(design, question, source)
+        wanted = open_design(design, question, source, worth_ordering)
     candidate = assemble(wanted, question)
     if not has_run:
         check_routes(candidate, question)

@@ -1,0 +1,66 @@
+"""A family's name means its usual build, but a campaign's tables put it beside every build."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.output import note
+
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+    from fabricsearch.cli.client.source import Source
+    from fabricsearch.fabric.design import Design
+    from fabricsearch.report.overview import Overview
+    from fabricsearch.simulate.result import Result
+
+Shown = Callable[["Overview"], "list[Result]"]
+"""The wirings that a user may have in mind."""
+
+
+def put_forward(overview: "Overview") -> "list[Result]":
+    """Those in the recommendation and on the shortlist."""
+    from fabricsearch.report.pick import pick_rows
+    from fabricsearch.report.shortlist import shortlist
+
+    finalists = [each.result for each in shortlist(overview.ranking)]
+    return [row.point.result for row in pick_rows(overview)] + finalists
+
+
+def worth_ordering(overview: "Overview") -> "list[Result]":
+    """Also those that a filter or a GPU price could pick, and the table of textbook designs."""
+    from fabricsearch.report.rivals import family_bests
+
+    others = *overview.ranking.contenders(), *family_bests(overview.points(overview.marked))
+    return [*put_forward(overview), *(point.result for point in others)]
+
+
+def usual_build(
+    family: str, campaign: "Campaign", source: "Source", shown: Shown | None
+) -> "Design":
+    """Raises InputError if another of the family's builds is among those `shown`."""
+    from fabricsearch.fabric.baselines import named_baseline
+    from fabricsearch.report import text
+    from fabricsearch.report.point import KEY_DIGITS, points
+
+    usual = named_baseline(family, campaign)
+    key, cost = usual.candidate.wiring.key, text.money(usual.candidate.bill.cost)
+    overview = _first_shown(source) if shown else None
+    results = shown(overview) if shown and overview else []
+    if others := points(
+        {r.key: r for r in results if r.known_as == family and r.key != key}.values()
+    ):
+        listed = text.listed([f"{p.key[:KEY_DIGITS]} ({text.money(p.cost)})" for p in others])
+        raise InputError(
+            f"{family} is ambiguous here. This campaign's report shows {listed} under that name,"
+            f" and the family's usual build is {key[:KEY_DIGITS]} ({cost})."
+            f" Give the key that you were shown, or {usual.name!r} for the usual build."
+        )
+    note(f"{family} is that family's usual build, {usual.name}.")
+    return usual.candidate.design
+
+
+def _first_shown(source: "Source") -> "Overview | None":
+    """A folder has no report until its first run has ended."""
+    if not source.has_results():
+        return None
+    return source.overview("fine" if source.status().saved["fine"] else "screen")
