@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import fcntl
 import shutil
 import sqlite3
+import tempfile
+import time
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.store.base import (
@@ -38,6 +41,7 @@ _PRAGMAS = (
     "wal_autocheckpoint = 1",
 )
 _IN_SPAN = "FROM entries WHERE key >= ? AND key < ?"
+_PATIENCE_S, _TRIES = 1, 20
 Value = TypeVar("Value")
 
 
@@ -54,13 +58,13 @@ class SqliteStore:
     """
 
     def __init__(self, path: Path, *, read_only: bool = False) -> None:
-        """If it is `read_only` nothing is written or locked, so the caller keeps writers out."""
+        """If it is `read_only` its files stay as they are, and the caller keeps new writers out."""
         self._path, self._read_only = path, read_only
         self._mark = path.with_name(f"{path.name}-mark")
         self._thread = ThreadPoolExecutor(1, "store")
         path.parent.mkdir(parents=True, exist_ok=True)
-        with self._explained():
-            self._db = sqlite3.connect(self._uri(), timeout=1, check_same_thread=False, uri=True)
+        with self._explained(), self._uri() as uri:
+            self._db = sqlite3.connect(uri, timeout=_PATIENCE_S, check_same_thread=False, uri=True)
             try:
                 self._open()
             except BaseException:
@@ -101,21 +105,41 @@ class SqliteStore:
         with self._explained():
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
 
-    def _uri(self) -> str:
-        """SQLite would make a write-ahead log unless it is `immutable`, and then ignores one."""
-        uri = self._path.absolute().as_uri()
-        if not self._read_only:
-            return uri
-        has_log = self._path.with_name(f"{self._path.name}-wal").exists()
-        return f"{uri}?mode=ro&{'vfs=unix-none' if has_log else 'immutable=1'}"
+    @contextlib.contextmanager
+    def _uri(self) -> Iterator[str]:
+        """A reader gets a copy of a store that has a log, and keeps it only as open files.
+
+        Even to read, SQLite would delete a log that is damaged at its start. If the store is
+        `immutable` it makes no log, but also ignores one.
+        """
+        uri, real = self._path.absolute().as_uri(), self._path.resolve()
+        log = real.with_name(f"{real.name}-wal")
+        if not (self._read_only and log.exists()):
+            yield f"{uri}?mode=ro&immutable=1" if self._read_only else uri
+            return
+        with real.open("rb") as file, tempfile.TemporaryDirectory() as folder:
+            self._wait_for_writer(file)
+            for each in filter(Path.exists, (log, real)):  # Closing `real` ends the lock.
+                shutil.copyfile(each, Path(folder, each.name))
+            yield f"{Path(folder, real.name).as_uri()}?mode=ro&vfs=unix-none"
+
+    def _wait_for_writer(self, file: BinaryIO) -> None:
+        """The server of a run that was just killed may still be closing the store."""
+        for _ in range(_TRIES):
+            with contextlib.suppress(BlockingIOError):
+                fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                return
+            time.sleep(_PATIENCE_S / _TRIES)
+        raise self._in_use()
 
     def _open(self) -> None:
         for pragma in (_EXCLUSIVE,) if self._read_only else _PRAGMAS:
             self._db.execute(f"PRAGMA {pragma}")
         saved = int.from_bytes(self._mark.read_bytes()) if self._mark.exists() else 0
         (found,) = self._db.execute("PRAGMA user_version").fetchone()
-        if found == 0 and self._read_only:
-            raise self._damaged("it is empty")
+        if found == 0 and self._read_only:  # It has no tables yet.
+            self._db.close()
+            self._db = sqlite3.connect(":memory:", check_same_thread=False)
         if found == 0:
             self._db.executescript(_SCHEMA)
         elif found != FORMAT:
@@ -187,6 +211,9 @@ class SqliteStore:
             raise self._damaged(f"the entry {entry.key!r} fails its checksum")
         return entry
 
+    def _in_use(self) -> InputError:
+        return InputError(f"{self._path} is in use by another process")
+
     def _damaged(self, how: str) -> Damaged:
         return Damaged(f"{self._path} is damaged: {how}. Restore a copy, or use a new folder")
 
@@ -200,7 +227,7 @@ class SqliteStore:
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
             if code == sqlite3.SQLITE_BUSY:
-                raise InputError(f"{self._path} is in use by another process") from error
+                raise self._in_use() from error
             if code == sqlite3.SQLITE_FULL:
                 raise StoreFull(f"the disk that holds {self._path} is full") from error
             if code in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR):

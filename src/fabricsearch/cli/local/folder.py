@@ -87,22 +87,27 @@ def _locked_to_read(folder: Path) -> Iterator[None]:
 
 def prepare_to_write(folder: Path) -> None:
     """Refuse to write through a link, and clear what a killed run left. Hold the lock first."""
+    _check_no_links(folder)
+    for name in (*_WRITTEN, STORE):
+        discard_unfinished(folder / name)
+
+
+def _check_no_links(folder: Path) -> None:
     for path in (folder / name for name in _WRITTEN):
         if path.is_symlink():
             raise InputError(f"{path} is a link, and the run would write over its target.")
-        discard_unfinished(path)
-    discard_unfinished(folder / STORE)
 
 
 def check_store(store: Path) -> None:
-    """Raise if the store is damaged. No server may have it open."""
-    asyncio.run(SqliteStore(store).close())
+    """Raise if the store is damaged or cannot be written. No server may have it open."""
+    for read_only in True, False:  # A writer would drop a damaged log.
+        asyncio.run(SqliteStore(store, read_only=read_only).close())
 
 
-def check_nothing_lost(folder: Path, *, read_only: bool = False) -> View | None:
+def check_nothing_lost(folder: Path) -> View | None:
     """Refuse a store that is damaged, emptied or swapped for an older copy: the files hold more.
 
-    Returns the folder's campaign, if it has one yet. No server may have the store open.
+    Returns the folder's campaign, if it has one yet. Nothing in the folder changes.
     """
     status, counts = _status_in(folder), {}
     if status:
@@ -110,7 +115,7 @@ def check_nothing_lost(folder: Path, *, read_only: bool = False) -> View | None:
     if (folder / RESULTS).exists():
         with (folder / RESULTS).open("rb") as lines:
             counts[RESULTS] = sum(1 for _ in lines)
-    view = asyncio.run(_stored_campaign(folder / STORE, status.id if status else None, read_only))
+    view = asyncio.run(_stored_campaign(folder / STORE, status.id if status else None))
     stored = sum(view.tally.counts().saved.values()) if view else 0
     for name, written in counts.items():
         if written > stored:
@@ -128,9 +133,9 @@ def _status_in(folder: Path) -> Status | None:
     return None
 
 
-async def _stored_campaign(path: Path, name: str | None, read_only: bool) -> View | None:
+async def _stored_campaign(path: Path, name: str | None) -> View | None:
     """With no name the newest, since any other is the copy of an earlier run's."""
-    store = SqliteStore(path, read_only=read_only)
+    store = SqliteStore(path, read_only=True)
     try:
         [entries] = (await store.read(prefix(layout.HEADERS))).spans
         for entry in sorted(entries, key=lambda entry: -entry.revision):
@@ -147,16 +152,17 @@ async def _stored_campaign(path: Path, name: str | None, read_only: bool) -> Vie
 
 def claim(folder: Path, campaign: Campaign, earlier: Path | None) -> None:
     """Make the folder this campaign's, unless it is plainly another's or holds other files."""
-    prepare_to_write(folder)
-    if not (folder / STORE).exists():
-        if taken := [name for name in _WRITTEN if (folder / name).exists()]:
-            raise InputError(
-                f"{folder} has a {taken[0]} but no run to resume. Choose another --out."
-            )
-        _create_store(folder, earlier)
-    if (folder / INPUT).exists():
+    _check_no_links(folder)
+    has_store, has_input = (folder / STORE).exists(), (folder / INPUT).exists()
+    left = (*_WRITTEN, f"{STORE}-wal")  # SQLite would delete the log of a store that is gone.
+    if not has_store and (taken := [name for name in left if (folder / name).exists()]):
+        raise InputError(f"{folder} has a {taken[0]} but no run to resume. Choose another --out.")
+    if has_input:
         check_same(Saved(folder).input(), campaign, folder)
-    else:
+    prepare_to_write(folder)
+    if not has_store:
+        _create_store(folder, earlier)
+    if not has_input:
         write_atomically(folder / INPUT, campaign_json(campaign.model_dump(mode="json")))
 
 
@@ -168,7 +174,7 @@ def _create_store(folder: Path, earlier: Path | None) -> None:
     if not all((earlier / name).is_file() for name in (STORE, STATUS)):
         raise InputError(f"{earlier} is not the folder of a run.")
     with _locked_to_read(earlier):
-        if not check_nothing_lost(earlier, read_only=True):
+        if not check_nothing_lost(earlier):
             raise InputError(f"{earlier / STORE} does not hold the campaign of its {STATUS}.")
         with atomic_path(folder / STORE) as partial:
             asyncio.run(_copy_store(earlier / STORE, partial))
