@@ -7,10 +7,14 @@ Found by the developer of the readers, and shown through `export` by their teste
 | The file has | Why it stays |
 | --- | --- |
 | A plain list's uplinks pasted twice, if the GPUs can still fill them | It is, byte for byte, what a loop over parallel links writes, and the format promises to read that. |
-| A DOT file's edges without ports, pasted twice | Graphviz gives edges by their nodes, so the file's order is lost. A fix would have to read the text beside it. |
-| A quantity in foreign words, in a part's name or in a title that is short or has only English letters | Telling `Alle Uplinks doppelt` from `Leaf uplinks shown below` takes a dictionary. Asking about both was tried, and refused ordinary titles. |
-| A bond with an unknown name, if the hosts' rows have no switch ports or the leaves have a row for each host | Nothing shows that `Agg17` is unlike a port. Asking about every unknown name was tried, and refused `Eth17` and `Te17`. |
+| A quantity in words that the reader does not know, in a part's name or in a title that is short or has only English letters | Telling `Kaksi kaapelia` from `Leaf uplinks shown below` takes a dictionary of every language. Asking about both was tried, and refused ordinary titles. |
+| A bond whose name is like no bond's, if the leaves have a row for each host | The rows already give the leaves all the uplinks that they can fill, so nothing hints at more. |
 
-Test: `test_a_row_that_may_be_no_single_cable_is_asked_about` in `tests/fabric/test_two_readings.py`.
+Fixed so far: A DOT file's edges that are pasted twice are seen by their order in its text. The usual words for small numbers in the major European languages count, and so does a title
+such as `All uplinks are bonded`. Above leaves that are short of uplinks, a port's name must be a known one or like the hosts' ports, even if those rows have none.
+
+Test: `test_a_row_that_may_be_no_single_cable_is_asked_about` in `tests/fabric/test_two_readings.py`. The last test there is expected to fail.
+
+Cost: A DOT file that gives its parallel edges in two rounds must sort them, or give a `count`.
 
 Until then, compare the number of cables in the bill with the vendor's.

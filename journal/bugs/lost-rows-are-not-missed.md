@@ -10,7 +10,7 @@ What was tried: a lost, repeated or moved row is named where like switches share
 fewer cables. A usual degree alone was tried, and refused sound random graphs. Where a loss leaves a regular wiring, these traces of it are asked about:
 
 - Gaps in the spines' numbers, also at the start or between just two.
-- A title or footnote that counts more spines, uplinks per leaf or cables. A lone number in any language counts if it is some spines' cables above the rows.
+- A title, footnote or bill that counts more spines, uplinks per leaf or cables. A lone number in any language counts if it is some spines' cables above the rows.
 - A column that numbers the rows and skips some.
 - Ports that every leaf skips among its uplinks. Sound files have such gaps, so they count only if the leaves are short of uplinks and skip no port among their hosts', and the spines take turns between the gaps or have no numbers.
 

@@ -1,25 +1,27 @@
-# Spines that are withdrawn or offered twice can still be bought
+# Spines whose withdrawal is formed as a sound file is can still be bought
 
 Kind: wrong answer. Status: open.
 
-Found by the testers of the readers, and shown through the function that every command reads a file with. Each of these files has rows for four spines, and says or hints that another number is meant.
-It is read as four spines with no question, as it was by 0.4.0.
+Found by the testers of the readers. Each of 13 files had rows for four spines, and said or hinted that another number was meant: by sheets `Uplinks v1` and `Uplinks v2`,
+a bill's second line, a word, a blank or an `X` under a title such as Owner, or a title `spine4 is on backorder`. Each was read as four spines, as it was by 0.4.0.
+
+Cause: A cell passed if it was formed like its column's others, and a title if it was an English sentence. Any sheets that differed only in numbers were parts of one list.
+A bill's lines were not added, and one with fewer spines than the rows was not compared.
+
+Fix: What only a few spines have must be explained, as a length, a colour, a place, an installer or a code is. A title about a few spines may say only where they stand or what they run.
+Sheets that differ in a version, a stage or a time are asked about. A bill's lines of one item add up, and fewer spines are a question too. All 13 files are now asked about.
+
+Of 78 further misleading files, given to `export`, 0.4.0 misread 77. These kinds are left:
 
 | The file has | Why it passes |
 | --- | --- |
-| Two spines on each of the sheets `Uplinks v1` and `Uplinks v2`, or `2027` and `2028` | Sheets with such names are taken for parts of one list. |
-| A bill with four spines on one line and two on another | One line with the right number is believed, and lines are not added. |
-| `Deferred`, `Tentative` or `Storniert` on one spine's rows, under Owner, Vendor or Colour | A word that is formed like the column's other cells is taken for one of them. `Cancelled` and `Dropped` are asked about. |
-| Such a word under Length, if the other lengths are words | The same. Among lengths such as `30 m` it is asked about. |
-| An `X` on one spine's rows under Label | A lone letter is no mark there. On all of a spine's rows it is asked about under Notes, Status or no title. |
-| A title `spine4 is on backorder` | It passes as English that says where a spine stands. |
-| A blank, or another number, on one spine's rows | Neither counts as a mark. |
+| A rare word such as `Shelved` among installers' or rooms' names | A spine may have its own installer or room, and only a dictionary tells a name from a status. Usual statuses are known. |
+| A title that names half of the spines or more, as in `This offer covers spine1 to spine3`, with no known word for a withdrawal | Sound titles and sheets name ranges of spines in the same way. |
+| Sheets such as `Uplinks 27` and `Uplinks 28` | They are formed as the parts of one list are. |
+| A bill whose quantity stands before its item, in a column with no such title | The number may be that of the line. |
 
-The same test has two files that may mean more than their rows: one whose only spine has no number and no ports, and one whose title gives the uplinks in German prose.
+Test: `tests/fabric/test_misjudged_files.py`. What is left is in `test_a_withdrawal_that_is_formed_as_a_sound_file_is_asked_about`, expected to fail.
 
-Cause: The reader knows a status by lists of words and by its form. Exceptions that [spare sound files a question](sound-files-taken-for-slips.md) let some of these through.
-They were [narrowed once](spared-questions-let-slips-pass.md). No fix was tried for what is left, and stricter rules may [refuse more sound files](some-sound-files-are-still-refused.md).
-
-Test: `test_spines_that_may_be_withdrawn_or_offered_twice_are_asked_about` in `tests/fabric/test_misjudged_files.py`, expected to fail.
+Cost: A spine that alone has another owner, vendor or VLAN, or a blank where the others agree, needs a mapping.
 
 Until then, compare the number of switches in the bill with the vendor's.

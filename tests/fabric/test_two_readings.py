@@ -210,20 +210,44 @@ def test_as_many_further_spines_are_asked_about_and_either_answer_is_right(case)
     assert built(design_of(data, str(refusal.value).splitlines()[1])) == meant(2)
 
 
+SEVERAL = {
+    "edges pasted twice": (dot(DOWN)[:-1] + dot(BARE * 2, "", "{0} -- {2}"), "pasted twice"),
+    "a part that counts in German": (
+        with_column("Cable type", lambda _: "AOC doppelt", BARE),
+        "AOC doppelt",
+    ),
+    **{
+        title: (titled(title, BARE), title)
+        for title in ("Alle Uplinks doppelt", "Cada enlace es doble", "All uplinks are bonded")
+    },
+    "bonds above hosts without ports": (
+        sheet([[*row[:3], ""] for row in DOWN] + uplinks(port="Grp{}".format)),
+        "bond",
+    ),
+    "as many bonds as hosts": (sheet(DOWN + uplinks(6, port="Agg{}".format)), "bond"),
+}
+
+
+@pytest.mark.parametrize("case", SEVERAL)
+def test_a_row_that_may_be_no_single_cable_is_asked_about(case):
+    data, cause = SEVERAL[case]
+    with pytest.raises(InputError, match=cause):
+        design_of(data)
+
+
+def test_parallel_edges_are_no_copy():
+    data = dot(DOWN)[:-1] + dot(sorted(BARE * 2), "", "{0} -- {2}")
+    assert built(design_of(data)) == meant(each=2)
+
+
 UNSEEN = {
     "a plain list pasted twice": as_csv(GPUS + listed(uplinks(3)) * 2),
-    "edges pasted twice": dot(DOWN)[:-1] + dot(BARE * 2, "", "{0} -- {2}"),
-    "a part that counts in German": with_column("Cable type", lambda _: "AOC doppelt", BARE),
-    "a title that counts in German": titled("Alle Uplinks doppelt", BARE),
-    "bonds above hosts without ports": sheet(
-        [[*row[:3], ""] for row in DOWN] + uplinks(port="Agg{}".format)
-    ),
-    "as many bonds as hosts": sheet(DOWN + uplinks(6, port="Agg{}".format)),
+    "a title that counts in Finnish": titled("Kaksi kaapelia", BARE),
 }
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/a-row-s-number-of-cables-is-guessed.md")
 @pytest.mark.parametrize("case", UNSEEN)
-def test_a_row_that_may_be_no_single_cable_is_asked_about(case):
+def test_a_row_that_only_its_order_or_language_counts_is_asked_about(case):
     with pytest.raises(InputError):
         design_of(UNSEEN[case])

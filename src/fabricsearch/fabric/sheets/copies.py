@@ -1,5 +1,6 @@
 """Without ports, nothing tells a table that was pasted twice from one of parallel cables."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import cache
 from itertools import filterfalse
@@ -30,7 +31,9 @@ def check_copies(
         return sum(links_of(cable) * float(speeds.roughly(cable) or 0) for cable in rows)
 
     bare = by_table([cable for cable in cables if not (cable.a_port or cable.b_port)])
-    for own in (own for table, own in bare.items() if not table.header.having("a_label")):
+    for own in (
+        _in_order(own) for table, own in bare.items() if not table.header.having("a_label")
+    ):
         up = [*filter(is_uplink, own)]
         parts = [up, [*filterfalse(is_uplink, own)]]
         if is_plain:
@@ -46,6 +49,14 @@ def check_copies(
                 "delete the copy. If each row is a cable of its own, sort the rows, or give each "
                 "pair one row and a quantity"
             )
+
+
+def _in_order(cables: list[Cable]) -> list[Cable]:
+    """Graphviz gives edges node by node. Any that the text does not spell out come first."""
+    places: dict[tuple[str, str], list[int]] = defaultdict(list)
+    for at, pair in enumerate(cables[0].table.as_written):
+        places[pair].append(at)
+    return sorted(cables, key=lambda cable: (places.get((cable.a, cable.b)) or [-1]).pop())
 
 
 def _is_twice(cables: list[Cable]) -> bool:

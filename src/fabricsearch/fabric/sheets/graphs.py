@@ -32,6 +32,8 @@ _OPENING = re.compile(
     rf"{_SPACE}\{{",
     re.I | re.S,
 )
+_ID = r'"[^"\n]{1,200}+"|[\w.]++'
+_BARE_EDGE = re.compile(rf"(?<![^\s;{{])({_ID})\s*+-[->]\s*+({_ID})(?!\s*:)")
 _TOKEN = re.compile(r"--|->|[{},;]|:?[^\s{},;:-]+")
 _LOOKS = {"arrowhead", "arrowtail", "arrowsize", "constraint", "dir", "fontcolor", "fontname"}
 _LOOKS |= {"fontsize", "len", "minlen", "pos", "lp", "labelangle", "labeldistance", "lldp", "bfd"}
@@ -74,6 +76,8 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
             "a device in the DOT file has an empty name, or one that begins with %"
         ) from None
     contents = _contents([*_dot_edges(graph)], mapping)
+    for found in _BARE_EDGE.finditer(text):
+        contents.tables[0].as_written.append((found[1].strip('"'), found[2].strip('"')))
     contents.comments, contents.nodes = comments, [*map(str, nodes)]
     _add_labels(graph, nodes, contents)
     contents.switches += [str(node) for node in nodes if node.attr["known_switch"]]

@@ -35,15 +35,25 @@ _MAYBE_GONE = _any_of(
     r"disconnected|unplugged|disabled|dropped|deprecated|withdrawn|duplicate|ignore|reserved|"
     r"(not|never|no longer|don't) (be |to be |yet )?(use|in|connect|cabl|order|buy|need|requir)\w*"
 )
+_UNDECIDED = _any_of(
+    r"deferred|postponed|tentative|pending|provisional|suspended|rejected|(on )?hold|tb[acd]|"
+    r"back-?order(ed)?|storniert|gestrichen|entfällt|annulée?|(cancel|anul)ad[oa]|annullat[oa]"
+)
 _GONE_IF_SHORT = _any_of(
     r"old|spares?|option|later|(proposal|variant|scenario|alt|offer) ?[0-9a-d]"
 )
+_EDITION = re.compile(
+    r"(?<![a-z0-9])(?:(?:v|ver|version|rev|revision|draft|plan|add|ph|phase|stage|step|wave|day|"
+    r"year|q|f?y)(?:[ ._]?[0-9][0-9.]*|[ ._][a-z]\b)|(?<![.])[0-9]\.[0-9](?![0-9.])|"
+    r"20[2-4][0-9](?:[-./]?[0-9]{2}){0,2}(?![0-9]))"
+)
+_CODE = re.compile(r"(?=.*[a-z])(?=.*[0-9]{2})(?!.*[a-z]{4})[a-z0-9./_-]+", re.I)
 _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
     r"in progress|delivered|shipped|laid|complete(d)?|"
     r"cabled|done|add|added|ordered|tested|verified|pass(ed)?|live|true|approved|"
     r"dac|aoc|acc|aec|copper|optics?|optical|fib(re|er)|mmf|smf|mpo|passive|cable|link|"
-    r"infiniband|ethernet|roce(v2)?|ib|[xnh]dr|"
+    r"twinax|(single|multi)-? ?mode|om[345]|os2|infiniband|ethernet|roce(v2)?|ib|[xnh]dr|"
     r"osfp|qsfp(-?dd)?|host|server|leaf|spine|core|switch|to|isl|uplink|downlink|"
     r"plane|rail|pod|fabric|network|compute|gpu|back-? ?end|[a-z]"
 )
@@ -62,6 +72,21 @@ def is_gone(text: str, alone: bool = False) -> bool:
     return bool(
         _MAYBE_GONE.search(text[:500]) or (text.count(" ") < 3 and _GONE_IF_SHORT.search(text))
     )
+
+
+def editions_in(text: str) -> tuple[str, ...]:
+    """The versions, stages and times that it names."""
+    return tuple(_EDITION.findall(text[:500].lower()))
+
+
+def is_a_code(word: str) -> bool:
+    """As a rack's `A03` and a part's `MFP7E10-N030` are, and `P2`, `v02` and `Phase02` are not."""
+    return bool(_CODE.fullmatch(word[:100])) and not editions_in(word)
+
+
+def is_undecided(text: str) -> bool:
+    """Whether what stands among names of people or places is known to be a status."""
+    return bool(_UNDECIDED.search(text[:500]))
 
 
 @lru_cache(maxsize=2**12)
@@ -121,11 +146,13 @@ def _unlike_its_parallels(
     return cables[min(reversed(pairs[first]), key=lambda at: (not marks[at], usual[marks[at]]))]
 
 
-def singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Cable | None:
+def singled_out(
+    cables: list[Cable], marks: list[str], switches: set[str], only_few: bool = False
+) -> Cable | None:
     """A cable whose mark, in any language, is on all the rows of a few switches and on no other.
 
     The other switches of the kind share one mark, so it is no name of a rack or a plane. They are
-    more, or they come first and their mark is that of all the rows below them.
+    more or, unless `only_few`, they come first and have the mark of all the rows below them.
     """
     name = cache(plain_name)
     own: dict[str, set[str]] = defaultdict(set)
@@ -140,6 +167,10 @@ def singled_out(cables: list[Cable], marks: list[str], switches: set[str]) -> Ca
         (usual, many), (odd, few) = counts.most_common()
         in_order = [frozenset(each) for device, each in own.items() if family(device) == kind]
         are_further = few > 1 and usual == below and in_order[:many] == [usual] * many
-        if (few < many or are_further) and len(odd) == 1 and odd.isdisjoint(usual):
+        if (
+            (few < many or (are_further and not only_few))
+            and len(odd) == 1
+            and odd.isdisjoint(usual)
+        ):
             return cables[marks.index(min(odd))]
     return None

@@ -13,11 +13,15 @@ from fabricsearch.fabric.sheets.columns import Role, words_of
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
 from fabricsearch.fabric.sheets.marks import (
+    editions_in,
+    is_a_code,
     is_a_way,
     is_gone,
     is_other_network,
+    is_undecided,
     only_of_a_few,
     set_apart,
+    singled_out,
     unknown_words,
 )
 from fabricsearch.fabric.sheets.places import PLACES
@@ -39,6 +43,18 @@ _PANEL = re.compile(r"dcim\.(front|rear)port")
 _VOID = re.compile(r"[-\u2013\u2014]+|none|n/?a|0", re.I)
 _INDEX = re.compile(r"(lag |link |cable |uplink )?(member|index|#|no\.?|number)|link|lane", re.I)
 """Titles under which parallel cables are numbered."""
+_OF_THE_WORK = {"installer", "technician", "engineer", "crew", "team", "contractor", "by"}
+_OF_THE_WORK |= {"checked", "tested", "labelled", "labeled"}
+"""Titles that follow the work on site, which is shared out and done spine by spine."""
+_OF_A_CABLE = re.compile(
+    r"\b(short|medium|long|m|ft|met(re|er)s|yellow|aqua|blue|green|orange|violet|purple|magenta|"
+    r"white|black|red|gr[ae]y)\b",
+    re.I,
+)
+"""Its length or its colour."""
+_KNOWN = re.compile(r"[1-9][0-9.,]* ?(m|ft)|om[345]|os2", re.I)
+"""A length or a grade of fibre, under any title."""
+_DAY = re.compile(r"(20[0-9]{2}-[0-9]{2})-[0-9]{2}( 00:00:00)?")
 _LEAST_SERIALS = 8
 _MOST_MARKS = 6
 
@@ -74,13 +90,7 @@ class OtherColumns:
                 *_MARKS, "harmless", "speed", "quantity", "of a port"
             ):
                 role, cells = table.header.roles[column], [c.row.cell(column) for c in cables]
-                said = _marks(set(cells), role, table.header.name(column))
-                odd = set_apart(cables, [said[cell] for cell in cells], upper)
-                if not (odd and said[odd.row.cell(column)]):
-                    words = _own_words(set(cells), role, table.header.name(column))
-                    marks = [words[cell] for cell in cells] if words else []
-                    odd = only_of_a_few(cables, marks, upper) if marks else None
-                if not odd:
+                if not (odd := _odd_cable(cables, cells, role, table.header.name(column), upper)):
                     continue
                 if role in ("speed", "quantity"):
                     raise refusal(
@@ -242,6 +252,26 @@ def _ask(cable: Cable, column: int, mapping: Mapping, problem: str) -> Unbuildab
     )
 
 
+def _odd_cable(
+    cables: list[Cable], cells: list[str], role: Role, title: str, upper: set[str]
+) -> Cable | None:
+    """One whose cell sets it apart, and is not explained by the column's title."""
+    said = _marks(set(cells), role, title)
+    odd = set_apart(cables, [said[cell] for cell in cells], upper)
+    if odd and said[cells[cables.index(odd)]]:
+        return odd
+    if role in ("speed", "quantity"):
+        return None
+    words = _own_words(set(cells), role, title)
+    if any(words.values()) and (odd := only_of_a_few(cables, [words[c] for c in cells], upper)):
+        return odd
+    if role in ("harmless", "part") and (odd := singled_out(cables, cells, upper, only_few=True)):
+        cell, names = cells[cables.index(odd)], words_of(title)
+        if words[cell] or "vlan" in names or not (cell or _is_of_the_work(title)):
+            return odd
+    return None
+
+
 def _marks(cells: set[str], role: Role, title: str) -> dict[str, str]:
     """For each cell of a column. Among numbers and blanks, the only words may be a status."""
     if role == "of a port" or _INDEX.fullmatch(title):
@@ -250,6 +280,9 @@ def _marks(cells: set[str], role: Role, title: str) -> dict[str, str]:
         return {cell: _mark(cell, "harmless") for cell in cells}
     else:
         marks = {cell: _mark(cell, role, title) for cell in cells}
+    codes = [*filter(is_a_code, cells)] if role == "unknown" else []
+    if len(codes) > 1 and not (editions_in(f"{title} 1") or is_gone(f"{title} 1")):
+        marks |= dict.fromkeys(codes, "")  # Of racks or parts.
     words = [cell for cell in cells if len(cell) > 1 and not has_number(cell)]
     if len(words) == 1 and role not in ("speed", "quantity"):
         marks[words[0]] = marks[words[0]] or _mark(words[0], "note", title)
@@ -257,20 +290,23 @@ def _marks(cells: set[str], role: Role, title: str) -> dict[str, str]:
 
 
 def _own_words(cells: set[str], role: Role, title: str) -> dict[str, str]:
-    """Each cell's unknown words, or nothing if none has any. A switch has a place of its own."""
-    if role in ("speed", "quantity"):
-        return {}
+    """Each cell's unknown words. A switch has a place of its own, and its own installer."""
     is_place, are_numbered = words_of(title) & PLACES, sum(not has_number(c) for c in cells) == 1
+    is_named = role == "harmless" and _is_of_the_work(title) and len(set(map(_form, cells))) == 1
     words = {}
     for cell in cells:
         own = " ".join(word for word in cell.split() if not has_number(word))
         is_lone = are_numbered and own == cell
-        words[cell] = unknown_words(own) if is_lone or (len(own) > 1 and not is_place) else ""
-        words[cell] *= not is_a_way(cell, title)
-    may_say_anything = role != "harmless" or words_of(title) & {"label", "tag"}
-    if not may_say_anything and len({_form(cell) for cell in cells}) == 1:
-        return {}  # All are what the title says, such as installers' names.
-    return words if any(words.values()) else {}
+        is_a_sign = cell.lower() == "x" or (len(cell) == 1 and not cell.isalnum())
+        is_said = is_lone or is_a_sign or (len(own) > 1 and not (is_place or is_named))
+        own = _OF_A_CABLE.sub(" ", own).strip() if role != "status" else own
+        is_mark = (is_said and not is_a_way(cell, title)) or is_undecided(cell)
+        words[cell] = unknown_words(own) * is_mark
+    return words
+
+
+def _is_of_the_work(title: str) -> bool:
+    return bool(words_of(title) & _OF_THE_WORK)
 
 
 def _form(cell: str) -> tuple[bool, ...]:
@@ -288,8 +324,10 @@ def _mark(cell: str, role: Role, title: str = "") -> str:
         return "none" * (not cell)
     if _VOID.fullmatch(cell) or (role == "status" and not cell):
         return "none"
-    if role != "status" and is_a_way(cell, title):
+    if role != "status" and (is_a_way(cell, title) or _KNOWN.fullmatch(cell)):
         return ""
+    if day := _DAY.fullmatch(cell):  # The work takes days.
+        return day[1]
     return cell if unknown_words(cell) or has_number(cell) else ""
 
 

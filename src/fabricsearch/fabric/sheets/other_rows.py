@@ -4,6 +4,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from functools import cache
+from itertools import filterfalse
 
 from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name, plain_port, some
@@ -13,6 +14,8 @@ from fabricsearch.fabric.sheets.columns import gives_ranks, is_inventory
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
 from fabricsearch.fabric.sheets.marks import (
+    editions_in,
+    is_a_code,
     is_a_way,
     is_gone,
     is_other_network,
@@ -33,6 +36,9 @@ from fabricsearch.fabric.sheets.tables import (
 _UPLINKS = re.compile(r"spine|uplink|inter-?switch", re.I)
 _NAME = re.compile(r"[^\W\d_][\w.-]{0,60}[0-9]")
 _GOES_ON = re.compile(r"\b(and|page|part|cont|continued)\b")
+_PARTS = {"cab", "mda", "hda", "idf", "mdf", "sheet", "tab", "table", "tabelle", "blatt"}
+_PARTS |= {"feuil", "feuille", "hoja", "foglio", "planilha", "blad", "arkusz", "лист"}
+"""Short words for a place, and what spreadsheets call a sheet that has no name."""
 _LEAST_ROWS = 8
 
 
@@ -241,10 +247,14 @@ class OtherRows:
 
 def _are_parts(sets: Counter[str], known: KnownDevices) -> bool:
     """Whether marks, each of so many spines, only divide up a list, as `Rack 1` and `Rack 2` do."""
-    names = {family(_GOES_ON.sub("", plain_name(known.without(mark)))) for mark in sets}
+    texts = [plain_name(known.without(mark)) for mark in sets]
+    if len(set(map(editions_in, texts))) > 1:
+        return False
+    uncoded = (" ".join(filterfalse(is_a_code, text.split())) for text in texts)
+    names = {family(_GOES_ON.sub("", text)) for text in uncoded}
     if len(names) > 1:
         return len(sets) == sets.total() > 2
-    words = {word.removesuffix("s") for name in names for word in name} - PLACES
+    words = {word.removesuffix("s") for name in names for word in name} - PLACES - _PARTS
     return len(sets) == sets.total() or len(sets) > 2 or not unknown_words(" ".join(words))
 
 

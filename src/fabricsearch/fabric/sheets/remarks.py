@@ -10,10 +10,17 @@ from math import inf
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, speeds_in
+from fabricsearch.fabric.sheets.bills import Count, billed, check_spines
 from fabricsearch.fabric.sheets.cells import links_of
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, question
-from fabricsearch.fabric.sheets.marks import is_gone, is_other_network, unknown_words
+from fabricsearch.fabric.sheets.marks import (
+    is_a_way,
+    is_gone,
+    is_other_network,
+    is_undecided,
+    unknown_words,
+)
 from fabricsearch.fabric.sheets.other_columns import ask_count
 from fabricsearch.fabric.sheets.places import PLACES
 from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, by_table
@@ -21,14 +28,23 @@ from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, by_table
 _IN_WORDS = {"two": 2, "twice": 2, "double": 2, "doubled": 2, "dual": 2, "twin": 2, "pair": 2}
 _IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 6, "eight": 8}
 _IN_WORDS |= {"sixteen": 16}
+_IN_OTHER_LANGUAGES = {
+    2: "zwei zweifach zweimal doppelt doppelte deux doublé doublée doublés doublées doubles dos "
+    "doble dobles doppio doppi doppia dois duas duplo duplos twee dubbel dubbele två dwa два две",
+    3: "drei dreifach dreimal trois triplé triplée tres três triplo drie trzy три",
+    4: "vier vierfach viermal quatre quadruple cuatro quatro fyra cztery четыре",
+    6: "sechs seis zes",
+    8: "acht huit ocho oito",
+}
+_IN_WORDS |= {word: n for n, words in _IN_OTHER_LANGUAGES.items() for word in words.split()}
 _LINK = r"(?:up)?links?|cables?|connections?|parallel|per|each|every"
 _THING = r"spine|lea[fv]|switch|host|node|server|rack|gpu|rail|plane|pod|tier|unit|port|fib|lane"
-_THING += r"|sus?\b|day|week|month|year"
+_THING += r"|sus?\b|psu|fan|cord|power|day|week|month|year"
 _UNSPACED = re.compile(r"[\u3040-\u9fff\uac00-\ud7af]+")
 """Chinese, Japanese and Korean set no number apart from its words."""
 _NUMBER = re.compile(
     rf"(?:(?<![\w.:/#-])|(?<=\b[x\xd7]))(?P<number>[0-9]{{1,2}}|{'|'.join(_IN_WORDS)})"
-    r"(?:(?=[x\xd7])|\b(?![.,:/-][0-9]))(?! ?(?:k?m|ft|[gt]b?|ru?|u)\b)"
+    r"(?:(?=[x\xd7])|\b(?![.,:/-][0-9]))(?! ?(?:[kcm]?m|kg|kw|ft|[gt]b?|ru?|u)\b)"
     rf"(?![\sx\xd7-]*(?:(?!{_LINK})\w+[ -])?(?:{_THING}))"
 )
 """But not a length, a part of a date or a name, or a number of other things."""
@@ -37,7 +53,8 @@ _LEADS = re.compile(r"(^|[^\w\s]|\b(of|by|x|is|are|has|have|with|for|as|times|qt
 _MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec january february march april june july"
 _MONTHS += " august september october november december"
 _NAMING = re.compile(
-    r"\b(rev|revision|ver|version|issue|page)[.:]? *[0-9]+\b(?! ?[x\xd7*]| (?:up)?link| cable)|"
+    r"\b(rev|revision|ver|version|issue|page|sheet)[.:]? *[0-9]+( of [0-9]+)?\b"
+    r"(?! ?[x\xd7*]| (?:up)?link| cable)|"
     rf"\b[0-9]+\.? (?!{_LINK})[^\W\d]+\.? 20[0-9]{{2}}\b|"
     rf"^[0-9]+\. |\b[0-9]+ ({_MONTHS.replace(' ', '|')})\b(?= [0-9]|\W*$)"
 )
@@ -50,11 +67,6 @@ _SPINES = re.compile(
     r"\b(?![ -](?:port|(?:up)?link|cable|[0-9]))|"
     r"^\W*(?:number of )?spine(?:s|[ -]switch(?:es)?)?[:= ]+[x\xd7]?([0-9]{1,4})\W*$"
 )
-_IN_A_BILL = re.compile(
-    r"(?<!for )(?<!for the )\bspine(?:s|[ -]switch(?:es)?) ([0-9]{1,4})(?: (?:pcs|ea|units)\.?)?"
-    r"(?: [$€£]?[0-9.,]+)*$"
-)
-"""As in `QM9700, Spine switch, 4`, with any prices."""
 _IN_A_NAME = re.compile(
     r"\b(layer|tier|level|rack|row|pod|plane|hall|room|phase|gen|spectrum|quantum|tomahawk|trident|"
     r"jericho|building|floor|site|dc|option) [0-9]+"
@@ -71,14 +83,19 @@ _NOT_NOW = re.compile(
     r"up to|max|room|grow|expan|scal|spare|later|was|were|instead|reduc|hall|site"
 )
 _A_SPINE_IS = re.compile(r"\bspine(?: ?[0-9]+)? (?:is|was|has been|will be) (\w+(?: \w+)?)", re.I)
+_APART = re.compile(r"^(spine) ([0-9]+)(?= (?!pcs|ea\b|units)[^\W\d]{2})", re.I)
+"""A name that a sentence begins with."""
+_BY_ORDER = re.compile(r"^(the )?(last|final|second|third|fourth|[0-9]+(nd|rd|th)) spine\b", re.I)
 _ENGLISH = re.compile(r"\b(the|is|are|has|have|runs|and)\b", re.I)
+_BINDING = re.compile("for|of|by|to|with|from|at|on|next|near|cabling|wiring|network", re.I)
 _OF_A_TITLE = re.compile(
     r"\b(for|of|by|to|with|from|all|cabling|wiring|cluster|fabric|network|list|quote|design)\b",
     re.I,
 )
 """English too, though of no sentence."""
 _SEVERAL = re.compile(
-    r"\b(m?c?lags?\b|lacp|bond|trunk|bundl|aggregat|channel|redundan|both|duplicat|repeat|mirror|"
+    r"\b(m?c?lags?\b|lacp|bond|trunk|bundl|aggregat|channel|redundan|both(?! ends)|"
+    r"duplicat|repeat|mirror|"
     r"parallel|multi(ple|pli)|several)",
     re.I,
 )
@@ -86,11 +103,14 @@ _APIECE = re.compile(r"(?:^|[,;(] ?|links )[^\W\dA-Z]{1,2} ([0-9]{1,2})\)?$")
 """As in `je 2` and `30 m, à 2`."""
 _OF_A_SWITCH = re.compile(
     rf"\b(({'|'.join(sorted(PLACES))}) \w*[0-9]\w*|"
-    r"subnet manager|(open)?sm|ufm|connects|(in|on|at)(?! (20[0-9]{2}|[qh][1-4]|fy ?[0-9]+)\b))\b",
+    r"(subnet|fabric) manager|(open)?sm|ufm|sharp|root|master|primary|standby|route reflector|"
+    r"managed|top|bottom|middle|same|next|"
+    r"row|rack|connects|runs?|hosts|stands?|sits?|located|mounted|start|"
+    r"with|note|the|is|are|has|have|and|of|as|also|"
+    r"(in|on|at)(?! (20[0-9]{2}|[qh][1-4]|fy ?[0-9]+)\b))\b",
     re.I,
 )
 """Where it stands and what it runs, but not when."""
-_NEGATION = re.compile(r"\b(no|not|never|without|out|off|hold|only|if)\b|n't", re.I)
 _ABOVE = re.compile("spine|uplink|lea[fv]", re.I)
 _MOST_OVERSUPPLY = 4
 """No leaf has more uplinks than this for each of its GPUs' links."""
@@ -106,12 +126,13 @@ class Remarks:
         self._mapping = mapping
         skipped = set(map(plain_name, mapping.skip_rows))
         remarks = [(f"the sheet {shown(each.sheet)}", each.sheet) for each in contents.tables]
-        remarks += [
-            (f"line {line.place}", " ".join(cell for cell in line.cells if cell.strip()))
-            for lines in (*contents.loose.values(), _without_devices(contents))
+        self._lines = [
+            (sheet, line)
+            for sheet, lines in (*contents.loose.items(), ("", _without_devices(contents)))
             for line in lines
-            if plain_name(f"line={line.place}") not in skipped
+            if plain_name(f"line={line.place}") not in skipped and not mapping.skip_remarks
         ]
+        remarks += [(f"line {line.place}", line.text) for _, line in self._lines]
         remarks += contents.comments
         self._places = {text[:_LONGEST]: place for place, text in reversed(remarks)}
         if mapping.skip_remarks:
@@ -169,7 +190,8 @@ class Remarks:
         for text, place in reversed(self._places.items()):
             is_about_links = is_short or re.search(_LINK, text, re.I) or len(text.split()) < 4
             counts = _counts_in(text, most, is_short) if is_about_links else []
-            if not all(explains(text, each) for each in counts) or (is_short and _is_foreign(text)):
+            is_vague = is_short and (_is_foreign(text) or _is_of_several(text))
+            if is_vague or not all(explains(text, each) for each in counts):
                 raise question(
                     f"line {cable.line} has no ports, and {place} says {shown(text)}, which may "
                     "give its quantity. If so, put that in a column Quantity, or in DOT's `count`. "
@@ -181,11 +203,18 @@ class Remarks:
     def check_switches(self, upper: set[str]) -> None:
         """Words about just a few of the `upper` switches, which have no GPU, may take them back."""
         known = KnownDevices(upper)
-        named = {text: known.named_in(_UNSPACED.sub(" ", text)) for text in self._places}
+        joined = {text: _APART.sub(r"\1\2", text) for text in self._places}
+        named = {text: known.named_in(_UNSPACED.sub(" ", joined[text])) for text in joined}
+        rest = {text: _BY_ORDER.sub(" ", known.without(joined[text])) for text in joined}
+        gone = {t for t in joined if named[t] and (is_gone(rest[t]) or is_undecided(rest[t]))}
         are_few = 2 * len(frozenset().union(*named.values())) < len(upper)
-        for text, place in reversed(self._places.items()):
-            is_about = are_few and named[text] and _may_take_back(known.without(text))
-            if is_about or (upper and any(map(is_gone, _A_SPINE_IS.findall(text)))):
+        are_some_gone = len(frozenset().union(*(named[text] for text in gone))) < len(upper)
+        for text, place in reversed(self._places.items()) if upper else ():
+            is_of_a_few = (are_few and named[text]) or _BY_ORDER.search(text)
+            is_about = (is_of_a_few and _may_take_back(rest[text])) or (
+                are_some_gone and text in gone
+            )
+            if is_about or any(map(is_gone, _A_SPINE_IS.findall(text))):
                 raise question(
                     f"{place} says {shown(text)}, which may take a switch out of the fabric. "
                     "If so, delete those words and its rows. If not, pass over them",
@@ -206,24 +235,18 @@ class Remarks:
             if ends.isdisjoint(pair := {name(cable.a), name(cable.b)}):
                 uplinks.update(dict.fromkeys(pair - upper, links))
         sizes = {
-            _SPINES: (len(upper), _MOST_SPINES_A_LEAF * len(uplinks) or inf),
-            _UPLINKS: (max(uplinks.values(), default=0), inf),
-            _CABLES: (max(total, rows), inf),
+            _UPLINKS: max(uplinks.values(), default=0),
+            _CABLES: max(total, rows),
         }
-        known, billed = KnownDevices(upper), map(_IN_A_BILL.search, map(str.lower, self._places))
-        # Beside a line that has the spines, others have their parts, such as power cords.
-        if not any(line and int(line[1]) == len(upper) for line in billed):
-            sizes[_IN_A_BILL] = sizes[_SPINES]
+        said = [
+            Count(place, text, _least(_SPINES, text))
+            for text, place in reversed(self._places.items())
+        ]
+        most = _MOST_SPINES_A_LEAF * len(uplinks) or inf
+        check_spines(billed(self._lines, upper, _as_counted), said, upper, most)
         for text, place in reversed(self._places.items()):
-            if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
-                continue
-            words = _IN_A_NAME.sub("", text.lower())
-            words = _COUNT_IN_WORDS.sub(lambda word: str(_IN_WORDS[word[0]]), words)
-            for pattern, (size, most) in sizes.items():
-                if pattern is _IN_A_BILL and known.named_in(text):
-                    continue
-                said = (each[each.lastindex or 0] for each in pattern.finditer(words))
-                if size < min((int(each.replace(",", "")[:9]) for each in said), default=0) <= most:
+            for pattern, size in sizes.items():
+                if size < _least(pattern, text):
                     raise question(
                         f"{place} says {shown(text)}, but the rows have {size:,}, so some may be "
                         "lost. Add them. If those words are about something else, pass over them",
@@ -250,10 +273,22 @@ class Remarks:
                 )
 
 
+def _least(pattern: re.Pattern[str], text: str) -> int:
+    """The smallest of the numbers that it finds, or 0."""
+    said = (each[each.lastindex or 0] for each in pattern.finditer(_as_counted(text)))
+    return min((int(each.replace(",", "")[:9]) for each in said), default=0)
+
+
+def _as_counted(text: str) -> str:
+    """In lower case, with counts in digits. Nothing, if it counts other things."""
+    if is_gone(text) or is_other_network(text) or _NOT_NOW.search(text.lower()):
+        return ""
+    words = _IN_A_NAME.sub("", text[:_LONGEST].lower())
+    return _COUNT_IN_WORDS.sub(lambda word: str(_IN_WORDS[word[0]]), words)
+
+
 def _may_take_back(words: str) -> bool:
-    """Only an English sentence can be seen to do no such thing."""
-    if _ENGLISH.search(words) and not _NEGATION.search(words):
-        return is_gone(words)
+    """Any word may, unless it is known to say where a switch stands or what it runs."""
     return bool(unknown_words(_OF_A_SWITCH.sub(" ", words).strip()))
 
 
@@ -269,15 +304,26 @@ def _without_devices(contents: Contents) -> Iterator[Line]:
 
 def _counts_nothing(text: str) -> bool:
     """That can be seen only of English."""
-    return bool(_ENGLISH.search(text) or _OF_A_TITLE.search(text)) and not _SEVERAL.search(text)
+    is_english = _ENGLISH.search(text) or _OF_A_TITLE.search(text) or is_a_way(text)
+    return bool(is_english) and not _SEVERAL.search(text)
+
+
+def _is_of_several(text: str) -> bool:
+    """As `All uplinks are bonded` is."""
+    return bool(_SEVERAL.search(text) and re.search(r"link|\b(line|row|connection)", text, re.I))
 
 
 def _is_foreign(text: str) -> bool:
-    """A sentence in which no quantity could be seen, as its letters show it is not English."""
+    """A sentence in which no quantity could be seen, as its letters show it is not English.
+
+    English may borrow a word such as `café`.
+    """
     if signs := "".join(_UNSPACED.findall(text)):
         return len(signs) >= _SENTENCE_SIGNS or any(unicodedata.numeric(s, 0) > 1 for s in signs)
     words = [word for word in re.findall(r"\w+", text) if word.isalpha()]
-    return len(words) >= _SENTENCE_WORDS and any(w.islower() and not w.isascii() for w in words)
+    accented = sum(word.islower() and not word.isascii() for word in words)
+    english = sum(bool(_ENGLISH.fullmatch(word) or _BINDING.fullmatch(word)) for word in words)
+    return len(words) >= _SENTENCE_WORDS and accented > 0 and english < max(accented, 2)
 
 
 def _counts_in(text: str, most: float, is_short: bool, is_strict: bool = False) -> list[int]:

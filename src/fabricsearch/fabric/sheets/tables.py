@@ -30,6 +30,10 @@ class Line(NamedTuple):
     def cell(self, column: int) -> str:
         return self.cells[column].strip() if 0 <= column < len(self.cells) else ""
 
+    @property
+    def text(self) -> str:
+        return " ".join(cell for cell in self.cells if cell.strip())
+
 
 @dataclass(eq=False)
 class Table:
@@ -39,6 +43,8 @@ class Table:
     place: str
     header: Header
     lines: list[Line] = field(default_factory=list)
+    as_written: list[tuple[str, str]] = field(default_factory=list)
+    """Where `lines` have lost the file's order, the two devices of those that it shows."""
 
     def __str__(self) -> str:
         return f"the table under line {self.place}" if self.place else "the graph"

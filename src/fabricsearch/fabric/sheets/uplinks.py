@@ -17,7 +17,9 @@ from fabricsearch.fabric.sheets.ranks import natural, varying
 from fabricsearch.fabric.sheets.tables import Cable
 
 _COUNT = re.compile(r"[0-9]+ ")
-_OF_A_PORT = ("", "p", "u", "port", "uplink", "cage", "osfp", "qsfp")
+_OF_A_PORT = {"", "p", "u", "port", "uplink", "cage", "osfp", "qsfp", "up", "isl", "nni"}
+_OF_A_PORT |= {"e", "et", "eth", "te", "hu", "fo", "fh", "ge", "xe", "ce", "ib", "if", "int", "fab"}
+_OF_A_BOND = re.compile("agg|lag|lacp|bond|trunk|chan|group|bundle|team")
 _SIGN = re.compile(r"[^\w .-]")
 
 
@@ -75,10 +77,10 @@ class Uplinks:
         is_worded = sum(not SWITCH_WORD.fullmatch(word) for word in words) <= (
             not any(map(SWITCH_WORD.search, words))
         )
+        is_a_tier = has_number(leaf) and not (has_number(name) or self._names_gpus)
         has_signs = set(_SIGN.findall(name)) - set(_SIGN.findall(leaf))
-        return (
-            is_counted and (is_worded or self._names_gpus) and not (has_signs or _COUNT.match(name))
-        )
+        is_vague = is_a_tier or has_signs or _COUNT.match(name)
+        return is_counted and (is_worded or self._names_gpus) and not is_vague
 
     def _are_short(self) -> bool:
         """Whether every leaf has uplinks, but less than its hosts could fill."""
@@ -126,15 +128,17 @@ class Uplinks:
     def _bonds(self) -> dict[str, str]:
         """Whatever a bond is called, it is not named as ports are, and a neighbour has only one.
 
-        Its speed may be its cables' sum, so only a row for each of the hosts' shows it is none.
+        Its speed may be its cables' sum, so only a row for each of the hosts' speaks against it.
         """
         if len(self._down) < 2 or not self._upper:
             return {}
         for leaf, down in self._down.items():
-            stems, up = {*_OF_A_PORT, *(stem_of(p.port) for p in down)}, self._up.get(leaf, [])
+            stems, up = {*(stem_of(p.port) for p in down)}, self._up.get(leaf, [])
+            is_named = all(_OF_A_BOND.search(plug.port) for plug in up)
+            stems.update(_OF_A_PORT)
             is_port = any(stem_of(p.port) in stems or SWITCH_PORT.match(p.port) for p in up)
-            is_port |= not all(plug.port for plug in down)  # There is none to be unlike.
-            if is_port or not 0 < len({plug.peer for plug in up}) == len(up) < len(down):
+            is_single = 0 < len({plug.peer for plug in up}) == len(up)
+            if is_port or not is_single or not (is_named or len(up) < len(down)):
                 return {}
         leaf, (plug, *_) = next(iter(self._up.items()))
         return {
