@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,6 +17,7 @@ from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.ledger import Ledger
 from fabricsearch.service.node.remote import Agreement, Remote
 from fabricsearch.service.node.removal import remove_node
+from fabricsearch.service.node.report import Roster
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped
 
@@ -66,13 +67,15 @@ class Admin:
 
     def agreement(self) -> Agreement:
         """A node that holds everything saved so far."""
-        return self._run(lambda remote: self._agreement(remote, self.plan))
+        return self._run(self._agreement)
 
     def trust(self, name: str) -> None:
         """Let the nodes in sight of a waiting one go on from the newest of their logs."""
-        layout.check_name(self.plan, name)
-        address = self.plan.nodes[name]
-        self._run(lambda remote: remote.supervisor(address, "POST", "trust"))
+        nodes = self.plan.nodes
+        if name not in nodes:
+            nodes = self.plan.known_nodes | self._run(self._nodes_heard_of)
+        layout.check_name(nodes, name)
+        self._run(lambda remote: remote.supervisor(nodes[name], "POST", "trust"))
 
     def add(self, address: Address) -> str:
         """Write a new node's folder, and return its name. The node joins when it is started."""
@@ -90,7 +93,7 @@ class Admin:
             if not plan.nodes:
                 raise InputError(f"{name} is the only node")
             reprieved = self._run(lambda remote: self._predecessors(remote, name))
-            self._run(lambda remote: self._remove(remote, name, plan, len(plan.nodes)))
+            self._run(lambda remote: self._remove(remote, name, len(plan.nodes)))
             self._adopt(plan)
             if reprieved:
                 self._adopt(self._run(self._current_plan))
@@ -102,14 +105,16 @@ class Admin:
             rest, size = layout.without_node(self.plan, name), len(self.plan.nodes)
             layout.with_node(rest, address)
             succeeded = self._run(lambda remote: self._predecessors(remote, name))
+            replaced = self.plan.replaced
             if self._run(lambda remote: self._can_stay(remote, name, address)):
                 succeeded.append(name)
+                replaced = replaced | {name: self.plan.nodes[name]}
             else:
-                self._run(lambda remote: self._remove(remote, name, rest, size))
+                self._run(lambda remote: self._remove(remote, name, size))
             self._run(self._allot)
             plan, new_name = layout.with_node(layout.without_node(self.plan, name), address)
             self._run(lambda remote: self._note_successor(remote, succeeded, new_name))
-            self._adopt(plan, new_name)
+            self._adopt(msgspec.structs.replace(plan, replaced=replaced), new_name)
         return new_name
 
     @contextlib.contextmanager
@@ -124,15 +129,16 @@ class Admin:
 
     async def _note_keys(self, remote: Remote) -> None:
         """Each node notes its own too, once it serves. One that never has may yet be removed."""
-        via = (await self._agreement(remote, self.plan)).via
+        via = (await self._agreement(remote)).via
         await Ledger(remote, self.plan.cluster, via).note_keys(layout.serials_in(self.folder))
 
     async def _current_plan(self, remote: Remote, leaving: str = "") -> Plan:
         """A node that is `leaving` stays, so that a removal which was cut short can be repeated."""
-        via, roster, *_ = await self._agreement(remote, self.plan)
+        via, roster, *_ = await self._agreement(remote)
         ledger = Ledger(remote, self.plan.cluster, via)
         retired = await ledger.retired(roster.retired)
-        replaced = {old for old, new in await ledger.successions() if new not in retired}
+        known = {*self.plan.nodes, *(each.name for each in roster.members)} - {*retired}
+        replaced = {old for old, new in await ledger.successions() if new in known}
         staying = (each for each in roster.members if each.name not in replaced - {leaving})
         listed = {member.name: member.address for member in staying}
         planned = [node for node in self.plan.nodes.items() if node[0] not in replaced - {leaving}]
@@ -141,13 +147,16 @@ class Admin:
         return msgspec.structs.replace(
             self.plan,
             nodes=dict(sorted((nodes | listed).items(), key=lambda node: _number(node[0]))),
+            replaced={
+                each.name: each.address for each in roster.members if each.name not in listed
+            },
             names_used=max(self.plan.names_used, *map(_number, names)),
         )
 
     async def _allot(self, remote: Remote) -> None:
         """Take the name that follows `names_used`."""
         used = (await self._current_plan(remote)).names_used
-        via = (await self._agreement(remote, self.plan)).via
+        via = (await self._agreement(remote)).via
         await Ledger(remote, self.plan.cluster, via).allot(f"n{used + 1}")
         self.plan = msgspec.structs.replace(self.plan, names_used=used)
 
@@ -169,23 +178,34 @@ class Admin:
 
         return asyncio.run(connected())
 
-    async def _agreement(self, remote: Remote, among: Plan) -> Agreement:
-        if agreement := await remote.agreement(among.nodes.values()):
+    async def _agreement(self, remote: Remote, without: str = "") -> Agreement:
+        def among(nodes: dict[str, Address]) -> Awaitable[Agreement | None]:
+            return remote.agreement(at for name, at in nodes.items() if name != without)
+
+        agreement = await among(self.plan.known_nodes)
+        if agreement := agreement or await among(await self._nodes_heard_of(remote)):
             layout.drop_seeds(self.folder)
             return agreement
         raise Unavailable("no majority of the nodes is working: see `fabricsearch cluster status`")
 
-    async def _remove(self, remote: Remote, name: str, rest: Plan, size: int) -> None:
+    async def _nodes_heard_of(self, remote: Remote) -> dict[str, Address]:
+        """Those that this folder lacks, by the word of the nodes that it has."""
+        return self._unknown_in(await _latest_roster(remote, self.plan.known_nodes.values()))
+
+    def _unknown_in(self, roster: Roster) -> dict[str, Address]:
+        return {x.name: x.address for x in roster.members if x.name not in self.plan.known_nodes}
+
+    async def _remove(self, remote: Remote, name: str, size: int) -> None:
         await remove_node(
-            remote, self.plan.cluster, await self._agreement(remote, rest), name, size
+            remote, self.plan.cluster, await self._agreement(remote, without=name), name, size
         )
         with contextlib.suppress(TimeoutError, Unavailable):
             async with asyncio.timeout(WITHDRAWAL_S):
-                await self._until_withdrawn(remote, name, rest)
+                await self._until_withdrawn(remote, name)
 
-    async def _until_withdrawn(self, remote: Remote, name: str, rest: Plan) -> None:
+    async def _until_withdrawn(self, remote: Remote, name: str) -> None:
         """By each node that works. Any other does so once it serves, and none of 0.4.0 does."""
-        via, roster, *_ = await self._agreement(remote, rest)
+        via, roster, *_ = await self._agreement(remote, without=name)
         waiting = [each.address for each in roster.voters]
         withdrawn = await Ledger(remote, self.plan.cluster, via).withdrawn_keys(roster)
         while waiting and name in withdrawn.values():
@@ -204,8 +224,7 @@ class Admin:
         return own is not None and own.roster.find(name) in own.roster.voters
 
     async def _check_replaceable(self, remote: Remote, name: str) -> None:
-        """New nodes find the cluster through the plan, so that must keep one that votes."""
-        via, roster, *_ = await self._agreement(remote, self.plan)
+        via, roster, *_ = await self._agreement(remote)
         for old, new in await Ledger(remote, self.plan.cluster, via).successions():
             if old == name and new in self.plan.nodes:
                 raise InputError(f"{new} is to take the place of {name}: start it, or remove it")
@@ -216,29 +235,31 @@ class Admin:
 
     async def _predecessors(self, remote: Remote, name: str) -> list[str]:
         """The members that still wait for this node to take their place."""
-        via, roster, *_ = await self._agreement(remote, self.plan)
+        via, roster, *_ = await self._agreement(remote)
         successions = await Ledger(remote, self.plan.cluster, via).successions()
         return [old for old, new in successions if new == name and roster.find(old)]
 
     async def _note_successor(self, remote: Remote, names: list[str], successor: str) -> None:
         for name in names:
-            via = (await self._agreement(remote, self.plan)).via
+            via = (await self._agreement(remote)).via
             await Ledger(remote, self.plan.cluster, via).note_successor(name, successor)
 
     async def _status(self, remote: Remote) -> ClusterStatus:
         async def look_at(nodes: dict[str, Address]) -> list[NodeStatus]:
             return await asyncio.gather(*(self._node_status(remote, *x) for x in nodes.items()))
 
-        planned = self.plan.nodes
-        nodes = await look_at(planned)
-        agreement = await remote.agreement(planned[node.name] for node in nodes if node.position)
-        if agreement:
+        known = self.plan.known_nodes
+        nodes = await look_at(known)
+        agreement = await remote.agreement(known[node.name] for node in nodes if node.position)
+        answering = (known[node.name] for node in nodes if node.state != "silent")
+        roster = agreement.roster if agreement else await _latest_roster(remote, answering)
+        further = await look_at(unknown := self._unknown_in(roster))
+        working = (unknown[node.name] for node in further if node.position)
+        if agreement := agreement or await remote.agreement(working):
             layout.drop_seeds(self.folder)
             roster = agreement.roster
-            nodes = [x for x in nodes if x.name not in roster.retired or roster.find(x.name)]
-            nodes += await look_at(
-                {each.name: each.address for each in roster.members if each.name not in planned}
-            )
+        gone = {*roster.retired, *self.plan.replaced}
+        nodes = [x for x in nodes + further if x.name not in gone or roster.find(x.name)]
         jumps = agreement.jumps if agreement else self.plan.jumps
         for node in nodes:
             node.position = node.position and jumped(jumps, node.position)
@@ -271,6 +292,11 @@ class Admin:
             else:
                 node.awaiting = "its servers to start: see its log if they do not"
         return node
+
+
+async def _latest_roster(remote: Remote, addresses: Iterable[Address]) -> Roster:
+    rosters = (report.roster for report in (await remote.reports(addresses)).values())
+    return max(rosters, key=lambda roster: roster.position, default=Roster(0, ()))
 
 
 def _number(name: str) -> int:

@@ -5,7 +5,7 @@ import hashlib
 import secrets
 import shlex
 import shutil
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -127,15 +127,15 @@ def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
 
 def without_node(plan: Plan, name: str) -> Plan:
     """The plan with one node fewer."""
-    check_name(plan, name)
+    check_name(plan.nodes, name)
     nodes = {other: address for other, address in plan.nodes.items() if other != name}
     return msgspec.structs.replace(plan, nodes=nodes)
 
 
-def check_name(plan: Plan, name: str) -> None:
+def check_name(nodes: Collection[str], name: str) -> None:
     """Refuse the name of a node that the cluster does not have."""
-    if name not in plan.nodes:
-        raise InputError(f"there is no node {name!r}: the nodes are {', '.join(plan.nodes)}")
+    if name not in nodes:
+        raise InputError(f"there is no node {name!r}: the nodes are {', '.join(nodes)}")
 
 
 def update(folder: Path, plan: Plan, added: str = "") -> None:
@@ -200,7 +200,8 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
         certificates.issue(folder, home, name, sorted({plan.nodes[name].host, "127.0.0.1"}))
         shutil.copy(folder / "ca.pem", home)
     kept = NodeBundle.load(home).format if (home / NodeBundle.FILE).exists() else 1
-    NodeBundle(format=kept, name=name, plan=plan).save(home)
+    whole = msgspec.structs.replace(plan, nodes=plan.known_nodes, replaced={})
+    NodeBundle(format=kept, name=name, plan=whole).save(home)
 
 
 def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:

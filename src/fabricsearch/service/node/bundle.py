@@ -78,6 +78,12 @@ class Plan(_File, frozen=True, kw_only=True):
     """One for each restore that led to this cluster."""
     seed_sha256: str = ""
     """Of what the first nodes start from. A plan of 0.4.0 has none."""
+    replaced: dict[str, Address] = {}
+    """No longer among `nodes`, but still members when the plan was last changed."""
+
+    @property
+    def known_nodes(self) -> dict[str, Address]:
+        return self.nodes | self.replaced
 
     def is_seed(self, seed: Path) -> bool:
         """Any other would give its node another store than the others'."""
@@ -95,12 +101,16 @@ class Plan(_File, frozen=True, kw_only=True):
         return self.tls and not self.local
 
     def server_urls(self) -> list[str]:
-        """Each node's first server, then each node's second, and so on."""
-        offsets = server_offsets(self.servers)
+        """Each node's first server, then each node's second, and so on.
+
+        Replaced nodes follow if there are several, since those can be a majority by themselves.
+        """
+        groups = [self.nodes, self.replaced if len(self.replaced) > 1 else {}]
         return [
             node.url(offset, self.servers_use_tls)
-            for offset in offsets
-            for node in self.nodes.values()
+            for group in groups
+            for offset in server_offsets(self.servers)
+            for node in group.values()
         ]
 
     def etcd_config(self, folder: Path, nodes: Iterable[Address] = ()) -> EtcdConfig:
