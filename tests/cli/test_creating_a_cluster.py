@@ -1,5 +1,6 @@
 """A command that makes a cluster's folder can be typed again, whatever became of the first."""
 
+import shlex
 from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier
 from unittest import mock
@@ -7,6 +8,7 @@ from unittest import mock
 import pytest
 
 from fabricsearch.service.deploy import certificates, layout, local
+from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bundle import NodeBundle, Plan
 
 HOSTS = "a.invalid", "b.invalid", "c.invalid"
@@ -84,3 +86,28 @@ def test_the_first_command_works_after_the_first_node_has_gone(up, tmp_path):
 def test_a_setting_that_cannot_change_is_not_ignored_in_silence(up):
     assert up("--quota-mib", 8).err == up("--quota-mib", 8).err == up().err == ""
     assert "keeps its --quota-mib 8" in up("--quota-mib", 16).err
+
+
+@pytest.mark.parametrize(
+    "host", ["[2001:db8:1]", "[::1:]:7400", "10.0..1", "10.0.1", "10.0.0.256", "a..b", "a" * 64]
+)
+def test_a_host_that_cannot_exist_is_refused(command, tmp_path, host):
+    refusal = init(command, tmp_path / "prod", host)
+    assert refusal.status == 2 and "is not an address" in refusal.err
+    assert not (tmp_path / "prod").exists()
+
+
+@pytest.mark.parametrize("text", ["[::]:1", "[2001:db8::1]:2", "10.0.0.1:3", "1a.b-2.example:4"])
+def test_every_kind_of_host_is_read(text):
+    assert str(Address.parse(text)) == text
+
+
+@pytest.mark.parametrize("option", ["--nodes=5", "--port=8400"])
+def test_a_restore_to_hosts_ignores_no_option(command, tmp_path, option):
+    refusal = command("cluster", "restore", "b.zip", *HOSTS, "--data", tmp_path, option)
+    assert refusal.status == 2 and "HOST:PORT" in refusal.err
+
+
+def test_the_line_to_paste_works_for_a_folder_with_a_space(command, tmp_path):
+    pasted = init(command, tmp_path / "my prod").out.rpartition("shell: ")[2]
+    assert shlex.split(pasted) == [".", str(tmp_path / "my prod" / layout.CLIENT_FILE)]

@@ -1,12 +1,14 @@
 """Commands that create, run and look after a cluster."""
 
 import contextlib
+import shlex
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
@@ -72,7 +74,7 @@ def up(
         return
     evaluators = sum(agent.evaluators for agent in running.workers)
     say(f"Nodes: {len(running.nodes)}. Evaluators: {evaluators}. Web pages: {running.servers[0]}")
-    say(f"To use it from this shell: . {data.resolve() / layout.CLIENT_FILE}")
+    say(f"To use it from this shell: . {_quoted(data.resolve() / layout.CLIENT_FILE)}")
 
 
 @cluster.command()
@@ -188,6 +190,8 @@ def restore(
     from fabricsearch.service.deploy import backup, layout, local
     from fabricsearch.service.node.address import Address
 
+    if hosts and (port is not None or nodes not in (None, len(hosts))):
+        raise InputError("With hosts, leave out --nodes and --port: write each node as HOST:PORT.")
     settings = layout.Settings(local=not hosts, servers=servers, quota_mib=quota_mib)
     addresses = (
         list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
@@ -264,10 +268,15 @@ def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None
     from fabricsearch.service.deploy.layout import CLIENT_FILE, WORKER_FOLDER
 
     if plan.local:
-        say(f"To start {only or 'it'}: fabricsearch cluster up --data {data}")
+        say(f"To start {only or 'it'}: fabricsearch cluster up --data {_quoted(data)}")
         return
     for name in [only] if only else plan.nodes:
         say(f"Copy {data / name} to {plan.nodes[name].host}, and run: fabricsearch node {name}")
     if not only:
         say(f"Copy {data / WORKER_FOLDER} to each worker, and run: fabricsearch worker worker")
-        say(f"Keep {data} private. To use the cluster from this shell: . {data / CLIENT_FILE}")
+        settings = _quoted(data / CLIENT_FILE)
+        say(f"Keep {data} private. To use the cluster from this shell: . {settings}")
+
+
+def _quoted(path: Path) -> str:
+    return shlex.quote(str(path))

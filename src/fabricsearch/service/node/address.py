@@ -26,7 +26,7 @@ class Address(msgspec.Struct, frozen=True):
     def parse(cls, text: str, default_port: int = DEFAULT_PORT) -> "Address":
         """Read HOST or HOST:PORT, with an IPv6 address in brackets."""
         found = re.fullmatch(r"(?:([a-z0-9.-]+)|\[([0-9a-f:]+)\])(?::([0-9]{1,5}))?", text.lower())
-        if not found:
+        if not (found and _can_exist(found[1] or found[2], is_ipv6=bool(found[2]))):
             raise InputError(f"{text!r} is not an address: write HOST or HOST:PORT")
         address = cls(found[1] or found[2], int(found[3] or default_port))
         if not 0 < address.port < 2**16 - port_count(MAX_SERVERS):
@@ -53,6 +53,19 @@ class Address(msgspec.Struct, frozen=True):
 
     def url(self, offset: int, tls: bool) -> str:
         return f"{'https' if tls else 'http'}://{self.authority(offset)}"
+
+
+def _can_exist(host: str, *, is_ipv6: bool) -> bool:
+    try:
+        if is_ipv6:
+            ipaddress.IPv6Address(host)
+        elif host.replace(".", "").isdecimal():
+            ipaddress.IPv4Address(host)
+        else:
+            host.encode("idna")
+    except ValueError:
+        return False
+    return True
 
 
 def server_offsets(servers: int) -> list[int]:
