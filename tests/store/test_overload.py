@@ -245,3 +245,29 @@ def test_a_slow_commit_is_acknowledged_while_the_machines_stay_slow(run):
         assert await store.commit(Transaction(puts=[(b"k", b"1")])) == 1
 
     run(machines, work)
+
+
+def test_reads_in_a_row_do_not_each_miss_a_call(run):
+    """Another caller always has a read waiting, so a call would leave as soon as one is back."""
+
+    async def work(store):
+        async def others(tasks):
+            while True:
+                tasks.append(asyncio.create_task(store.read(Span(b"k"))))
+                await asyncio.sleep(0.1)
+
+        async def ten_in_a_row():
+            await store.read(Span(b"k"))
+            began = now()
+            for _ in range(10):
+                await store.read(Span(b"k"))
+            return now() - began
+
+        await ten_in_a_row()
+        alone_s, tasks = await ten_in_a_row(), []
+        tasks.append(asyncio.create_task(others(tasks)))
+        assert await ten_in_a_row() < 1.2 * alone_s
+        for task in tasks:
+            task.cancel()
+
+    run(Distant(0.3, MEMBERS), work)

@@ -10,6 +10,7 @@ from fabricsearch.service.archiving import add_stand_ins, clear_old_leaks
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.campaigns import Campaigns
+from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.common.queue import BreederQueue
@@ -38,6 +39,8 @@ class Server(NamedTuple):
     counters: Counters
     homes: Homes
     versions: Versions = Versions(SIMULATOR)
+    contact: Contact | None = None
+    """The store as this server's own work uses it."""
 
 
 def new_context(store: Store, settings: Settings) -> Context:
@@ -61,6 +64,7 @@ async def running(
     async with contextlib.AsyncExitStack() as stack:
         if breeders is None:
             breeders = await stack.enter_async_context(contextlib.aclosing(BreederProcesses()))
+        store = contact = Contact(store)
         context = new_context(store, settings)
         views = Views(store)
         ownership, evaluations = (
@@ -76,6 +80,6 @@ async def running(
                     tasks.append(group.create_task(until_answered(partial(upkeep, store))))
                 homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls))
                 hub = Hub(context, ownership, evaluations)
-                yield Server(campaigns, hub, context.counters, homes, context.versions)
+                yield Server(campaigns, hub, context.counters, homes, context.versions, contact)
                 for task in tasks:
                     task.cancel()

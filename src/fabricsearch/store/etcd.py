@@ -38,6 +38,8 @@ BUSY_S = 0.1
 """While a call that needs no disk takes longer, reads go one at a time, and leave commits room."""
 BUSY_SHARE = 0.125
 """Of other calls' time. If that call takes less, they wait for disks, which they can do at once."""
+TURNS_TO_ASK_AGAIN = 3
+"""Of the event loop. A caller's next read would otherwise just miss a call, and wait out two."""
 FIRST_PAGE_ENTRIES = 256
 PAGE_BYTES = 2 * 1024 * 1024
 THROUGH_THE_LOG = {"failure": [{"request_delete_range": {"key": b"~"}}]}
@@ -173,6 +175,8 @@ class EtcdStore:
                 own = _FirstPages(revision, tuple(islice(pages, len(read.spans))))
                 if not read.answer.done():
                     read.answer.set_result(own)
+            for _ in range(TURNS_TO_ASK_AGAIN if self._is_busy() else 0):
+                await asyncio.sleep(0)
 
     def _next_reads(self) -> list[_Read]:
         """As many as fit in a call. None is refused that fits, however long it has waited.

@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -43,3 +44,22 @@ async def test_one_that_sleeps_is_given_up(child):
 async def test_one_that_a_debugger_holds_is_given_up(child):
     with traced(child.process.pid), pytest.raises(ConnectionError, match="tracing"):
         await child.answer()
+
+
+def test_children_are_looked_for_only_if_it_has_not_computed_itself():
+    """That reads about every process of the machine."""
+    own_s, searches = [0], []
+    busy_child = SimpleNamespace(cpu_times=lambda: (len(searches), 0))
+    watched = watch.Watch(
+        SimpleNamespace(
+            status=lambda: "sleeping",
+            cpu_times=lambda: (own_s[0], 0),
+            children=lambda: searches.append(1) or [busy_child],
+        )
+    )
+    for own_s[0] in range(1, 5):
+        watched.look(with_children=True)
+    assert not searches
+    for _ in range(3):
+        watched.look(with_children=True)
+    assert (len(searches), watched.idle_looks) == (3, 0)

@@ -29,6 +29,7 @@ from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
 from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.caller import ForCallers
+from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
 from fabricsearch.service.system.rationed_log import RationedLog
@@ -36,6 +37,7 @@ from fabricsearch.service.web import front_pages
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.service.wire.protocol import PATH
 from fabricsearch.store.base import Span, Store, Unavailable
+from fabricsearch.store.etcd_witnesses import drop
 from fabricsearch.store.tls import Tls
 
 ADMIN_TEAM = "admin"
@@ -43,6 +45,7 @@ _OFFLOAD_PROCESSES = 4
 _ANSWERS_BYTES = 192 * 2**20
 _UPLOADS_BYTES = 128 * 2**20
 _METRICS = web.AppKey("metrics", Metrics)
+_CONTACT = web.AppKey("contact", Contact)
 
 _log = logging.getLogger(__name__)
 
@@ -68,6 +71,7 @@ async def serve_api(
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     outermost = metrics.observe, json_errors, end_unwanted_reads
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])
+    app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)
     tokens = Tokens(store, first, server.versions.are_mixed)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
@@ -118,7 +122,15 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
 
 async def health(call: Call) -> web.Response:
     """Whether this server can reach a majority of the store."""
-    await call.backend.store.read(Span(b"health"))
+    # On a busy server a read waits long for its turn, and any other answer shows as much.
+    reading = asyncio.create_task(call.backend.store.read(Span(b"health")))
+    hearing = asyncio.create_task(call.request.app[_CONTACT].next_answer())
+    try:
+        await asyncio.wait([reading, hearing], return_when=asyncio.FIRST_COMPLETED)
+        if not hearing.done():
+            reading.result()
+    finally:
+        drop([reading, hearing])
     return reply(Health(ok=True, version=package_version()))
 
 

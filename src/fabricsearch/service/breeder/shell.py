@@ -192,7 +192,8 @@ class BreederShell:
                         lambda: self._follow(view, compactor, driver, group)
                     ):
                         break
-                    await asyncio.sleep(next_at - self._context.clock.now())
+                    clock = self._context.clock
+                    await asyncio.sleep(max(next_at - clock.now(), clock.give_way_s))
                     await wait(driver.wants_results, _FOLLOW_S)
                     await wait(driver.reported, _QUIET_S)
             except NotFound:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import deque
 
 TICK_S = 0.1
 RENEW_S = 1.0
@@ -16,6 +17,7 @@ _AGENTS_A_STEP, _MOST_STEPS = 25, 5
 _COMMITS_PER_S = 240
 """By all partitions together."""
 _LEAST_COMMIT_S = 0.02
+_EASY_LAG_S, _RESTS_A_LAG, _LONGEST_REST_S = 0.03, 24, 4.0
 
 
 def exchange_s(agents: int) -> float:
@@ -44,6 +46,15 @@ class Clock:
         self._loop = asyncio.get_running_loop()
         self._ticked_at = self._loop.time()
         self._counted_s = 0.0
+        self._lags_s = deque([0.0], maxlen=3)
+
+    @property
+    def give_way_s(self) -> float:
+        """A rest for work that can wait, while every turn of the event loop is long.
+
+        One long turn, or a pause, gives none.
+        """
+        return min(_LONGEST_REST_S, _RESTS_A_LAG * max(0, min(self._lags_s) - _EASY_LAG_S))
 
     def now(self) -> float:
         return self._counted_s + min(self._loop.time() - self._ticked_at, 3 * TICK_S)
@@ -51,6 +62,7 @@ class Clock:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
+            self._lags_s.append(self._loop.time() - self._ticked_at - TICK_S)
             self._counted_s, self._ticked_at = self.now(), self._loop.time()
 
 

@@ -23,6 +23,7 @@ from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import majority_of
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Span, StoreFull, Unavailable, prefix
 from fabricsearch.store.etcd import DOUBTED, THROUGH_THE_LOG, EtcdStore
 from fabricsearch.store.etcd_copies import Copy, Page, Pages, broken, judge
@@ -82,7 +83,8 @@ class Audit:
                     if not self._is_serving():
                         self._pass_at = time.monotonic()
                     elif time.monotonic() >= watch_at:
-                        watch_at = time.monotonic() + WATCH_S * random.uniform(0.5, 1.5)
+                        rest_s = WATCH_S * STRAIN.stretch()
+                        watch_at = time.monotonic() + rest_s * random.uniform(0.5, 1.5)
                         await self._watch()
                         continue
                     elif mark := self._disk.gate.marked():
@@ -94,7 +96,7 @@ class Audit:
                 except Unavailable as error:
                     log.debug("comparing the stores is put off: %s", error)
                     await asyncio.sleep(WATCH_S)
-                await asyncio.sleep(_WAIT_S)
+                await STRAIN.rest(_WAIT_S)
 
     async def _watch(self) -> None:
         """Heartbeats show at once if its revisions have slipped. Servers note what else differs."""

@@ -17,6 +17,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.system.lifetime import die_with, module_command
+from fabricsearch.service.system.strain import STRAIN
 
 Config = TypeVar("Config", bound=msgspec.Struct)
 
@@ -118,4 +119,4 @@ async def keep_running(module: str, config: asyncio.Future[Config], lock: int) -
 
 async def _ended(child: subprocess.Popen[bytes]) -> None:
     while child.poll() is None:
-        await asyncio.sleep(0.05)
+        await STRAIN.rest(0.05)

@@ -1,6 +1,5 @@
 """Hand etcd's lead away from a slow disk. A slow follower delays nobody, but a leader all."""
 
-import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable
@@ -9,6 +8,7 @@ from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.remote import Agreement, Remote
 from fabricsearch.service.node.report import SLOW_SYNC_S, Report
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
 
 ROUND_S = 0.5
@@ -41,7 +41,7 @@ async def change_leader(remote: Remote, agreement: Agreement, peers: Iterable[Re
 async def yield_while_slow(site: Site, remote: Remote, report: Callable[[], Report]) -> None:
     """Until the process ends."""
     while True:
-        await asyncio.sleep(ROUND_S)
+        await STRAIN.rest(ROUND_S)
         if (me := report()).led and me.sync_s > SLOW_SYNC_S:
             with contextlib.suppress(Unavailable):
                 await _yield(site, remote, me)

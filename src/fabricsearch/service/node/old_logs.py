@@ -12,6 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fabricsearch.service.node.etcd_log import segments
+from fabricsearch.service.system.strain import STRAIN
 
 ROUND_S = 0.5
 _ROUNDS_A_PURGE = 60
@@ -28,7 +29,7 @@ class OldLogs:
         """Until the process ends."""
         while True:
             await asyncio.to_thread(self.go_round if may_hold() else self.let_all_go)
-            await asyncio.sleep(ROUND_S)
+            await STRAIN.rest(ROUND_S)
 
     def go_round(self) -> None:
         """Hold new files, and free one that was deleted, or more if that would not keep up."""

@@ -9,6 +9,7 @@ from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.system.strain import STRAIN
 
 ROUND_S = 1.0
 
@@ -29,7 +30,7 @@ class Presence:
     async def run(self, others: Callable[[], Iterable[Address]]) -> None:
         """Raises InputError once another node answers at this one's address."""
         while True:
-            await asyncio.gather(self.call_home(), self._call(others()), asyncio.sleep(ROUND_S))
+            await asyncio.gather(self.call_home(), self._call(others()), STRAIN.rest(ROUND_S))
 
     async def call_home(self) -> None:
         site = self._site

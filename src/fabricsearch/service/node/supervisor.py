@@ -27,6 +27,7 @@ from fabricsearch.service.node.removal import succeed
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.stand_in import StandInConfig
 from fabricsearch.service.node.upkeep import Upkeep
+from fabricsearch.service.system.strain import STRAIN
 
 SERVER_MODULE = "fabricsearch.service.server"
 STAND_IN_MODULE = "fabricsearch.service.node.stand_in"
@@ -82,7 +83,7 @@ async def _keep_servers(site: Site, keeper: MemberKeeper, lock: int) -> None:
         for index, awaited in enumerate(told):
             awaited.set_result(site.server_configs(keeper.others(), numbering)[index])
         while keeper.numbering == numbering:
-            await asyncio.sleep(LOOK_S)
+            await STRAIN.rest(LOOK_S)
         for server in servers:
             server.cancel()
 

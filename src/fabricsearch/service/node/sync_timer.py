@@ -8,6 +8,8 @@ from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
+from fabricsearch.service.system.strain import STRAIN
+
 ROUND_S = 0.5
 
 
@@ -29,7 +31,7 @@ class SyncTimer:
             with contextlib.suppress(OSError):
                 if not is_loaded():
                     self._times_s.append(await asyncio.to_thread(self._time_one))
-            await asyncio.sleep(ROUND_S + 2 * self.sync_s)
+            await STRAIN.rest(ROUND_S + 2 * self.sync_s)
 
     def _time_one(self) -> float:
         descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)

@@ -17,6 +17,7 @@ from fabricsearch.service.node.member import MemberKeeper
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.report import Report
 from fabricsearch.service.node.site import Site
+from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_gateway import Status
 
@@ -84,7 +85,7 @@ class Upkeep:
                     await self._round()
             except (Unavailable, OSError) as error:
                 log.info("upkeep is put off: %s", error)
-            await asyncio.sleep(ROUND_S if self._keeper.serving else WAIT_S)
+            await STRAIN.rest(ROUND_S if self._keeper.serving else WAIT_S)
 
     async def _round(self) -> None:
         limit_bytes = etcd_command.limit_bytes(self._site.plan)

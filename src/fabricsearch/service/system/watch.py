@@ -36,7 +36,8 @@ class Watch:
     def look(self, with_children: bool = False) -> None:
         """Raises NoSuchProcess if it has ended."""
         self.status, cpu_s = self._process.status(), [sum(self._process.cpu_times()[:2])]
-        for child in self._process.children() if with_children else ():
+        is_idle = cpu_s == self._cpu_s[:1]  # Finding children means reading about every process.
+        for child in self._process.children() if with_children and is_idle else ():
             with contextlib.suppress(psutil.NoSuchProcess):
                 cpu_s.append(sum(child.cpu_times()[:2]))
         if cpu_s != self._cpu_s:

@@ -1,0 +1,146 @@
+"""On a machine that is short of processor time, what can wait makes room for what cannot."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+
+from fabricsearch.service.api.app import serve_api
+from fabricsearch.service.assembly import running
+from fabricsearch.service.common.contact import Contact
+from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.common.timing import Clock
+from fabricsearch.service.node import leadership, old_logs, presence, sync_timer
+from fabricsearch.service.system import strain
+from fabricsearch.store.base import Span, Transaction, Unavailable
+from fabricsearch.store.sqlite import SqliteStore
+from tests.service.core.worlds import simulated
+from tests.service.simulation.loop import run_virtually
+from tests.service.simulation.world import campaign_named
+
+
+@pytest.fixture
+async def store(tmp_path):
+    store = SqliteStore(tmp_path / "store.sqlite")
+    yield store
+    await store.close()
+
+
+async def test_a_health_check_does_not_wait_behind_other_reads(store, monkeypatch):
+    async def never_its_turn(*spans, read=store.read):
+        if spans[0].start == b"health":
+            await asyncio.Event().wait()
+        return await read(*spans)
+
+    monkeypatch.setattr(store, "read", never_its_turn)
+    listener = socket.create_server(("127.0.0.1", 0))
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+    settings = Settings(cluster="c", name="one", url=url, partitions=1)
+    async with (
+        running(store, settings, SimpleNamespace()) as server,
+        serve_api(server, store, admin_token="a", worker_token="w", listener=listener, tls=None),
+        aiohttp.ClientSession(url, timeout=aiohttp.ClientTimeout(60)) as session,
+    ):
+        assert (await session.get("/healthz")).status == 200
+
+
+async def test_only_a_new_answer_of_a_majority_shows_health(store, monkeypatch):
+    async def refuse(*_):
+        raise Unavailable("no majority")
+
+    contact, write = Contact(store), Transaction(puts=[(b"k", b"1")])
+    await contact.commit(write)
+    hearing = asyncio.create_task(contact.next_answer())
+    await asyncio.sleep(0)
+    await contact.glance(Span(b"k"))
+    await contact.usage()
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(store, "commit", refuse)
+        await contact.commit(write)
+    assert not (await asyncio.wait([hearing], timeout=0.01))[0]
+    await contact.commit(write)
+    await hearing
+
+
+def test_rests_follow_the_share_of_time_spent_waiting_for_a_processor(monkeypatch):
+    machine = SimpleNamespace(now_s=0, waited_s=0)
+    monkeypatch.setattr(strain, "time", SimpleNamespace(monotonic=lambda: machine.now_s))
+    monkeypatch.setattr(strain, "_waited_s", lambda: machine.waited_s)
+    measure = strain.Strain()
+
+    def stretch_at(share):
+        machine.now_s += 10
+        machine.waited_s += 10 * share
+        return measure.stretch()
+
+    assert [stretch_at(share) for share in (0, 0.2, 0.9, 0)] == [1, 1, 8, 1]
+    assert 1 < stretch_at(0.4) < 8
+
+
+@pytest.mark.parametrize("upkeep", ["presence", "old logs", "sync timer", "leadership"])
+def test_a_starved_node_goes_round_less_often(upkeep, tmp_path, monkeypatch):
+    def rounds_in_a_minute(stretch):
+        monkeypatch.setattr(strain.STRAIN, "stretch", lambda: stretch)
+        rounds = []
+
+        def counted(answer):
+            return lambda: rounds.append(1) or answer
+
+        async def reports(*_, **__):
+            return {}
+
+        site, remote = SimpleNamespace(address=None), SimpleNamespace(reports=reports)
+        run = {
+            "presence": lambda: presence.Presence(site, remote).run(counted([])),
+            "old logs": lambda: old_logs.OldLogs(tmp_path).run(counted(False)),
+            "sync timer": lambda: sync_timer.SyncTimer(tmp_path).run(counted(True)),
+            "leadership": lambda: leadership.yield_while_slow(
+                site, remote, counted(SimpleNamespace(led=False))
+            ),
+        }[upkeep]
+        with pytest.raises(TimeoutError):
+            run_virtually(asyncio.wait_for(run(), 60))
+        return len(rounds)
+
+    assert 0 < rounds_in_a_minute(8) < rounds_in_a_minute(1) / 6
+
+
+def test_work_gives_way_while_every_turn_is_long_but_not_after_a_pause():
+    async def main():
+        clock, virtual = Clock(), asyncio.get_running_loop()._virtual
+        ticking = asyncio.create_task(clock.run())
+
+        async def rests_after(turns_s):
+            rests_s = []
+            for turn_s in turns_s:
+                virtual.now += turn_s
+                await asyncio.sleep(0)
+                rests_s.append(clock.give_way_s)
+            return rests_s
+
+        assert not any(await rests_after([0.005] * 100 + [30] + [0.005] * 100))
+        assert (await rests_after([0.2] * 20))[-1] == 4
+        assert (await rests_after([0.005] * 100))[-1] == 0
+        ticking.cancel()
+
+    run_virtually(main())
+
+
+@simulated(servers=1, screen_s=0.2)
+async def test_a_starved_server_follows_its_logs_less_often_and_still_finishes(world):
+    link, glances = world.servers["server-0"].store, []
+
+    async def counted(*spans, glance=link.glance):
+        glances.append(campaign.encode() in spans[0].start)
+        return await glance(*spans)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Clock, "give_way_s", 4)
+        campaign = await world.submit(campaign_named("starved", 400))
+        await asyncio.sleep(5)
+        patch.setattr(link, "glance", counted)
+        await asyncio.sleep(20)
+        assert 0 < sum(glances) <= 20
+        assert (await world.finished(campaign, within_s=6000)).state == "done"
