@@ -1,6 +1,7 @@
 """A store that users have filled keeps room to be freed in, and stores nothing that it refuses."""
 
 import random
+import re
 from functools import partial
 
 import pytest
@@ -51,10 +52,14 @@ def test_refused_lists_take_no_room_and_a_full_store_can_be_freed(command, folde
         good = long_list(tmp_path / "good.csv", 2)
         own = running.score(good, name="vendor")
         assert stored() == 1
+        equal = tmp_path / "equal.csv"
+        equal.write_text(re.sub(r"leaf-\w+", "leaf", good.read_text()))
+        assert running.score(equal, name="vendor") == own
 
         with_store(open_store, fill_to_the_quota)
         until(lambda: "the store is full" in (running.status().message or ""))
         assert running.score(good, name="vendor") == own
+        assert running.score(equal, name="vendor") == own
         for cables, name in (long_list(tmp_path / "new.csv", 3), "vendor"), (good, "a new name"):
             with pytest.raises(Failure, match="full"):
                 running.score(cables, name=name)

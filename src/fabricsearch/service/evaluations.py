@@ -9,7 +9,7 @@ from weakref import WeakSet
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.common.suspects import Suspects
 from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Terms, wait
 from fabricsearch.service.common.tries import LAPSED, Tries
@@ -26,7 +26,7 @@ from fabricsearch.service.wire.protocol import (
     Revoke,
     Tasks,
 )
-from fabricsearch.store.base import Span, Unavailable
+from fabricsearch.store.base import Span
 
 _MOST_CUT_OFF = 3
 """Workers that could not save the result. Another server may have workers that can."""
@@ -125,7 +125,7 @@ class UserEvaluations:
             if is_older(header.simulators, versions.own) and clock.now() > began + RECONNECT_S:
                 raise Conflict(versions.refusal(campaign, header.simulators))
             if clock.now() > began + TERM_S:
-                raise Unavailable(workers.problem(header.simulators))
+                raise NoWorker(workers.problem(header.simulators))
             await asyncio.sleep(0.1)
         return able
 
@@ -171,7 +171,7 @@ class UserEvaluations:
 def _count(tries: Tries, worker: str, report: Report, workers: int) -> None:
     tries.add(worker, report)
     if report.setback == "cut off" and len(tries.cut_off) >= min(workers, _MOST_CUT_OFF):
-        raise Unavailable(f"this server's workers {report.problem}: try another")
+        raise NoWorker(f"this server's workers {report.problem}: try another")
 
 
 def _key_in(report: Report) -> str | None:

@@ -39,7 +39,7 @@ from fabricsearch.service.api.shapes import (
     StageQuery,
     SubmitQuery,
 )
-from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
@@ -164,7 +164,7 @@ async def evaluate(call: Call) -> web.Response:
     evaluation = call.campaigns.evaluate(call.team, call.id, design, stage)
     try:
         saved = await while_wanted(call.request, evaluation)
-    except Conflict:
+    except (Conflict, NoWorker, StoreFull):
         if not (found := await while_wanted(call.request, _saved_by_key(call, design, stage))):
             raise
         saved = found
@@ -174,7 +174,7 @@ async def evaluate(call: Call) -> web.Response:
 
 
 async def _saved_by_key(call: Call, design: Design, stage: Stage) -> bytes | None:
-    """A campaign that no worker can score may have the wiring, under another design."""
+    """A campaign that can get no new result may have the wiring, under another design."""
     async with contextlib.AsyncExitStack() as stack:
         if isinstance(design, CableList) and not design.csv:
             room = call.request.app[ANSWERS].hold(call.request, _CABLE_LIST_READER_BYTES)

@@ -22,6 +22,10 @@ class InUse(Unavailable):
     """The request will succeed once another campaign has done with this one."""
 
 
+class NoWorker(Unavailable):
+    """The store answers, but this server has no worker that could score a design."""
+
+
 class Damaged(Exception):
     """A stored record is missing, fails its checksum or has a format that we cannot read."""
 
