@@ -41,5 +41,5 @@ With one node down and one other parted from the third, requests get 503 until t
 ## What is left
 
 - A changed bit in a key that no checksum covers shows only by comparison. A fetch [compares two peers](bugs/fetched-damage-outvotes-the-whole-copy.md).
-  The leader's copy [is refused](bugs/leader-s-copy-spreads-its-damage.md), unless [the majority needs it](bugs/needed-copy-confirms-the-leader-s-damage.md).
+  The leader's copy [is refused](bugs/leader-s-copy-spreads-its-damage.md). A node that the majority needs [takes the log instead](bugs/needed-copy-confirms-the-leader-s-damage.md), or [waits](bugs/far-behind-node-waits-for-the-third.md).
 - A lone node compares its keys with [notes of its own](bugs/lone-node-misses-a-changed-position.md), and at each read with [etcd's index](bugs/lone-node-gives-a-changed-key-for-a-while.md).

@@ -1,11 +1,10 @@
-"""Three nodes reboot, several times, while only the first is upgraded.
+"""Three nodes reboot, several times, while only the last is upgraded.
 
     python -m validation.all_reboot_in_an_upgrade PATH_OF_0.4.0_COMMAND [--port N] [--control]
 
 Exits 1 if they do not serve again until the rest are upgraded. With `--control` all are upgraded.
 """
 
-import shutil
 import sys
 import time
 
@@ -18,24 +17,27 @@ _REBOOTS = 12
 _RETURN_S = 30
 
 
-def reboot(hosts, programs):
+def reboot(hosts, programs, spares_one):
+    """A node that keeps its proof starts at once, as one does that wins the race after a reboot."""
     hosts.stop(*NODES)
-    shutil.rmtree(hosts.folder / "marks")
+    for mark in (hosts.folder / "marks").iterdir():
+        if not (spares_one and mark.name.endswith(NODES[1])):
+            mark.unlink()
     for name in NODES:
         hosts.start(name, programs[name])
 
 
 def stays_down(hosts, old, control):
-    upgraded = NODES if control else NODES[:1]
+    upgraded = NODES if control else NODES[-1:]
     hosts.upgrade(old, *upgraded)
-    for _ in range(_REBOOTS):
-        reboot(hosts, {name: NEW if name in upgraded else old for name in NODES})
+    for turn in range(_REBOOTS):
+        reboot(hosts, {name: NEW if name in upgraded else old for name in NODES}, turn % 2)
         give_up_at = time.monotonic() + _RETURN_S
         while not hosts.serve(*NODES):
             if time.monotonic() > give_up_at:
                 for node in Admin(hosts.folder).status().nodes:
                     print(node.name, node.state, node.awaiting)
-                for name in NODES[1:]:
+                for name in NODES[:-1]:
                     hosts.start(name, NEW)
                 until(lambda: hosts.serve(*NODES))
                 print("They serve once all are upgraded.")

@@ -13,7 +13,7 @@ The node then fetches into a copy of its own store, checked against a second pee
 
 It takes the leader's copy only if there is no majority to fetch from, or after eight fetches that were outrun. The store is marked first. A marked store counts against no other, in a comparison or a fetch.
 The mark goes once every key has been compared with a majority besides that node. If they dispute one, the copy is given up. So the whole store is never outvoted,
-but [such a copy can still confirm the leader's damage](needed-copy-confirms-the-leader-s-damage.md).
+but [such a copy could still confirm the leader's damage](needed-copy-confirms-the-leader-s-damage.md), and is no longer taken for want of a majority.
 
 Wrong guesses: that a copy can only be noticed after it is in use, and that fetching in its place has to give up the proof of the disk.
 

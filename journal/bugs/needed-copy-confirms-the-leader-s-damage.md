@@ -1,15 +1,23 @@
 # A leader's copy that the majority needs confirms the leader's damage
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
-What is left of [the bug of the leader's copy](leader-s-copy-spreads-its-damage.md). It takes three faults at once. One node of three is down, another is over 5,000 commits behind,
-and a key that no checksum covers has changed on the third. The late node takes the leader's file, and the two confirm each other's answers, and decide guards alike.
+What was left of [the bug of the leader's copy](leader-s-copy-spreads-its-damage.md). One node of three is down, another is over 5,000 commits behind,
+and a key that no checksum covers has changed on the third. The late node took the leader's file, and the two confirmed each other's answers, and decided guards alike.
 
-That lasts until the absent node is back and the late one has compared that key. The late one then gives the copy up and takes neither side, and the whole store is kept.
+Cause: The only other store with what was written meanwhile is out of reach. The leader sends its file once the entries have left its memory.
 
-Cause: The only other copy of what was written meanwhile is out of reach, so the two in sight see just what they would see with a sound leader.
+Fix: They are often still on its disk, under checksums. The late node refuses the file, and adds the peer's committed entries to its own stopped log, as Raft would
+(`service/node/log_gap.py`). Its member applies them to its own store, which so is a true second copy. The damaged key gets 503 until the third node is back, and all else goes on.
 
-They could wait for the absent node. But then a sound cluster would stay down after two ordinary faults, with a majority running and every disk proven, against the promise `resumes`.
-The fix that needs no wait is a checksum of every key, in a format that release 0.4.0 cannot read: see [two-copies.md](../two-copies.md).
+If no log in sight reaches back, the node takes no copy. With enough nodes in sight to compare logs, it fetches as after an outage. Otherwise it waits, and names
+`cluster trust`, which takes the copy unchecked.
 
-Test: `tests/service/node/test_leaders_copies.py`, expected to fail.
+A node still takes the leader's file beside a working majority, after eight fetches that were outrun. It then compares it with the others at once, and can confirm damage until it has.
+
+Wrong guesses: that only a checksum of every key could do without a wait. And the first version asked only peers whose stores were known to be whole, which a node
+that has run since the cluster's founding does not say of itself.
+
+Cost: [That wait](far-behind-node-waits-for-the-third.md), which 0.4.0 did not have.
+
+Test: `tests/service/node/test_leaders_copies.py`, `test_log_gap.py` and `test_decide.py`.

@@ -5,12 +5,13 @@ import os
 import pytest
 
 from fabricsearch.service.deploy.history import history_in, name_of, write_store
-from fabricsearch.service.node.bolt import tree_in
+from fabricsearch.service.node.bolt import HISTORY, tree_in
 from fabricsearch.service.node.etcd_log import field
 from fabricsearch.service.node.tables import ROLES, flaw_in, flaw_of, tables_in
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import priced as priced
 from tests.service.node.test_backups import restored
+from tests.service.node.test_damage_in_outages import change_a_bit
 from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.service.node.test_uncompacted import marks
@@ -58,7 +59,48 @@ async def test_a_rebooted_node_takes_no_garbled_role(cluster, odd):
     assert "etcd ended" not in nodes.log("n3") + nodes.log("n2")
 
 
+def shift_revisions(nodes, name, harm):
+    with store_file(nodes, name).open("rb") as file:
+        pairs, tables = dict(history_in(tree_in(file))), tables_in(tree_in(file))
+        *_, entry, _ = (each for leaf in tree_in(file).nodes(HISTORY) for each in leaf.entries)
+    if harm == "earlier revision":
+        change_a_bit(nodes, name, lambda _: (entry.offset - len(entry.key) + 5, 0x10))
+        return
+    if harm == "compaction":
+        notes = dict(tables[b"meta"]) | {b"finishedCompactRev": name_of(2**20)}
+        tables[b"meta"] = sorted(notes.items())
+    else:
+        pairs[name_of(2**20)] = pairs.popitem()[1]
+    write_store(store_file(nodes, name), pairs.items(), pairs, tables)
+
+
 @pytest.mark.parametrize("harm", ["compaction", "last revision"])
+async def test_a_lone_node_refuses_a_store_whose_revisions_would_jump(cluster, harm):
+    nodes = await cluster(1)
+    await flush(nodes, "n1")
+    nodes.kill()
+    shift_revisions(nodes, "n1", harm)
+    nodes.start()
+    await nodes.waits("n1", "cluster restore")
+    assert "cannot be used as it is" in nodes.log("n1")
+
+
+async def test_two_members_that_cannot_open_their_stores_are_mended_from_the_third(cluster):
+    def in_a_key_s_length(tree):
+        entries = (each for leaf in tree.nodes(HISTORY) for each in leaf.entries)
+        return next(each for each in entries if b"t/00010" in tree.value(each)).offset + 1, 0x40
+
+    nodes = await cluster()
+    for name in nodes.processes:
+        await flush(nodes, name)
+    nodes.kill("n1", "n2")
+    for name in ("n1", "n2"):
+        change_a_bit(nodes, name, in_a_key_s_length)
+    nodes.start("n1", "n2")
+    await nodes.check()
+
+
+@pytest.mark.parametrize("harm", ["compaction", "last revision", "earlier revision"])
 async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster, harm):
     nodes = await cluster()
     _, lagging, _ = await leader_first(nodes)
@@ -68,14 +110,7 @@ async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster,
     await strand_a_write(nodes, leader)
     nodes.cut_power()
     store_file(nodes, lagging).unlink()  # It cannot keep its own, as if it were far behind.
-    with store_file(nodes, leader).open("rb") as file:
-        pairs, tables = dict(history_in(tree_in(file))), tables_in(tree_in(file))
-    if harm == "compaction":
-        notes = dict(tables[b"meta"]) | {b"finishedCompactRev": name_of(2**20)}
-        tables[b"meta"] = sorted(notes.items())
-    else:
-        pairs[name_of(2**20)] = pairs.popitem()[1]
-    write_store(store_file(nodes, leader), pairs.items(), pairs, tables)
+    shift_revisions(nodes, leader, harm)
     nodes.start()
     await nodes.serving()
     await nodes.save()

@@ -13,6 +13,7 @@ from fabricsearch.service.node.decide import (
     LEARNER_TURN_S,
     PATIENCE_S,
     Dismiss,
+    Extend,
     Fence,
     Fetch,
     Found,
@@ -268,7 +269,19 @@ def test_a_voter_takes_a_copy_only_if_it_cannot_fetch(members):
     assert beside(members, me, outrun=True, is_cramped=True) == Hold()
     assert beside(members, me, outrun=True, may_refuse_copy=False) == Start(takes_copy=True)
     assert isinstance(steps_of(me, serving("b", members), outrun=True)[0], Wait)
-    assert steps_of(me, running("b", 10, members), outrun=True)[0] == Start(takes_copy=True)
+
+
+def test_a_node_that_the_majority_needs_takes_entries_and_no_unchecked_copy():
+    me, leader, at = paused("a", 5), running("b"), member("b").address
+    assert steps_of(me, leader, outrun=True)[0] == Extend(at)
+    assert steps_of(me, outrun=True) == [Start()]
+    stuck = {"outrun": True, "short_logs": [at], "waited_s": 3600}
+    for peer in (leader, running("b", 0, address=None)):
+        assert "waits for c" in steps_of(me, peer, **stuck)[0].reason
+        assert steps_of(replace(me, trusted=True), peer, **stuck)[0] == Start(takes_copy=True)
+    assert refusal_of_trust(View(me=me, peers=[leader], **stuck)) is None
+    assert steps_of(me, leader, held("c"), **stuck)[0] == Extend(member("c").address)
+    assert steps_of(me, leader, empty("c"), **stuck)[0] == Hold()
 
 
 @pytest.mark.parametrize("sign", ["serving", "led"])
@@ -282,6 +295,15 @@ def test_a_member_is_given_up_only_when_the_others_have_a_majority():
     assert steps_of(me) == [Start()]
     assert beside(THREE, me) == Hold()
     assert beside(THREE, me, has_refetched=True) == Hold(damaged=True)
+
+
+def test_two_members_that_keep_ending_are_mended_beside_a_sound_third():
+    two = paused("a", failing=True), paused("b", 11, failing=True)
+    assert steps_of(*two, running("c", 12))[:2] == [Hold()] * 2
+    assert steps_of(*two, running("c"), has_refetched=True)[:2] == [Hold(damaged=True), Start()]
+    for rest in ([], [paused("c", failing=True)]):
+        assert steps_of(*two, *rest)[:2] == [Start()] * 2
+    assert steps_of(two[0], running("b", 11), running("c"))[0] == Start()
 
 
 def test_a_member_that_keeps_ending_does_not_keep_a_held_one_out():
@@ -323,6 +345,12 @@ def test_two_of_three_go_on_by_themselves_after_one_of_them_reboots():
     assert not isinstance(steps_of(held("a"), paused("b"), waited_s=3600)[0], Wait)
 
 
+@pytest.mark.xfail(strict=True, reason="nothing in sight could check a copy of the store")
+def test_two_of_three_go_on_by_themselves_though_one_is_behind_the_other_s_log():
+    stuck = {"outrun": True, "short_logs": [member("b").address], "waited_s": 3600}
+    assert not isinstance(steps_of(paused("a", 5), running("b"), **stuck)[0], Wait)
+
+
 def test_a_copy_from_the_leader_ends_before_it_fills_the_store_however_many_came_before():
     me, *others = map(serving, "abc")
     crowded = {"may_refuse_copy": False, "is_leader_crowded": True}
@@ -354,15 +382,38 @@ def test_positions_stay_exact_in_javascript_however_many_eras_follow_a_clock_tha
     assert jumps[-1].to - jumps[-2].to == 10**6
 
 
-def beside_a_node_that_will_not_stop():
-    """After an outage, a node of 0.4.0 may start alone, and keeps running."""
-    return steps_of(held("a"), running("b"), held("c"), waited_s=10 * PATIENCE_S)[0]
+def starting_beside_an_older_release(*nodes, members=THREE, waited_s=0):
+    """After an outage, node b of 0.4.0 has started alone, and keeps running."""
+    old = running("b", members=members, address=None, log=None, rosters=())
+    _, *steps = steps_of(old, *nodes, waited_s=waited_s)
+    assert all("upgrade" in step.reason for step in steps if isinstance(step, Wait))
+    return "".join(step.member.name for step in steps if isinstance(step, Vouch))
 
 
-def test_a_node_that_waits_for_another_to_stop_says_to_upgrade_it():
-    assert "upgrade" in beside_a_node_that_will_not_stop().reason
-
-
-@pytest.mark.xfail(strict=True, reason="logs are compared only while all members are stopped")
 def test_an_outage_in_an_upgrade_ends_by_itself():
-    assert not isinstance(beside_a_node_that_will_not_stop(), Wait)
+    starting = starting_beside_an_older_release
+    assert starting(held("a"), held("c")) == "c"
+    assert starting(held("a", 11), held("c")) == "a"
+    assert starting(held("a"), empty("c")) == "a"
+    rest = [held(name, 10 + at, FIVE) for at, name in enumerate("acde")]
+    assert starting(*rest, members=FIVE) == "de"
+    assert starting(*rest[:3], members=FIVE) == ""
+    assert starting(*rest[:3], members=FIVE, waited_s=PATIENCE_S) == "cd"
+
+
+@pytest.mark.parametrize(
+    "nodes",
+    [
+        [held("a", trusted=True)],
+        [held("a", 11, reached=12), held("c")],
+        [held("a", 11, whole=False), held("c")],
+        [held("a", 11), held("c", roster=roster("abcd", 8))],
+    ],
+    ids=["one is absent", "old", "damaged", "the members have changed"],
+)
+def test_a_disk_in_doubt_does_not_start_beside_an_older_release(nodes):
+    assert not starting_beside_an_older_release(*nodes, waited_s=3600)
+
+
+def test_no_log_is_taken_as_current_while_a_node_of_this_release_has_yet_to_stop():
+    assert isinstance(steps_of(held("c"), running("b"), held("a"))[0], Wait)

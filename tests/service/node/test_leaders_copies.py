@@ -5,7 +5,9 @@ import signal
 
 import pytest
 
-from fabricsearch.store.base import prefix
+from fabricsearch.service.node.etcd_log import ENTRY, leading_numbers, records, segments
+from fabricsearch.service.node.raft_log import append, read_log
+from fabricsearch.store.base import Unavailable, prefix
 from tests.service.node.odd_node import REFUSAL
 from tests.service.node.test_audit import BLAME, is_mended, own_copy
 from tests.service.node.test_damage_in_outages import hide_a_record
@@ -70,7 +72,7 @@ async def test_a_node_with_no_room_for_a_second_store_fetches_into_its_own(clust
     assert REFUSAL in nodes.log(late) and not (await nodes.report(late)).copied
 
 
-async def with_a_needed_copy(cluster, harm):
+async def with_a_needed_node(cluster, harm, *, has_the_log=True, is_restarted=True):
     """The header is written while the late node is away, so only the absent one has it whole."""
     nodes = await cluster()
     *_, late = await leader_first(nodes)
@@ -78,16 +80,63 @@ async def with_a_needed_copy(cluster, harm):
     await put(nodes, PAST_THE_LOG, b"small")
     sound = await with_a_header(nodes)
     leader, absent = await leader_first(nodes)
-    nodes.kill()
+    nodes.kill(absent, *[leader] * is_restarted)
     harm(nodes, leader)
-    nodes.start(leader, late)
+    if not has_the_log:
+        drop_old_entries(nodes.data(leader) / "etcd")
+    nodes.start(late, *[leader] * is_restarted)
+    return nodes, sound, leader, late, absent
+
+
+def no_harm(*_):
+    pass
+
+
+def drop_old_entries(folder):
+    """Those before the snapshot, as etcd does in time. The file stays the same one."""
+    [path], held = segments(folder), read_log(folder)
+    kept = [
+        (kind, data)
+        for kind, data, *_ in records(path.read_bytes())
+        if kind != ENTRY or leading_numbers(data)[0][3] > held.snapshot.end.position
+    ]
+    append(held._replace(tail=(path, 0, 0)), kept)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_a_node_that_the_majority_needs_confirms_no_damage(cluster, is_restarted):
+    nodes, sound, leader, late, absent = await with_a_needed_node(
+        cluster, change_the_key, is_restarted=is_restarted
+    )
+    await nodes.serving(leader, late)
+    assert await own_copy(nodes, late, KEY) == sound
+    async with nodes.store() as store:
+        with pytest.raises(Unavailable):
+            await store.read(prefix(KEY[:2]))
+        nodes.start(absent)
+        [found] = (await patiently(lambda: store.read(prefix(KEY[:2])))).spans
+    assert [entry.key for entry in found] == [KEY]
+
+
+async def test_with_no_log_that_reaches_back_it_waits_for_the_third_node(cluster):
+    nodes, _, _, late, absent = await with_a_needed_node(cluster, no_harm, has_the_log=False)
+    await nodes.waits(late, f"waits for {absent} to check a copy")
+    nodes.start(absent)
+    await nodes.check()
+    assert "takes_copy=True" not in nodes.log(late)
+
+
+async def with_a_needed_copy(cluster, harm):
+    nodes, sound, leader, late, absent = await with_a_needed_node(cluster, harm, has_the_log=False)
+    await nodes.waits(late, "cluster trust")
+    await nodes.trust(late)
     await nodes.serving(leader, late)
     assert (await nodes.report(late)).copied
     return nodes, sound, late, absent
 
 
 async def test_a_copy_that_the_majority_needs_is_taken_and_counts_once_it_is_compared(cluster):
-    nodes, sound, late, absent = await with_a_needed_copy(cluster, lambda *_: None)
+    nodes, sound, late, absent = await with_a_needed_copy(cluster, no_harm)
     await nodes.save()
     nodes.start(absent)
     await nodes.reaches(late, lambda report: not report.copied)
@@ -111,11 +160,3 @@ async def test_such_a_copy_never_outvotes_the_whole_store(cluster, harm, is_rebo
     data = store_file(nodes, absent).read_bytes()
     assert all(key in data for key in nodes.saved)
     assert BLAME not in nodes.log(absent)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only whole copy is out of reach")
-async def test_such_a_copy_confirms_no_changed_key(cluster):
-    nodes, *_ = await with_a_needed_copy(cluster, change_the_key)
-    async with nodes.store() as store:
-        [found] = (await patiently(lambda: store.read(prefix(KEY[:2])))).spans
-    assert [entry.key for entry in found] == [KEY]

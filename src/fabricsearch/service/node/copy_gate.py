@@ -1,4 +1,4 @@
-"""Keep etcd from taking its leader's file unchecked, and mark a store that may have come that way.
+"""Keep etcd from taking its leader's file unchecked, and mark a store that is one peer's copy.
 
 A leader whose log no longer reaches back to a member sends its whole file, with any damage in it.
 etcd has no setting against that. But it renames the file once that has arrived, before Raft hears
@@ -60,7 +60,7 @@ class CopyGate:
             path.unlink()
 
     def mark(self) -> None:
-        """Before a start with the gate open. The store is then no witness until it is compared."""
+        """Before it takes what no second peer vouches for. It outvotes none until compared."""
         write_private(self._mark, b"")
 
     def marked(self) -> tuple[int, int] | None:

@@ -11,7 +11,7 @@ covers every commit that it can have had a part in:
 Recovery never changes who votes. Only a node that the operator has added joins, as a learner.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from fabricsearch.service.node.address import Address, Member
@@ -55,6 +55,8 @@ class View:
     """The draft of its store has just been made equal to a peer's."""
     outrun: bool = False
     """Its member was stopped because the leader, whose log begins too late, sent it a copy."""
+    short_logs: Collection[Address] = ()
+    """The peers whose logs on disk have since been found to begin too late as well."""
     is_cramped: bool = False
     """It has no room to keep its own store while it fetches into a copy, but has room for one."""
     copying_s: float = 0.0
@@ -122,6 +124,13 @@ class Fetch:
 
 
 @dataclass(frozen=True)
+class Extend:
+    """Add the committed entries on a peer's disk to the stopped member's own log."""
+
+    donor: Address
+
+
+@dataclass(frozen=True)
 class Inherit:
     """Add a peer's log to the draft. If that reaches the floor, they become the node's data."""
 
@@ -163,7 +172,7 @@ class Wait:
 
 
 Step = (
-    Start | Found | Pause | Hold | Fence | Vouch | Fetch | Inherit
+    Start | Found | Pause | Hold | Fence | Vouch | Fetch | Extend | Inherit
     | Join | Promote | Dismiss | Leave | Wait
 )  # fmt: skip
 
@@ -302,9 +311,40 @@ def _without_majority(view: View, sight: Sight) -> Step:
         return _FORKED
     if sight.needs_gathering:
         return _gather(view, sight) if me.stopped else Pause()
-    if me.paused:  # There is nobody to fetch from, and the others may need it for a majority.
-        return Start(takes_copy=view.outrun)
+    if me.paused and me.failing and _is_to_be_mended(view, sight):
+        return Hold(damaged=view.has_refetched)
+    if me.paused:
+        return _when_outrun(view, sight) if view.outrun else Start()
     return Wait(_why_held(me, sight) if me.held else _why_leaderless(sight))
+
+
+def _is_to_be_mended(view: View, sight: Sight) -> bool:
+    """Whether a failing member must fetch for a majority to form, and others have its whole log."""
+    if sight.can_elect or not sight.is_conclusive or view.me.short_of_disk:
+        return False
+    has_sound_peer = any(each.log and not (each.held or each.failing) for each in view.peers)
+    return has_sound_peer and sight.newest not in (None, view.me)
+
+
+def _when_outrun(view: View, sight: Sight) -> Step:
+    """The others need it for a majority. On a copy, it would confirm any damage of the leader's."""
+    me = view.me
+    peers = [each for each in view.peers if not sight.has_forked(each)]
+    ahead = [each for each in peers if me.log and each.committed > me.log.position]
+    for each in sorted(ahead, key=lambda each: -each.committed):
+        if each.address and each.address not in view.short_logs:
+            return Extend(each.address)
+    if not ahead and not any(each.is_of_older_release and not each.held for each in peers):
+        return Start()
+    if sight.is_trusted:
+        return Start(takes_copy=True)
+    if sight.is_conclusive:  # Enough nodes are in sight to stop, and compare their stores.
+        return Hold() if view.waited_s >= PATIENCE_S else Wait(_why_leaderless(sight))
+    return Wait(
+        "this node is too far behind for the others' logs, and waits for "
+        f"{', '.join(sight.unseen or sight.lost)} to check a copy of the store against. If that "
+        f"cannot be, run `fabricsearch cluster trust {me.name}` to take the copy unchecked"
+    )
 
 
 def _is_new(node: Report) -> bool:
@@ -314,10 +354,12 @@ def _is_new(node: Report) -> bool:
 def _gather(view: View, sight: Sight) -> Step:
     """Members stay stopped until a majority may start, so no log changes while it is taken."""
     me, newest = view.me, sight.newest
+    if (member := sight.member(me.name)) and _starts_beside_older_release(view, sight, member):
+        return Vouch(member)
     if sight.running:
         return Wait(
             f"the logs are compared once {', '.join(sight.running)} has stopped. Nodes of 0.4.0 "
-            "or earlier do not stop for that: if any are left, upgrade them"
+            "or earlier do not stop for that: if this lasts, upgrade them"
         )
     if newest is None or sight.ahead:
         return Wait(_lacking(sight, sight.ahead))
@@ -344,6 +386,26 @@ def _gather(view: View, sight: Sight) -> Step:
     if me.short_of_disk:
         return _FULL
     return Inherit(member, sight.floor) if view.fetched else Fetch(newest.address)
+
+
+def _starts_beside_older_release(view: View, sight: Sight, member: Member) -> bool:
+    """Such a node does not stop, so its own rule applies: the majority with the newest logs starts.
+
+    Whatever write this log has forgotten, the lesser ones lack too. They stay out until a majority
+    works without them, and that includes a member that has the write.
+    """
+    me, (roster, *_) = view.me, sight.rosters
+    if not any(sight.nodes[name].is_of_older_release for name in sight.running):
+        return False
+    if not (me.held and me.log and me.whole and me.peer_url == member.peer_url) or me.is_old:
+        return False
+    known = [each.roster for each in sight.nodes.values() if each.roster.position]
+    lists = {frozenset(x.peer_url for x in each.voters) for each in (*known, *me.rosters, roster)}
+    if len(lists) > 1 or not sight.is_conclusive or (sight.unseen and view.waited_s < PATIENCE_S):
+        return False
+    held = [each for each in view.peers if each.held and each.name in sight.voters]
+    lesser = [each for each in held if not each.log or (each.log, each.name) < (me.log, me.name)]
+    return len(lesser) + len(sight.unseen) >= len(roster.voters) - roster.majority
 
 
 def _strangers(view: View, sight: Sight) -> list[str]:

@@ -1,11 +1,12 @@
 """A node's data folder: its member's log and store, and the draft that may take their place."""
 
 import contextlib
+import errno
 import logging
 import os
 import shutil
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,11 +20,11 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node import bolt
 from fabricsearch.service.node.address import Member
 from fabricsearch.service.node.copy_gate import CopyGate
-from fabricsearch.service.node.etcd_log import segments, store_file
+from fabricsearch.service.node.etcd_log import Record, segments, store_file
 from fabricsearch.service.node.place import mend_place
 from fabricsearch.service.node.proof import MARKS_VARIABLE as MARKS_VARIABLE
 from fabricsearch.service.node.proof import Proof, identity
-from fabricsearch.service.node.raft_log import RaftLog, raise_term, read_log
+from fabricsearch.service.node.raft_log import RaftLog, append, raise_term, read_log
 from fabricsearch.service.node.report import Roster
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.tables import flaw_of
@@ -134,6 +135,15 @@ class Disk:
         assert self.log
         raise_term(self.log, term)
         self.examine()
+
+    def extend_log(self, records: Sequence[Record]) -> None:
+        assert self.log
+        try:
+            append(self.log, records)
+        finally:
+            self.examine(seal=True)
+        if not self.proven:
+            raise OSError(errno.EIO, "the log does not read back as it was written")
 
     def open_for(self, etcd_version: tuple[int, ...]) -> None:
         """Refuse an etcd that would read the members wrongly."""
@@ -305,7 +315,7 @@ class Disk:
                 if place > self.log.end.position and is_lone:
                     # A lone member applies an entry only once that is in its log.
                     raise ValueError(f"it has applied entry {place}, which its log has lost")
-                if not is_lone and (flaw := flaw_of(tree)):
+                if flaw := flaw_of(tree):
                     raise ValueError(flaw)
                 for table in tree.tables if thoroughly else ():
                     all(tree.nodes(table))

@@ -91,6 +91,7 @@ class Donor:
             "sums": self._sums,
             "keys": self._keys,
             "log": self._log,
+            "entries": self._entries,
         }
         return [
             web.post(f"/{self._site.plan.cluster}/{name}", partial(self._handle, answer))
@@ -110,7 +111,7 @@ class Donor:
         self, answer: Callable[[bytes], Awaitable[object]], request: web.Request
     ) -> web.Response:
         still = self._keeper.still_log()
-        if not (still or self._keeper.report().led):
+        if not (still or self._keeper.report().led or answer == self._entries):
             raise web.HTTPServiceUnavailable
         try:
             found = await answer(await request.read())
@@ -154,6 +155,13 @@ class Donor:
     async def _log(self, body: bytes) -> etcd_log.Stretch:
         place = msgspec.msgpack.decode(body, type=LogPlace)
         return await asyncio.to_thread(etcd_log.read_on, self._folder, place)
+
+    async def _entries(self, body: bytes) -> etcd_log.Stretch:
+        """For a node that takes only what the log has as committed, which is true at any time."""
+        try:
+            return await self._log(body)
+        except FileNotFoundError as error:
+            raise web.HTTPGone from error
 
     async def _hold_anew(self) -> Tree:
         await self._let_go()

@@ -19,6 +19,7 @@ from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.node import second_opinion
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.bolt import Pair
+from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.disk import read_ahead
 from fabricsearch.service.node.donor import Contents
 from fabricsearch.service.node.draft import Draft
@@ -27,7 +28,7 @@ from fabricsearch.service.node.log_tail import LogTail
 from fabricsearch.service.node.own_store import OwnStore
 from fabricsearch.service.node.remote import Remote, Withheld
 from fabricsearch.service.node.second_opinion import Disputed
-from fabricsearch.service.node.tables import flaw_in
+from fabricsearch.service.node.tables import flaw_in, with_roles_of
 from fabricsearch.store.base import Unavailable
 
 ROUND_S = 6.0
@@ -88,7 +89,9 @@ class Fetcher:
         """Whether the file has just been made equal to a peer's."""
         return time.monotonic() < self._fresh_until
 
-    async def go_round(self, via: Address, others: Sequence[Address]) -> None:
+    async def go_round(
+        self, via: Address, others: Sequence[Address], *, is_outage: bool = False
+    ) -> None:
         """By the list of `via`, with `others` to help and to check it against."""
         if not self._opened:  # The tree is all over the file, and etcd will read all of it too.
             await asyncio.to_thread(read_ahead, store_file(self._folder))
@@ -102,6 +105,8 @@ class Fetcher:
         witnesses = await self._witnesses(via, rest)
         lists = {via: theirs, **witnesses}
         self._ends = {peer: held.last for peer, held in lists.items()}
+        if not own and not _has_witness(lists, via, is_outage):
+            await asyncio.to_thread(CopyGate(self._folder).mark)
         try:
             contents = own or await self._agreed_list(via, lists)
             await self._compare_kept(contents, [via] if _have_a_copy(lists) else [*lists])
@@ -119,9 +124,11 @@ class Fetcher:
             drafted = await asyncio.to_thread(OwnStore, store_file(self._folder))
             if lost := await drafted.missed_by(lists[via]):
                 missed, witnesses = missed | lost, []
-        return await asyncio.to_thread(
+        agreed = await asyncio.to_thread(
             second_opinion.agreed_list, lists[via], witnesses, self._draft.sizes(), missed
         )
+        tables = with_roles_of((each.tables for each in lists.values()), agreed.tables)
+        return replace(agreed, tables=tables)
 
     async def _witnesses(self, via: Address, others: Sequence[Address]) -> dict[Address, Contents]:
         """A peer whose checksums show it to be the damaged one has no say beside a sounder."""
@@ -297,6 +304,13 @@ class Fetcher:
 
 def _have_a_copy(lists: Mapping[Address, Contents]) -> bool:
     return any(each.copied for each in lists.values())
+
+
+def _has_witness(lists: Mapping[Address, Contents], via: Address, is_outage: bool) -> bool:
+    """Whether a second store can vouch for all of that peer's. A stopped one gets no further."""
+    ends = [each.last for peer, each in lists.items() if peer != via]
+    reaches = any(end >= lists[via].last or not is_outage for end in ends)
+    return reaches and not _have_a_copy(lists)
 
 
 def _log_begins(contents: Contents) -> int:

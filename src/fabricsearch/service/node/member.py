@@ -24,11 +24,12 @@ from fabricsearch.service.node.disk import Disk, read_ahead
 from fabricsearch.service.node.eras import Numbering
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.node.ledger import Ledger
+from fabricsearch.service.node.log_gap import fill_gap
 from fabricsearch.service.node.lone_keys import LoneKeys
 from fabricsearch.service.node.presence import Presence
 from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.recovery import Recovery
-from fabricsearch.service.node.remote import Agreement, Remote
+from fabricsearch.service.node.remote import Agreement, Remote, Withheld
 from fabricsearch.service.node.report import Report, Roster
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.standing import Standing
@@ -79,6 +80,7 @@ class MemberKeeper:
         self._led = self._is_touched = self._is_in_upkeep = self._has_refetched = False
         self._is_outrun = self._has_served = False
         """Since its member last started."""
+        self._short_logs: set[Address] = set()
         self._lacks_list = False
         """Its member was started without the list of withdrawn keys."""
         self._copying_since: float | None = None
@@ -292,6 +294,7 @@ class MemberKeeper:
             seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
             fetched=fetched,
             outrun=self._is_outrun,
+            short_logs=self._short_logs,
             is_cramped=not self._etcd and self.disk.is_cramped(),
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
@@ -365,6 +368,8 @@ class MemberKeeper:
             case decide.Fetch(donor), _:
                 self._await("fetching what it lacks from the other nodes")
                 await self._recovery.fetch(agreement, donor, view.peers)
+            case decide.Extend(donor), _:
+                await self._extend(donor)
             case decide.Inherit(member, floor), _:
                 was_outrun = self._refusals_left < COPIES_TO_REFUSE
                 await self._recovery.inherit(member, floor, agreement, view.peers, was_outrun)
@@ -380,6 +385,15 @@ class MemberKeeper:
                 await _change_members(self._remote.promote(via, member))
             case decide.Dismiss(member), Agreement(via=via):
                 await _change_members(self._remote.remove(via, member))
+
+    async def _extend(self, donor: Address) -> None:
+        self._await("fetching the entries that its log lacks")
+        try:
+            await fill_gap(self._remote, donor, self.disk)
+            self._is_outrun = False
+        except Withheld as error:
+            log.warning("the log at %s does not go on from this node's: %s", donor, error)
+            self._short_logs.add(donor)
 
     async def _hold(self, *, damaged: bool) -> None:
         await self._stop()
@@ -442,6 +456,7 @@ class MemberKeeper:
         await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())
         await asyncio.to_thread(self.disk.vouch)
         self._is_outrun = self._has_served = False
+        self._short_logs = set()
         self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
         if not takes_copy:
             self.disk.gate.shut(self._etcd.pid)

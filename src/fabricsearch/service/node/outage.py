@@ -102,12 +102,17 @@ class Sight:
         return self.has_majority and any(each.trusted for each in self.nodes.values())
 
     @property
-    def needs_gathering(self) -> bool:
-        """Whether members are to stay stopped, so that held nodes can take the newest log."""
+    def can_elect(self) -> bool:
+        """Whether the members that are able to run are a majority."""
         able = [each for each in self.nodes.values() if not (each.held or each.failing)]
         best = max(able, key=_rank, default=None)
         rosters = (*self.rosters, *(best.rosters if best else ()))  # It counts by its own log.
-        is_needed = not self._are_majority([each.name for each in able], rosters) and any(
+        return self._are_majority([each.name for each in able], rosters)
+
+    @property
+    def needs_gathering(self) -> bool:
+        """Whether members are to stay stopped, so that held nodes can take the newest log."""
+        is_needed = not self.can_elect and any(
             self.nodes[name].held for name in self.voters if name in self.nodes
         )
         return is_needed and (self.is_conclusive or self.is_trusted)

@@ -3,7 +3,7 @@
 import contextlib
 import json
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -12,7 +12,7 @@ import google_crc32c
 
 from fabricsearch.service.node import etcd_log
 from fabricsearch.service.node.address import Member
-from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, segments
+from fabricsearch.service.node.etcd_log import LogEnd, Record, Snapshot, segments
 from fabricsearch.service.node.report import Roster
 
 _ADD, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
@@ -40,6 +40,12 @@ class RaftLog(NamedTuple):
     tail: tuple[Path, int, int] | None
     """The file, offset and checksum at which it goes on. None if it is garbled."""
 
+    def has(self, entry: LogEnd) -> bool:
+        """Of the snapshot's entry, or a later one."""
+        terms = (term for term, first in self.terms.items() if first <= entry.position)
+        start = self.snapshot.end if self.snapshot else _NONE
+        return entry.position <= self.end.position and entry.term == max(terms, default=start.term)
+
 
 def read_log(etcd_folder: Path) -> RaftLog | None:
     """None if there is none, or if the disk cannot read it or its snapshot."""
@@ -53,16 +59,23 @@ def read_log(etcd_folder: Path) -> RaftLog | None:
 
 
 def raise_term(log: RaftLog, term: int) -> None:
-    """Append a state of Raft's with that term and no vote, in place of any torn record."""
-    assert log.tail
+    """Append a state of Raft's with that term and no vote."""
     assert term > log.term
+    append(log, [(etcd_log.STATE, etcd_log.numbers(term, 0, log.committed))])
+
+
+def append(log: RaftLog, records: Iterable[Record]) -> None:
+    """In place of any torn record."""
+    assert log.tail
     path, offset, running = log.tail
-    state = etcd_log.numbers(term, 0, log.committed)
-    with path.open("r+b", buffering=0) as file:
+    with path.open("r+b") as file:
         size = os.fstat(file.fileno()).st_size
         file.truncate(offset)
         file.seek(offset)
-        file.write(etcd_log.frame(etcd_log.STATE, google_crc32c.extend(running, state), state))
+        for kind, data in records:
+            running = google_crc32c.extend(running, data)
+            file.write(etcd_log.frame(kind, running, data))
+        file.flush()
         os.posix_fallocate(file.fileno(), 0, size)
         os.fsync(file.fileno())
 

@@ -9,6 +9,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 
 from fabricsearch.service.node.address import Address, Member
+from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.eras import era_of
 from fabricsearch.service.node.etcd_log import LogEnd, store_file
@@ -62,7 +63,7 @@ class Recovery:
                 kept = None if agreement else await asyncio.to_thread(self._own_store)
                 self._fetcher = Fetcher(self._remote, folder, kept)
             try:
-                await self._fetcher.go_round(donor, helpers)
+                await self._fetcher.go_round(donor, helpers, is_outage=not agreement)
             except Withheld as error:
                 if isinstance(error, NotOffered) and agreement:
                     self._copy_from = donor
@@ -116,6 +117,7 @@ class Recovery:
             raise Unavailable("the other nodes have lost their majority")
         self.is_at_work = True
         folder = await asyncio.to_thread(self._disk.draft, in_place=not self._disk.proven)
+        await asyncio.to_thread(CopyGate(folder).mark)
         try:
             before = await self._remote.confirm(donor)
             await copy_whole(self._site, self._remote, before, folder, member)

@@ -67,7 +67,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     whole: bool = True
     """Neither the log nor the store that goes with it is known to be damaged or missing."""
     copied: bool = False
-    """Its store may be a leader's copy, and has yet to be compared with the other voters'."""
+    """Its store may be one peer's copy, and has yet to be compared with the other voters'."""
     committed: int = 0
     """The position up to which this log is known to be committed."""
     place: int = 0
@@ -96,6 +96,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def stopped(self) -> bool:
         return self.held or self.paused
+
+    @property
+    def is_of_older_release(self) -> bool:
+        """Whether it runs 0.4.0 or earlier."""
+        return self.address is None
 
     @property
     def is_old(self) -> bool:

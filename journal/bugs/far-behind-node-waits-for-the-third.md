@@ -1,0 +1,14 @@
+# With one of three nodes gone, another that is behind all logs waits for it or for `cluster trust`
+
+Kind: hang. Status: open.
+
+The price of [not confirming the leader's damage](needed-copy-confirms-the-leader-s-damage.md). A node is away until the others' logs no longer reach back to it, and
+a second node goes down before it has caught up. A log on disk holds at least the last 64 MB of writes, which is only seconds at peak load. One that was just fetched holds
+less, and a node of 0.4.0 does not give its log in an outage. Saving waits until the third node is back, or until the operator runs `cluster trust`, as the status says.
+
+Cause: One store alone holds what was written meanwhile, and most of its keys have no checksum. The two nodes see the same whether that store is sound or not.
+
+Fix: None was built. Longer logs only move the limit, and each start reads them. etcd's index is a second copy of the keys only if it has not restarted.
+The cure is a checksum of every key, in a format that 0.4.0 cannot read: see [two-copies.md](../two-copies.md).
+
+Test: `tests/service/node/test_decide.py`, expected to fail. `test_leaders_copies.py` shows both ways out on real nodes.

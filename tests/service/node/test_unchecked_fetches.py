@@ -1,0 +1,78 @@
+"""What a node takes from one peer alone never outvotes another node's store."""
+
+from fabricsearch.service.node.bolt import tree_in
+from fabricsearch.service.node.tables import ROLES
+from tests.service.node.test_audit import BLAME, own_copy
+from tests.service.node.test_damage_in_outages import change_a_bit
+from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write
+from tests.service.node.test_fetching_faults import odd as odd
+from tests.service.node.test_second_opinions import KEY, change_the_key, with_a_header
+from tests.waiting import eventually
+
+COMPARED = "has been compared with the other nodes' stores"
+
+
+async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd):
+    odd("quiet")
+    nodes = await cluster()
+    leader, witness, emptied = await leader_first(nodes)
+    await flush(nodes, witness)
+    nodes.pause(witness)
+    earlier = store_file(nodes, witness).read_bytes()
+    nodes.resume(witness)
+    sound = await with_a_header(nodes)
+    await strand_a_write(nodes, leader)
+    nodes.cut_power()
+    store_file(nodes, witness).write_bytes(earlier)
+    store_file(nodes, emptied).unlink()
+    change_the_key(nodes, leader)
+    nodes.start()
+    await eventually(lambda: "given up" in nodes.log(witness) + nodes.log(emptied))
+    assert BLAME not in nodes.log(witness)
+    assert await own_copy(nodes, witness, KEY) == sound
+
+
+async def test_a_store_that_is_fetched_under_trust(cluster):
+    nodes = await cluster()
+    leader, absent, emptied = await leader_first(nodes)
+    nodes.kill(emptied)
+    await nodes.save()
+    nodes.cut_power()
+    store_file(nodes, emptied).unlink()
+    nodes.start(leader, emptied)
+    await nodes.trust(leader)
+    await nodes.serving(leader, emptied)
+    assert (await nodes.report(emptied)).copied
+    nodes.start(absent)
+    await nodes.reaches(emptied, lambda report: not report.copied)
+
+
+async def test_a_store_from_peers_that_give_only_their_whole_file(cluster, odd):
+    odd("withholding")
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    nodes.start("n3")
+    await nodes.check()
+    await nodes.reaches("n3", lambda report: not report.copied)
+    assert COMPARED in nodes.log("n3")
+
+
+def roles_of(nodes, name):
+    with store_file(nodes, name).open("rb") as file:
+        return dict(tree_in(file).pairs(ROLES))
+
+
+async def test_a_role_that_one_peer_has_lost_comes_from_the_other(cluster, odd):
+    nodes = await cluster()
+    await flush(nodes, "n1")
+    nodes.cut_power("n3")
+    nodes.kill("n1")
+    roles = roles_of(nodes, "n1")
+    change_a_bit(nodes, "n1", lambda tree: (tree.tables[ROLES].offset + 26, 2))
+    assert len(roles_of(nodes, "n1")) == 1
+    nodes.start("n1")
+    await nodes.serving("n1", "n2")
+    odd("asking_n1")
+    nodes.start("n3")
+    await nodes.serving("n3")
+    assert roles_of(nodes, "n3") == roles
