@@ -8,6 +8,7 @@ Found by the testers of the readers, and by their developer with 237 sound files
 | --- | --- | --- |
 | Spines numbered from 2, above leaves that are short of uplinks | That the first spine's rows were lost | `switches` |
 | An unknown word that only one spine has, such as `6 weeks` under `Lead time` | A status | `skip_columns` |
+| A title with unknown words about one spine, or a blank on its rows where the others agree | That it is withdrawn | `skip_remarks`, `skip_columns` |
 | Half of the spines on each of two sheets with unknown words, such as `L2S-1` and `L2S-2` | A later set of spines | `sheets` |
 | A foreign sentence or an unknown note, with rows that have no ports and leaves that are short of uplinks | A quantity | `skip_remarks`, `skip_columns` |
 

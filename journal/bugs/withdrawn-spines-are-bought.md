@@ -11,17 +11,19 @@ A bill's lines were not added, and one with fewer spines than the rows was not c
 Fix: What only a few spines have must be explained, as a length, a colour, a place, an installer or a code is. A title about a few spines may say only where they stand or what they run.
 Sheets that differ in a version, a stage or a time are asked about. A bill's lines of one item add up, and fewer spines are a question too. All 13 files are now asked about.
 
-Of 78 further misleading files, given to `export`, 0.4.0 misread 77. These kinds are left:
+Of 78 further misleading files, given to `export`, 0.4.0 misread 77, and this version 5. These kinds are left:
 
 | The file has | Why it passes |
 | --- | --- |
-| A rare word such as `Shelved` among installers' or rooms' names | A spine may have its own installer or room, and only a dictionary tells a name from a status. Usual statuses are known. |
+| A rare word such as `Shelved` among installers' or rooms' names, or another site's code | A spine may have its own installer or room, and only a dictionary tells a name from a status. Usual statuses are known. |
 | A title that names half of the spines or more, as in `This offer covers spine1 to spine3`, with no known word for a withdrawal | Sound titles and sheets name ranges of spines in the same way. |
 | Sheets such as `Uplinks 27` and `Uplinks 28` | They are formed as the parts of one list are. |
 | A bill whose quantity stands before its item, in a column with no such title | The number may be that of the line. |
 
+Wrong guesses: That any line that ends in `spine`, or any smaller number of spines, counts the fabric's. That refused bills with a spine's parts, and titles such as `Any 2 spines can be drained`.
+
 Test: `tests/fabric/test_misjudged_files.py`. What is left is in `test_a_withdrawal_that_is_formed_as_a_sound_file_is_asked_about`, expected to fail.
 
-Cost: A spine that alone has another owner, vendor or VLAN, or a blank where the others agree, needs a mapping.
+Cost: A spine that alone has another owner, vendor or VLAN, or a blank where the others agree, needs a mapping. So does a sentence with unknown words about one spine.
 
 Until then, compare the number of switches in the bill with the vendor's.

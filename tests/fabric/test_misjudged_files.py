@@ -128,6 +128,8 @@ SOUND = {
             ("Install date", "2027-01-06", "2027-01-05"),
             ("Colour", "Blue", "Yellow"),
             ("Tested", "", "yes"),
+            ("Vendor", "ACME", "Acme"),
+            ("Connector", "LC", "MPO"),
         ]
     },
     **{
@@ -140,10 +142,17 @@ SOUND = {
             "Start with spine1",
             "spine4 is mounted in the next row",
             "Survives the loss of 2 spines",
+            "Any 2 spines can be drained",
+            "Link aggregation is not used",
+            "Dos Santos Cabling Ltd",
         )
     },
     "a bill in two lines": with_bill(["QM9700 Spine switch", 1], ["QM9790 Spine switch", 3]),
     "a bill with parts": with_bill(["Spine", 4], ["Licence, spine switches", 1]),
+    "a bill of all switches": with_bill(["Leaf & spine switches", 12]),
+    "a bill of parts alone": with_bill(["PDU, spine", 2], ["Installation of spine switches", 1]),
+    "a bill with a warranty": with_bill(["Spine switch", 4], ["Spine switch, with warranty", 4]),
+    "a bill and its summary": with_bill(["Spine switch", 4], ["Item", "Qty"], ["Spine switch", 4]),
     "a bill with its total": with_bill(*[["Spine switch", 2]] * 2, ["Total spine switches", 4]),
     "ports above hosts without any": sheet(
         [[*row[:3], ""] for row in DOWN] + uplinks(port="Te{}".format)
@@ -154,6 +163,16 @@ SOUND = {
 @pytest.mark.parametrize("case", SOUND)
 def test_a_sound_file_that_looks_like_a_slip_needs_no_mapping(case):
     assert built(design_of(SOUND[case])) == meant()
+
+
+def test_a_count_of_spines_may_leave_out_the_tier_above():
+    rows = [[a, p, f"spine{int(a[2]) // 4 * 4 + int(b[5])}", q] for a, p, b, q in uplinks()]
+    rows += [
+        [f"spine{n + 1}", f"swp{20 + at}", f"spine{101 + at}", f"swp{n + 1}"]
+        for n in range(8)
+        for at in range(2)
+    ]
+    assert built(design_of(titled("8 leaves, 8 spines", rows)))[1].switches == 18
 
 
 def from_2(spines):

@@ -2,27 +2,31 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.sheets.columns import role_of
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import question
 from fabricsearch.fabric.sheets.tables import Line
 
-_ITEM = r"(?P<item>.*?)(?<!for )(?<!for the )(?<!to )(?<!leaf )(?<![\w/-])spine"
-_QUANTITY = r"(?P<count>[0-9]{1,4})(?: (?:pcs|ea|units)\.?)?"
-_LINE = re.compile(rf"{_ITEM}(?:s|[ -]switch(?:es)?) {_QUANTITY}(?: [$€£]?[0-9.,]+)*")
-"""As in `QM9700, Spine switch, 4`, with any prices."""
-_CELL = re.compile(rf"{_ITEM}(?:s?|[ -]switch(?:es)?(?P<details>(?:, | ?\(| - | (?=\S*[0-9])).*)?)")
-_A_PART = re.compile(r"cable|cord|optic|transceiver|kit|licen|support|spare|psu|\bfan|aoc|dac")
-_FURTHER = {"additional", "extra", "further", "more", "managed", "unmanaged"}
-_OF_A_SHARE = re.compile(
-    r"\b(per|each|every|pod|plane|rack|row|su|super|loss)\b|super-?spine|fail|toler|surviv", re.I
+_QUANTITY = r"([0-9]{1,4})(?: (?:pcs|ea|units)\.?)?"
+_LINE = re.compile(
+    rf"(.*)(?<!for )(?<!for the )\bspine(?:s|[ -]switch(?:es)?) {_QUANTITY}(?: [$€£]?[0-9.,]+)*"
 )
-_HEADING = re.compile(r"\W*spines?( switch(es)?)? [0-9]+\W*", re.I)
+"""As in `QM9700, Spine switch, 4`, with any prices."""
+_OF_A_SPINE = {"spine", "spines", "switch", "switches", "additional", "extra", "further", "managed"}
+_OF_A_SPINE |= {"unmanaged", "compute", "fabric", "infiniband", "ib", "ndr", "xdr", "hdr", "nvidia"}
+_OF_A_SPINE |= {"x", "port", "ports"}
+"""With any other word, an item may be a part of a spine, or the spine of another network."""
+_OF_A_SHARE = re.compile(r"\b(per|each|every|pod|plane|rack|row|su)\b", re.I)
+_ALL = re.compile(
+    r"(^|[,;:] ?|only )[0-9]+ ?x? spine(s| switches)"
+    r"($|[,;.]| (are |will be )?(ordered|bought|quoted|included|offered))",
+    re.I,
+)
+"""Unlike `Any 2 spines may be drained`, it counts them all."""
 
 
 class Count(NamedTuple):
@@ -33,56 +37,59 @@ class Count(NamedTuple):
     spines: int
 
 
-def billed(
-    lines: Iterable[tuple[str, Line]], upper: set[str], plain: Callable[[str], str]
-) -> list[list[Count]]:
-    """The lines of each sheet that count spines, item by item. `plain` gives a text's words."""
-    known, columns = KnownDevices(upper), dict[str, int]()
-    items: dict[object, list[Count]] = defaultdict(list)
+Bill = dict[tuple[int, str], list[Count]]
+"""By a table's number and an item. The spines themselves are the item with no name."""
+
+
+def billed(lines: Iterable[tuple[str, Line]], upper: set[str], plain: Callable[[str], str]) -> Bill:
+    """Each line has its sheet. `plain` gives a text's words, if they may count this fabric's."""
+    known, bill = KnownDevices(upper), defaultdict[tuple[int, str], list[Count]](list)
+    table, column, last_sheet = 0, -1, None
     for sheet, line in lines:
-        if titled := [at for at, cell in enumerate(line.cells) if _is_quantity(cell)]:
-            columns[sheet] = titled[0]
+        titled = [at for at, cell in enumerate(line.cells) if _is_quantity(cell)]
+        if titled or sheet != last_sheet:
+            table, column, last_sheet = table + 1, min(titled, default=-1), sheet
         if "spine" not in (words := plain(line.text)) or known.named_in(line.text):
             continue
-        for item, count in _items(line, words, line.cell(columns.get(sheet, -1)), plain):
-            own = [word for word in item.split() if not (has_number(word) or word in _FURTHER)]
-            items[sheet, *own].append(Count(f"line {line.place}", line.text, count))
-            break
-    return [*items.values()]
+        count = re.fullmatch(_QUANTITY, line.cell(column).lower())
+        if count and any("spine" in c and not _other_words(c) for c in map(plain, line.cells)):
+            item, spines = "", count[1]
+        elif line.text not in line.cells and (found := _LINE.fullmatch(words)):  # No heading.
+            item, spines = _other_words(found[1]), found[2]
+        else:
+            continue
+        if not re.search("lea[fv]", item):
+            bill[table, item].append(Count(f"line {line.place}", line.text, int(spines)))
+    return bill
 
 
 def _is_quantity(title: str) -> bool:
     return 0 < len(title) < 20 and not has_number(title) and role_of(title) == "quantity"
 
 
-def _items(
-    line: Line, words: str, quantity: str, plain: Callable[[str], str]
-) -> Iterator[tuple[str, int]]:
-    """A line of one cell, such as `Spine switch 2`, is a heading."""
-    if count := re.fullmatch(_QUANTITY, quantity.lower()):
-        for found in (_CELL.fullmatch(plain(cell).strip()) for cell in line.cells):
-            if found and not _A_PART.search(found[0]):
-                yield found["item"], int(count["count"])
-    found = _LINE.fullmatch(words) if line.text not in line.cells else None
-    if found and not _A_PART.search(found["item"]):
-        yield found["item"], int(found["count"])
+def _other_words(item: str) -> str:
+    words = (word.strip("-") for word in re.findall(r"[\w-]+", item) if not has_number(word))
+    return " ".join(word for word in words if not _OF_A_SPINE.issuperset(word.split("-")))
 
 
-def check_spines(bill: list[list[Count]], said: list[Count], upper: set[str], most: float) -> None:
+def check_spines(
+    bill: Bill, said: list[Count], upper: set[str], most: float, is_flat: bool
+) -> None:
     """An item's lines add up. Beside the spines, the other items of a `bill` are their parts.
 
-    `upper` switches have no GPU. A number above `most` is a model or a price.
+    `upper` switches have no GPU, and if the wiring `is_flat` all are spines. A number above `most`
+    is a model or a price.
     """
-    items = [kept for item in bill if (kept := [c for c in item if 0 < c.spines <= most])]
+    items = {key: [c for c in item if 0 < c.spines <= most] for key, item in bill.items()}
     said = [count for count in said if 0 < count.spines <= most]
-    is_right = len(upper) in map(_total, items)
-    for item in [[count] for count in said] + items * (not is_right):
+    is_right = len(upper) in map(_total, items.values())
+    for item in [[count] for count in said] + [*items.values()] * (not is_right):
         if _total(item) > len(upper):
             raise _ask(item, upper, "lost. Add them")
-    every = [count for count in said if count.spines > 1 and not _HEADING.fullmatch(count.text)]
-    every += [count for item in items for count in item if count not in every]
-    is_whole = not any(_OF_A_SHARE.search(count.text) for count in every)
-    if is_whole and 0 < _total(every) < len(upper) and len(set(map(family, upper))) == 1:
+    every = [count for (_, item), counts in items.items() if not item for count in counts]
+    every += [count for count in said if _ALL.search(count.text) and count not in every]
+    is_whole = is_flat and not any(_OF_A_SHARE.search(count.text) for count in every)
+    if is_whole and not is_right and 0 < _total(every) < len(upper):
         raise _ask(every, upper, "withdrawn. Delete their rows")
 
 

@@ -48,10 +48,10 @@ _OF_THE_WORK |= {"checked", "tested", "labelled", "labeled"}
 """Titles that follow the work on site, which is shared out and done spine by spine."""
 _OF_A_CABLE = re.compile(
     r"\b(short|medium|long|m|ft|met(re|er)s|yellow|aqua|blue|green|orange|violet|purple|magenta|"
-    r"white|black|red|gr[ae]y)\b",
+    r"white|black|red|gr[ae]y|pink|brown|lc|sc|mtp|[sdflv]r|auto)\b",
     re.I,
 )
-"""Its length or its colour."""
+"""Its length, colour or kind."""
 _KNOWN = re.compile(r"[1-9][0-9.,]* ?(m|ft)|om[345]|os2", re.I)
 """A length or a grade of fibre, under any title."""
 _DAY = re.compile(r"(20[0-9]{2}-[0-9]{2})-[0-9]{2}( 00:00:00)?")
@@ -265,7 +265,8 @@ def _odd_cable(
     words = _own_words(set(cells), role, title)
     if any(words.values()) and (odd := only_of_a_few(cables, [words[c] for c in cells], upper)):
         return odd
-    if role in ("harmless", "part") and (odd := singled_out(cables, cells, upper, only_few=True)):
+    folded = [cell.casefold() for cell in cells] if role in ("harmless", "part") else []
+    if folded and (odd := singled_out(cables, folded, upper, only_few=True)):
         cell, names = cells[cables.index(odd)], words_of(title)
         if words[cell] or "vlan" in names or not (cell or _is_of_the_work(title)):
             return odd

@@ -29,7 +29,7 @@ _IN_WORDS = {"two": 2, "twice": 2, "double": 2, "doubled": 2, "dual": 2, "twin":
 _IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 6, "eight": 8}
 _IN_WORDS |= {"sixteen": 16}
 _IN_OTHER_LANGUAGES = {
-    2: "zwei zweifach zweimal doppelt doppelte deux doublé doublée doublés doublées doubles dos "
+    2: "zwei zweifach zweimal doppelt doppelte deux doublé doublée doublés doublées doubles "
     "doble dobles doppio doppi doppia dois duas duplo duplos twee dubbel dubbele två dwa два две",
     3: "drei dreifach dreimal trois triplé triplée tres três triplo drie trzy три",
     4: "vier vierfach viermal quatre quadruple cuatro quatro fyra cztery четыре",
@@ -37,6 +37,7 @@ _IN_OTHER_LANGUAGES = {
     8: "acht huit ocho oito",
 }
 _IN_WORDS |= {word: n for n, words in _IN_OTHER_LANGUAGES.items() for word in words.split()}
+_IN_WORDS |= {"dos cables": 2, "dos enlaces": 2, "due cavi": 2, "due collegamenti": 2}
 _LINK = r"(?:up)?links?|cables?|connections?|parallel|per|each|every"
 _THING = r"spine|lea[fv]|switch|host|node|server|rack|gpu|rail|plane|pod|tier|unit|port|fib|lane"
 _THING += r"|sus?\b|psu|fan|cord|power|day|week|month|year"
@@ -105,6 +106,7 @@ _OF_A_SWITCH = re.compile(
     rf"\b(({'|'.join(sorted(PLACES))}) \w*[0-9]\w*|"
     r"(subnet|fabric) manager|(open)?sm|ufm|sharp|root|master|primary|standby|route reflector|"
     r"managed|top|bottom|middle|same|next|"
+    r"gateway|campus|console|attached|ports?|(cold|hot) aisle|rev|fixed|typo|"
     r"row|rack|connects|runs?|hosts|stands?|sits?|located|mounted|start|"
     r"with|note|the|is|are|has|have|and|of|as|also|"
     r"(in|on|at)(?! (20[0-9]{2}|[qh][1-4]|fy ?[0-9]+)\b))\b",
@@ -243,7 +245,8 @@ class Remarks:
             for text, place in reversed(self._places.items())
         ]
         most = _MOST_SPINES_A_LEAF * len(uplinks) or inf
-        check_spines(billed(self._lines, upper, _as_counted), said, upper, most)
+        is_flat = not any(name(each.a) in upper and name(each.b) in upper for each in cables)
+        check_spines(billed(self._lines, upper, _as_counted), said, upper, most, is_flat)
         for text, place in reversed(self._places.items()):
             for pattern, size in sizes.items():
                 if size < _least(pattern, text):
@@ -310,7 +313,8 @@ def _counts_nothing(text: str) -> bool:
 
 def _is_of_several(text: str) -> bool:
     """As `All uplinks are bonded` is."""
-    return bool(_SEVERAL.search(text) and re.search(r"link|\b(line|row|connection)", text, re.I))
+    is_of_all = re.match(r"\W*((each|every|all) \w*(link|line|row|connection)|uplinks)", text, re.I)
+    return bool(is_of_all and _SEVERAL.search(text) and not re.search(r"\bnot?\b", text))
 
 
 def _is_foreign(text: str) -> bool:
