@@ -317,3 +317,7 @@ def test_a_store_that_fails_its_checksum_is_not_restored(tmp_path, command):
     outcome = command("cluster", "restore", tmp_path / "b.zip", "--data", tmp_path / "new")
     assert outcome.status == 2 and "fails its checksum" in outcome.err
     assert not (tmp_path / "new").exists()
+
+
+async def test_a_backup_to_a_device_still_checks_the_store(priced, back_up):
+    assert await back_up(await priced(1), out=os.devnull) == (0, "")

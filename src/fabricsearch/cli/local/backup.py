@@ -3,10 +3,12 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.destination import check_destination, output_path
@@ -15,7 +17,7 @@ from fabricsearch.cli.output import note
 from fabricsearch.service.deploy import backup
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.backup import Made, Manifest
-from fabricsearch.service.system.files import unfinished_of
+from fabricsearch.service.system.files import nameless, unfinished_of
 from fabricsearch.store.jumps import was_jumped_over
 
 _DOUBTS_SHOWN = 10
@@ -29,10 +31,13 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
     _discard_abandoned(out)
     with _unfinished(out) as new, new.open("wb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
-        made = backup.salvage(admin, disk, file) if disk else backup.back_up(admin, file)
-        file.flush()
         if new.is_file():
-            backup.check(new)
+            made = _write_checked(admin, disk, file, new)
+        else:  # A pipe or a device cannot be read back.
+            with nameless(admin.folder) as (draft, path):
+                made = _write_checked(admin, disk, draft, path)
+                draft.seek(0)
+                shutil.copyfileobj(draft, file)
         if out.is_file() and out.stat().st_size:
             _check_no_worse(made, out, admin.folder, is_of_a_disk=bool(disk))
     if made.manifest.doubts:
@@ -48,6 +53,13 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
             " other nodes may have saved more without it: back up each disk that is left, and"
             " restore the one with the highest term, and of those the highest position."
         )
+
+
+def _write_checked(admin: Admin, disk: Path | None, file: IO[bytes], path: Path) -> Made:
+    made = backup.salvage(admin, disk, file) if disk else backup.back_up(admin, file)
+    file.flush()
+    backup.check(path)
+    return made
 
 
 def doubts_in(manifest: Manifest) -> str:
