@@ -41,10 +41,19 @@ def run_node(site: Site) -> None:
     etcd_version = etcd_command.check_installed()
     with (
         children.locked(site.folder, LOCK_PATIENCE_S) as lock,
+        _data_locked(site),
         sole_error(),
         contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt),
     ):
         asyncio.run(_supervise(site, lock, etcd_version))
+
+
+def _data_locked(site: Site) -> contextlib.AbstractContextManager[object]:
+    """Another copy of the node's folder may name the same data."""
+    if site.data == site.folder:
+        return contextlib.nullcontext()
+    site.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return children.locked(site.data, LOCK_PATIENCE_S)
 
 
 async def _supervise(site: Site, lock: int, etcd_version: tuple[int, ...]) -> None:
