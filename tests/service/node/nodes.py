@@ -100,6 +100,11 @@ class Nodes:
         self.copy_disk(name)
         self.signal(signal.SIGCONT, name)
 
+    def safe_copy(self, to):
+        """The operator's files, without those that come and go while the nodes run."""
+        skipped = shutil.ignore_patterns("data", "*.memory", "*.log", ".*")
+        return shutil.copytree(self.folder, to, ignore=skipped)
+
     def copy_disk(self, name):
         skipped = shutil.ignore_patterns("ballast", "*.tmp")
         shutil.copytree(self.data(name), self.folder / f"{name}.copy", ignore=skipped)

@@ -1,7 +1,6 @@
 """One process at a time has a node's data."""
 
 import asyncio
-import shutil
 
 import pytest
 
@@ -17,7 +16,6 @@ async def test_no_copy_of_a_node_s_folder_opens_the_data_that_is_in_use(
     nodes = await cluster(1)
     monkeypatch.setattr(supervisor, "LOCK_PATIENCE_S", 0)
     monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "marks"))
-    skipped = shutil.ignore_patterns("data", ".*")
-    copy = shutil.copytree(nodes.folder / "n1", tmp_path / "copy", ignore=skipped)
+    copy = nodes.safe_copy(tmp_path / "copy") / "n1"
     with pytest.raises(InputError, match="data is in use"):
         await asyncio.to_thread(supervisor.run_node, Site.load(copy, nodes.data("n1")))

@@ -87,7 +87,7 @@ async def test_an_emptied_node_finds_peers_that_its_folder_never_named(cluster):
 
 async def test_no_name_is_given_twice_from_one_folder_or_from_an_old_copy(cluster, tmp_path):
     nodes = await cluster(1, tls=True)
-    safe = shutil.copytree(nodes.folder, tmp_path / "safe", ignore=shutil.ignore_patterns("data"))
+    safe = nodes.safe_copy(tmp_path / "safe")
     *first, last = free_addresses(3, 1, taken=nodes.plan.nodes.values())
     added = await asyncio.gather(*(nodes.admin(Admin.add, address) for address in first))
     assert sorted(added) == ["n2", "n3"] == [*nodes.plan.nodes][1:]
@@ -148,7 +148,7 @@ async def test_a_lost_node_is_replaced_while_the_store_is_full(cluster):
 async def test_a_node_s_folder_on_another_machine_does_no_harm(cluster, tmp_path, original):
     nodes = await cluster()
     twin = Nodes(tmp_path / "twin")
-    shutil.copytree(nodes.folder / "n1", twin.folder / "n1", ignore=shutil.ignore_patterns("data"))
+    nodes.safe_copy(twin.folder)
     twin.listen["n1"] = str(nodes.spare_address())
     if original == "is down":
         nodes.kill("n1")

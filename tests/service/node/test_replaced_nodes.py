@@ -48,7 +48,7 @@ async def test_replaced_nodes_carry_the_cluster_while_the_only_planned_voter_is_
 
 async def test_a_node_that_the_folder_lacks_is_shown_and_trusted_in_an_outage(cluster, tmp_path):
     nodes = await cluster(1)
-    safe = shutil.copytree(nodes.folder, tmp_path / "safe", ignore=shutil.ignore_patterns("data"))
+    safe = nodes.safe_copy(tmp_path / "safe")
     await nodes.grow(2)
     await nodes.save()
     await nodes.reaches("n1", lambda report: len(report.roster.voters) == 3)
@@ -64,7 +64,7 @@ async def test_a_node_that_the_folder_lacks_is_shown_and_trusted_in_an_outage(cl
 
 async def test_an_old_copy_keeps_a_node_whose_successor_it_knows_nothing_of(cluster, tmp_path):
     nodes = await cluster()
-    safe = shutil.copytree(nodes.folder, tmp_path / "safe", ignore=shutil.ignore_patterns("data"))
+    safe = nodes.safe_copy(tmp_path / "safe")
     await nodes.admin(Admin.replace, "n2", nodes.spare_address())
     shutil.copy(safe / "plan.json", nodes.folder)
     added = await nodes.admin(Admin.add, nodes.spare_address())
