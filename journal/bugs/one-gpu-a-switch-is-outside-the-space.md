@@ -1,12 +1,16 @@
 # A textbook build with one GPU a switch is outside the search's space
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
-Found by the tester of the search's moves, on clusters of 2 to 8 GPUs. The manual said that every textbook build is inside the space. A single server's rail-only build is not.
-It is screened all the same, as textbook builds are, but the search never proposes its like. It was seen in the library, and not through a command.
+Found by the tester of the search's moves, on clusters of 2 to 8 GPUs. The manual said that every textbook build is inside the space. A single server's rail-only build was not.
+It was screened all the same, as textbook builds are, but the search never proposed its like. It was seen in the library, and not through a command.
 
-Cause: `Legal.runs` starts at two GPUs a switch.
+Cause: a switch took at least two GPUs, and a stride was at most half the cluster. That also left out dragonflies of tiny switches and some tiny ZCubes.
+A sweep then found a larger case: a dragonfly of two unequal groups, such as that of 136 GPUs on switches of 32 ports.
 
-No fix was tried. Starting at one changes every seeded search, so the search's figures would have to be measured again.
+Fix: a campaign's space has one GPU a switch, or a wider stride, wherever one of its textbook builds does. Other campaigns gain no such wirings, which would only waste their budgets.
+A dragonfly's group may have half the switches, rounded up. All 603 builds of 100 small campaigns are now inside.
 
-Test: `tests/fabric/test_space.py`, expected to fail.
+Test: `tests/fabric/test_space.py`.
+
+Cost: a seed may give other proposals.

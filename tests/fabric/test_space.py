@@ -74,9 +74,16 @@ def test_the_space_holds_every_textbook_wiring(campaign):
         assert assemble(snapped, campaign).wiring.key == build.candidate.wiring.key, build.name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the space has no switch of one GPU")
-def test_the_space_holds_the_textbook_wirings_of_a_single_server():
-    test_the_space_holds_every_textbook_wiring(small_campaign(gpus=8, server=8, ports=8))
+@pytest.mark.parametrize(
+    ("gpus", "server", "ports"),
+    [(8, 8, 8), (2, 2, 3), (3, 3, 4), (3, 3, 8), (4, 1, 3), (6, 2, 8), (72, 72, 32)],
+)
+def test_the_space_holds_textbook_wirings_with_one_gpu_on_a_switch(gpus, server, ports):
+    test_the_space_holds_every_textbook_wiring(small_campaign(gpus, server, ports))
+
+
+def test_the_space_holds_a_dragonfly_of_two_unequal_groups():
+    test_the_space_holds_every_textbook_wiring(small_campaign(gpus=136, ports=32))
 
 
 def test_enumeration_misses_nothing_that_is_drawn_or_bred():

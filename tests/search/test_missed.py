@@ -121,13 +121,13 @@ def test_pairs_of_leaves_are_listed_beside_bare_rails():
     assert Genome((paired, Attached(200, 48, stride=8))) in listed("384-pipelines")
 
 
-@pytest.mark.xfail(strict=True, reason="no listed mesh has more bandwidth than its leaves' GPUs")
 def test_two_meshes_are_listed_with_few_gpus_on_the_faster_leaves():
     space = space_of("2048-two-cards")
     pairs = [g.tiers for g in map(space.snap, space.plain.wishes()) if g and len(g.tiers) == 2]
     meshes = [pair for pair in pairs if all(tier.dimensions for tier in pair)]
     fast = [a for a, b in meshes if (a.gbps, a.stride, b.gbps, b.stride) == (400, 8, 200, 8)]
     assert any(20 <= tier.group <= 26 and tier.dimensions[0].gbps == 800 for tier in fast)
+    assert Dimension("mesh", 800, 12, 8) in [tier.dimensions[0] for tier in fast]
 
 
 def flat(leaves, *dimensions):

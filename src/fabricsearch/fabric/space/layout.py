@@ -183,7 +183,7 @@ class Layout:
         elif wish.kind == "ring":
             sizes = counts(4, min(members, _LONGEST_RING))
         else:
-            sizes = counts(2, members // 2)
+            sizes = counts(2, ceil_div(members, 2))
         size = choose(sizes, wish.size)
         ports = dimension_ports(Dimension(wish.kind, gbps, size, stride), tier.size)
         # Too few global links would string the groups out in a long ring.

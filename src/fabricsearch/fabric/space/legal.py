@@ -5,8 +5,10 @@ from functools import cache
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.catalogue import Catalogue, Ports, free_ports
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached
 from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
+from fabricsearch.fabric.textbook import textbook_builds
 
 _FEW_SWITCHES = 16
 
@@ -41,6 +43,11 @@ class Legal:
             [cluster.gpus_per_server * times for times in doublings],
             *map(divisors, [gpus, *jobs]),
         )
+        # With few GPUs or few ports, a textbook build may have switches of one GPU.
+        tiers = (tier for build in textbook_builds(campaign) for tier in build.genome.tiers)
+        leaves = [tier for tier in tiers if isinstance(tier, Attached)]
+        self._wide_strides = between(gpus // 2 + 1, gpus, (tier.stride for tier in leaves))
+        self._lone = {(tier.gbps, tier.stride, tier.fold) for tier in leaves if tier.group == 1}
         for name in vars(Legal):
             if not name.startswith("_"):
                 setattr(self, name, cache(getattr(self, name)))
@@ -74,7 +81,7 @@ class Legal:
 
     def strides(self, earlier_spans: Values) -> Values:
         """Strides that fit the servers or the jobs, or that cross an earlier tier's groups."""
-        return between(1, self._gpus // 2, self._spans, earlier_spans)
+        return between(1, self._gpus // 2, self._spans, earlier_spans) + self._wide_strides
 
     def folds(self, gbps: int, stride: int) -> Values:
         """Folds that leave at least two runs of two in a period. Any other repeats a stride."""
@@ -82,10 +89,10 @@ class Legal:
         return between(1, max(1, most), self._folds)
 
     def runs(self, gbps: int, stride: int, fold: int) -> Values:
-        """GPUs that a switch takes from each fold."""
+        """GPUs that a switch takes from each fold. It takes one only where a textbook's does."""
         whole = ceil_div(self._gpus, stride * fold)
         most = min(self.free_ports((), gbps) // fold, whole - (fold > 1))
-        return counts(2, most)
+        return counts(1 if (gbps, stride, fold) in self._lone else 2, most)
 
     def pod_sizes(self, size: int, unit: int) -> Values:
         """Pods of whole units, or of equal parts of one. The last value is the whole tier."""
@@ -104,7 +111,10 @@ class Legal:
         return between(1, most, divisors(pod_size // planes))
 
     def most_switches(self) -> int:
-        """Half as many again as the largest four-tier Clos of the catalogue would have."""
+        """Half as many again as the largest four-tier Clos of the catalogue would have.
+
+        Switches of one GPU come on top of that.
+        """
         gpu_ports = [
             (gbps, self._gpus * max(self.copies((), gbps))) for gbps in self.nic_speeds(())
         ]
@@ -114,7 +124,7 @@ class Legal:
             for model in self._models
             if gbps in model.ports
         )
-        return min(MAX_SWITCHES, _FEW_SWITCHES + 11 * largest)
+        return min(MAX_SWITCHES, _FEW_SWITCHES + 11 * largest + self._gpus * bool(self._lone))
 
     def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
         """Switches above a block: enough for its links, and so few that any two below share one.

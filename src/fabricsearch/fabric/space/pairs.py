@@ -61,14 +61,26 @@ class Pairs(Structures):
                 yield _beside(first, second)
 
     def _two_meshes(self, networks: Networks) -> Iterator[Genome]:
-        """A mesh over each rail on each of two speeds."""
+        """A mesh over each rail on each of two speeds. One may be at 1:2."""
         (gbps, copies), (other_gbps, other_copies) = networks
         leaves = product(self._leaves(gbps), self._leaves(other_gbps)) if gbps != other_gbps else ()
         for (leaf, other), rails in product(leaves, divisors(self._server)):
             if leaf.link_gbps == other.link_gbps != gbps and leaf.model == other.model:
-                first = self._mesh(leaf, self._attached(leaf, copies, rails, 1), copies * rails)
-                tier = self._attached(other, other_copies, rails, 1)
-                yield _beside(first, self._mesh(other, tier, other_copies * rails))
+                ours = self._meshes(leaf, copies, rails)
+                theirs = self._meshes(other, other_copies, rails)
+                yield from (_beside(mesh, theirs[0]) for mesh in ours)
+                yield from (_beside(ours[0], mesh) for mesh in theirs[1:])
+
+    def _meshes(self, leaf: Leaf, copies: int, rails: int) -> list[Genome]:
+        """The leaf's own. One at 1:1 is followed by one at 1:2, with a third of it for GPUs."""
+        tier, planes = self._attached(leaf, copies, rails, 1), copies * rails
+        meshes = [self._mesh(leaf, tier, planes)]
+        if leaf.ratio == 1:
+            thin = leaf._replace(group=max(2, ceil_div(leaf.model[leaf.gbps], 3)))
+            tier = self._attached(thin, copies, rails, 1)
+            members, links = self._members(tier, planes), 2 * links_of(leaf, tier)
+            meshes.append(flat(tier, mesh_of(leaf, members, planes, links)))
+        return meshes
 
     def _unlike_pairs(self, networks: Networks) -> Iterator[Genome]:
         """Two tiers or a mesh on each, which differ in that or in whether they have rails."""
