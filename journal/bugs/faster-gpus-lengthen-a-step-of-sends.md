@@ -21,8 +21,12 @@ Wrong guesses:
 - That the lead is counted twice, in the mix and after it. Dividing it between them changed next to nothing.
 
 Open, in the fine stage: nine of the 600 grow by over 1%. One takes 35.9 ms at 1,000 TFLOP/s and 40.5 ms at 4,000, which is 13% more. A replay of every flow with no short cut gave the same
-times for the six worst, so the step's graph really takes longer there. Transfers that start sooner probably meet others.
-That was not traced, and nothing shows whether a real cluster would do the same. The model's replicas never drift apart, so a collision repeats in every pass.
+times for the six worst, so the step's graph really takes longer there. The twin, which has its own event loop, agrees on that case to 13 digits.
+With the fabric to itself for each transfer, its step falls at every speed, from 29.5 to 29.4 ms. So all of the growth comes from sharing.
+
+Fair sharing does this by itself. Let two transfers each need a link for 1 s. The first starts at once, and a long task waits for it. The second starts after 1 s of computation.
+On GPUs four times as fast it starts at 0.25 s, and the first ends at 1.75 s in place of 1 s. So no faithful model of fair sharing can keep the law, and to force it would falsify the step.
+Nothing shows whether a real cluster would do the same. The model's replicas never drift apart, so a collision repeats in every pass.
 
 Test: the last three of `tests/attack/test_heavy_jobs.py`. The last is an expected failure for each stage.
 

@@ -17,6 +17,10 @@ Wrong guesses: that the price of a wave, the rule for ties or the quick first fi
 Open: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
 Only re-checking every wiring rules that out, and on that search a re-check takes about 70 times as long as a screen.
 
+No guess from the screen can rule it out, since such a wiring looks like its neighbours until it is re-checked. Only a bound could, and the screen is no bound on the fine step.
+Of that search's 3,000 wirings, one's fine step is 0.82 times its screen's. Even with the final front known, 2,034 could join it if they were 19% faster than their screens,
+and 1,277 if they were 8% faster. So a band that is wide enough re-checks most of the search, and still proves nothing.
+
 Test: `tests/search/test_recheck.py` has one for ties, one that replays that search, and one that is expected to fail.
 
 Cost: About a quarter more re-checks, on campaigns that make a few hundred.
