@@ -9,7 +9,7 @@ Cause: a replay leaves cool resources out, pools those with equal loads, or lets
 We tried 13 finer replays on eight runs that missed. Only one that keeps every resource, with none pooled and a narrow window, met the tolerance on all that finished.
 It took 0.4 to 4 s for one seed at 1,024 to 4,096 GPUs, against 0.01 to 0.06 s, and it cannot be run for a mixture of experts at 16,384.
 
-Open: the misses remain, in 33 of 377 runs. The pick and "beats" go by the step time and not by its error, so a miss can still decide them.
+Open: the misses remain, in 33 of 377 runs. "Beats" and the pick at a GPU price go by the step time, so a miss can still decide them. The shortlist names their cheaper ties.
 At 16,384 GPUs a mixture of experts has no full reference, so nothing shows that the error covers its misses.
 
 Mended: the saved error allows for them. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
@@ -19,6 +19,15 @@ communication. The runs' errors are added up, since nearly all are too fast. Aga
 | --- | --- | --- | --- |
 | 377, to which it was fitted | 7 | 0 | 2.8 errors |
 | 243 others | 3 | 1 | 4.6, which was 0.23% in a replay that was not coarse |
+
+The knee allows for the error too. It gives way to the cheapest wiring that it outdoes only within that.
+
+Two more fixes were tried, and dropped:
+
+- **The same rule for the pick at a GPU price.** We added noise of 0.1 to 0.7% to 3,000 real fine steps, 2,000 times at each of three prices. The least training cost was on average
+  0.01 to 0.50% above the true least, and its cheapest tie 0.01 to 0.87%. The tie was as bad or worse in eight settings of nine, and level in the ninth. So that rule would cost buyers money.
+- **Adding the expected miss to the step.** Of 81 coarse runs of 512 to 4,096 GPUs, 58 were too fast and 7 missed the tolerance. With 0.3, 0.5 or 1 times the error added, 5, 7 or 10 missed it.
+  A least-squares fit left 7. The misses are scatter more than bias.
 
 A wrong guess: that 0.15 times the correction is enough. It left about a dozen of the 377 over three errors off, and one by 17. Pools can hide the same collisions of an all-to-all
 as pacing does, so that a replay corrects 0.1% and misses 0.9%.

@@ -22,7 +22,7 @@ RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=
 MISJUDGED = Attached(200, 400, copies=2, dimensions=(Dimension("ring", 200, 12, 2, links=8),))
 """On 4,608 GPUs, its worst failure is 2.5% worse than any that the screen ranks high."""
 NOISY = Attached(200, 384, copies=2, dimensions=(Dimension("ring", 200, 12, 2, links=24),))
-"""On 4,608 GPUs under ECMP, its worst failures have standard errors of up to 1%."""
+"""On 4,608 GPUs under ECMP, a few seeds leave its worst failures errors of up to 1%."""
 
 
 def on_racks(gpus, radix, routing="ecmp"):
@@ -82,18 +82,18 @@ def test_the_worst_failure_is_found_among_very_many_switches():
     assert many == pytest.approx(few, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a like switch's run is 0.8% longer")
 def test_a_hashed_ring_has_the_resilience_of_failing_every_switch():
     campaign, design = on_racks(4608, 256), Genome((NOISY,))
     assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.005
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resiliences of 0.753 and 0.775")
 def test_wirings_that_differ_only_in_idle_switches_tie():
     evaluator = Evaluator(on_racks(4608, 512))
     designs = (Genome((NOISY, Upper(0, 200, uplinks=n, switches=n, pod_size=1))) for n in (2, 6))
     one, other = points(evaluator.score(evaluator.prepare(design), "fine") for design in designs)
     assert one.ties_with(other)
+    assert one.resilience == pytest.approx(other.resilience, abs=0.005)
+    assert one.resilience_error > 2 * one.error
 
 
 @pytest.mark.parametrize("seed", range(12))

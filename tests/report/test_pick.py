@@ -13,7 +13,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.needs import Band, Needs, with_lifelines
+from fabricsearch.fabric.needs import Band, Needs, with_failure_error, with_lifelines
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
@@ -161,6 +161,42 @@ def test_more_money_must_buy_more_than_noise(step_s, resilience, is_offered):
     members = [result(1, 100, 1.0, 0.5), result(2, 200, step_s, resilience)]
     rows = pick_rows(overview(members, gpu_price=1))
     assert [row.why for row in rows] == ["Recommended", *["To spend more"] * is_offered]
+
+
+def rough(number, cost, step_s, resilience, error=0.0, failure_error=0.0):
+    needs = with_failure_error(homed(number, 2).needs, failure_error)
+    return result(number, cost, step_s, resilience, step_time_error_s=error, needs=needs)
+
+
+@pytest.mark.parametrize(("error", "is_offered"), [(0.002, True), (0.01, False)])
+def test_more_money_must_buy_more_resilience_than_its_own_error(error, is_offered):
+    members = [rough(1, 100, 1.0, 0.755, 0, error), rough(2, 200, 1.0, 0.775, 0, error)]
+    rows = pick_rows(overview(members, gpu_price=1))
+    assert [row.why for row in rows] == ["Recommended", *["To spend more"] * is_offered]
+    cheap, dear = points(members)
+    assert cheap.ties_with(dear) == cheap.matches(dear) != is_offered
+
+
+@pytest.mark.parametrize(
+    ("step_s", "resilience", "errors", "pick"),
+    [
+        (1.0, 0.775, (0, 0.002), 1),
+        (1.0, 0.775, (0, 0.01), 0),
+        (0.993, 0.755, (0.001, 0.01), 1),
+        (0.993, 0.755, (0.004, 0.01), 0),
+    ],
+)
+def test_the_knee_pays_for_no_lead_that_is_within_the_error(step_s, resilience, errors, pick):
+    members = [rough(1, 100, 1.0, 0.755, *errors), rough(2, 101, step_s, resilience, *errors)]
+    seen = overview(members)
+    assert pick_rows(seen)[0].point.result == members[pick]
+    roles = {role: f.result for f in shortlist(seen.ranking) for role in f.roles}
+    assert pick or all(roles[role] == members[0] for role in roles if role.startswith("leans"))
+
+
+def test_the_knee_does_not_slide_down_a_chain_of_ties():
+    members = [rough(n, 100 + n, 1 - 0.007 * n, 0.8, error=0.003) for n in range(4)]
+    assert pick_rows(overview(members))[0].point.result == members[2]
 
 
 def test_a_wiring_that_is_worse_on_every_count_does_not_move_the_knee():

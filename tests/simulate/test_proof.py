@@ -9,6 +9,21 @@ def test_the_known_wirings_get_the_pinned_bits():
     assert proof.proof_digest() == PROOF
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("screen.jobs.whole_of", lambda *_: None),
+        ("screen.failures.jobs._CLOSE", 0.9),
+        ("suspects._SMALL_SWITCHES", 9999),
+        ("fine.runs._OF_EXPOSED", 0.0),
+        ("fine.stage._WORST_ROUNDS", 0),
+    ],
+)
+def test_the_proof_reaches_rules_that_few_wirings_meet(name, value, monkeypatch):
+    monkeypatch.setattr(f"fabricsearch.simulate.{name}", value)
+    assert proof.proof_digest() != PROOF
+
+
 def test_a_machine_that_scores_differently_fails(monkeypatch):
     monkeypatch.setattr(proof, "PROOF", "0" * 32)
     with pytest.raises(RuntimeError, match="0" * 32):

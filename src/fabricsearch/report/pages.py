@@ -47,6 +47,8 @@ class Mark(Struct, frozen=True):
     """Sorts by the worst failure: the slowdown, or a higher figure if GPUs are cut off."""
     error: float
     """The standard error of its step time, as a share."""
+    resilience_error: float
+    """That of its resilience, as an amount."""
     useful_step_s: float
     fragility: float
     """These two and the cost are its `Counts`."""
@@ -184,6 +186,7 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         watts=point.watts,
         failure=(0 if point.survives else 1e9) + 1e3 * cut_off + (result.failure_slowdown or 0),
         error=point.error,
+        resilience_error=point.resilience_error,
         useful_step_s=ranking.useful_step_s(point),
         fragility=ranking.counts(point).fragility,
         risk=risk(ranking, point),

@@ -67,6 +67,15 @@ class Point(Struct, frozen=True):
         return (self.result.step_time_error_s or 0) / self.step_time_s
 
     @property
+    def resilience_error(self) -> float:
+        """Standard, and as an amount. It is exact where it counts the GPUs that are cut off."""
+        if not self.survives:
+            return 0.0
+        from fabricsearch.fabric.needs import failure_error_in
+
+        return self.resilience * (failure_error_in(self.result.needs) or self.error)
+
+    @property
     def survives(self) -> bool:
         """Whether every GPU stays connected, whichever switch fails."""
         return not self.result.gpus_cut_off and self.resilience >= 0
@@ -103,21 +112,29 @@ class Point(Struct, frozen=True):
         """The share by which two step times can differ through the simulator's error alone."""
         return max(2 * math.hypot(self.error, other.error), RESOLUTION[self.result.stage])
 
+    def resilience_noise(self, other: "Point") -> float:
+        """The amount by which two resiliences can differ through the simulator's error alone."""
+        if not (self.survives and other.survives):
+            return 0.0
+        least = RESOLUTION[self.result.stage] * max(self.resilience, other.resilience)
+        return max(2 * math.hypot(self.resilience_error, other.resilience_error), least)
+
+    def as_resilient_as(self, other: "Point") -> bool:
+        """Whether the simulator cannot tell their resiliences apart."""
+        return abs(self.resilience - other.resilience) <= self.resilience_noise(other)
+
     def as_fast_as(self, other: "Point") -> bool:
         """Whether the simulator cannot tell their step times apart."""
         return math.isclose(self.step_time_s, other.step_time_s, rel_tol=self.noise(other))
 
     def matches(self, other: "Point") -> bool:
         """Whether it is as fast and as resilient as another, within the simulator's error."""
-        slack = self.noise(other) * abs(other.resilience) if other.survives else 0
         fast_enough = self.step_time_s <= other.step_time_s or self.as_fast_as(other)
-        return fast_enough and self.resilience >= other.resilience - slack
+        return fast_enough and self.resilience >= other.resilience - self.resilience_noise(other)
 
     def ties_with(self, other: "Point") -> bool:
         """Whether it can tell neither step time nor resilience apart. Cost has no error."""
-        return self.as_fast_as(other) and math.isclose(
-            self.resilience, other.resilience, rel_tol=self.noise(other)
-        )
+        return self.as_fast_as(other) and self.as_resilient_as(other)
 
 
 def points(results: Iterable[Result], names: Mapping[str, str] = {}) -> list[Point]:

@@ -87,16 +87,26 @@ class Ranking:
 
     @cached_property
     def knee_order(self) -> list[Point]:
-        """Serious wirings by their balance of the counts, and then the rest by their value."""
+        """Serious wirings by their balance of the counts, and then the rest by their value.
+
+        A serious one comes after the cheaper ones that it outdoes only within the error.
+        """
         if not self.wirings:
             return []
         scale, keys = Scale(map(self.counts, self._serious)), {p.key for p in self._serious}
         rest = (point for point in self.wirings if point.key not in keys)
         by_value = self.by_training_cost(self._serious, self.guessed_price)  # This breaks ties.
-        return [
-            *sorted(by_value, key=lambda point: scale.score(self.counts(point))),
-            *self.by_training_cost(rest, self.guessed_price),
-        ]
+        left, order = sorted(by_value, key=lambda point: scale.score(self.counts(point))), []
+        while left:
+            order += (firsts := self.with_cheaper_ties(left[0], left))
+            taken = {point.key for point in firsts}
+            left = [point for point in left if point.key not in taken]
+        return order + self.by_training_cost(rest, self.guessed_price)
+
+    def with_cheaper_ties(self, point: Point, wirings: list[Point]) -> list[Point]:
+        """It, after the cheaper ones that it outdoes only within the error, the cheapest first."""
+        ties = [p for p in wirings if p.cost < point.cost and not self.buys_more(point, p, 0)]
+        return [*sorted(ties, key=lambda tie: tie.cost), point]
 
     def passing(self, filters: Filters = UNFILTERED) -> list[Point]:
         """Those that the filters admit, best first."""
@@ -125,11 +135,16 @@ class Ranking:
         """Whether a job carries on, whichever switch fails."""
         return survives_dead_switch(int(not point.survives), self.campaign)
 
-    def buys_more(self, point: Point, base: Point) -> bool:
-        """Whether it is faster or safer than another, by enough to mean something."""
+    def buys_more(self, point: Point, base: Point, least: float = MATCH.resilience) -> bool:
+        """Whether it is faster or safer than another, by more than the error.
+
+        It is safer only if it also has over `least` more resilience.
+        """
         ours, theirs = self.counts(point), self.counts(base)
-        faster = ours.useful_step_s < theirs.useful_step_s * (1 - point.noise(base))
-        return faster or ours.fragility < theirs.fragility - MATCH.resilience
+        if ours.useful_step_s < theirs.useful_step_s * (1 - point.noise(base)):
+            return True
+        gain = theirs.fragility - ours.fragility
+        return gain > least and gain > point.resilience_noise(base)
 
     def worthwhile(self, wirings: list[Point]) -> list[Point]:
         """Those than which no other is better on every count."""

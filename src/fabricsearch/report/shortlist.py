@@ -153,7 +153,8 @@ def _add_leanings(roles: dict[str, list[str]], ranking: Ranking, pool: list[Poin
     scale = Scale(map(ranking.counts, pool))
     places = {point.key: scale.place(ranking.counts(point)) for point in pool}
     for role, weights in LEANINGS.items():
-        leaning = min(pool, key=lambda point: scale.score(ranking.counts(point), weights))
+        best = min(pool, key=lambda point: scale.score(ranking.counts(point), weights))
+        leaning = ranking.with_cheaper_ties(best, pool)[0]
         if weights[-1] > 1 and not ranking.job_survives(leaning):
             continue
         is_new = leaning.key not in roles and _gap(leaning.key, roles, places) >= ALIKE_DISTANCE

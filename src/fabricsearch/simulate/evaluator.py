@@ -11,7 +11,7 @@ from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.lifelines import lifelines
-from fabricsearch.fabric.needs import with_lifelines
+from fabricsearch.fabric.needs import with_failure_error, with_lifelines
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
@@ -117,7 +117,8 @@ class Evaluator:
         fabric = screen.fabric
         del screen  # Its tables can be large.
         free_spares()
-        return self._fine.times(fabric.network, fabric.ports, candidate.wiring.key, nodes)
+        key, survives = candidate.wiring.key, not reach.gpus_cut_off.any()
+        return self._fine.times(fabric.network, fabric.ports, key, nodes, survives)
 
     def _listed_failures(
         self, candidate: Candidate, reach: Connectivity
@@ -138,6 +139,7 @@ class Evaluator:
         reach: Connectivity,
         scores: Sequence[WorkloadScore],
         relative_error: float | None = None,
+        failure_error: float = 0.0,
     ) -> Result:
         campaign, bill, cut_off = self.campaign, candidate.bill, int(reach.gpus_cut_off.max())
         step_s = mean_step_s(campaign, scores)
@@ -163,7 +165,7 @@ class Evaluator:
             watts=bill.watts,
             known_as=self._known.family_of(candidate.wiring),
             design=candidate.design,
-            needs=with_lifelines(bill.needs, fatal),
+            needs=with_failure_error(with_lifelines(bill.needs, fatal), failure_error),
         )
 
     @cached_property

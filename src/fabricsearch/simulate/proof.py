@@ -2,13 +2,17 @@
 
 import hashlib
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
 
 import msgspec
 
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.needs import failure_error_in
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.stage import Part
+from fabricsearch.simulate.pieces import Outcome, Spread, in_turn
 from fabricsearch.simulate.result import PROOF, STAGES
 
 _CAMPAIGN = {
@@ -42,6 +46,32 @@ _UNEVEN = {
     ],
 }
 """Stages that share servers. A dead leaf leaves half of a server's GPUs with no port."""
+_SIX_LAYERS = _LAYERS | {"layers": 6}
+_CROWDED = {
+    "cluster": {"gpus": 72, "gpus_per_server": 4, "gpu_tflops": 20_000},
+    "workloads": [
+        {
+            "name": "floored",
+            "model": _SIX_LAYERS,
+            "parallel": {"pp": 3, "order": ["tp", "pp", "dp"]},
+            "global_batch": 72,
+        },
+        {
+            "name": "coarse",
+            "weight": 0.01,
+            "model": _SIX_LAYERS | {"experts": 36, "top_k": 2},
+            "parallel": {"pp": 2, "ep": 36},
+            "global_batch": 288,
+        },
+    ],
+}
+"""One step is that of its busiest link. The other weighs so little that its replay is coarse."""
+_THIN_AND_LARGE = (
+    Attached(gbps=200, group=5, copies=2),
+    Upper(parent=0, gbps=200, uplinks=1, switches=1, planes=2),
+    Upper(parent=0, gbps=200, uplinks=18, switches=18, pod_size=1),
+)
+"""Its idle switches are so many that those to fail are chosen as on a large fabric."""
 _SPINES = Upper(parent=0, gbps=200, uplinks=2, switches=2)
 _RING_AND_TREE = (
     Attached(gbps=200, group=4, stride=2, dimensions=(Dimension("ring", 200, 12),)),
@@ -52,25 +82,37 @@ _KNOWN: tuple[tuple[str, Mapping[str, object], Genome], ...] = (
     ("ecmp", {}, Genome((Attached(gbps=200, group=6, copies=2, stride=2), _SPINES))),
     ("spray", {}, Genome(_RING_AND_TREE)),
     ("spray", _UNEVEN, Genome((Attached(gbps=200, group=3), _SPINES))),
+    ("spray", _CROWDED, Genome(_THIN_AND_LARGE)),
 )
 
 
-def small_evaluator(routing: str, **sections: object) -> Evaluator:
+def small_evaluator(routing: str, spread: Spread = in_turn, /, **sections: object) -> Evaluator:
     """That of the known wirings, perhaps with other sections in its campaign."""
     campaign = _CAMPAIGN | sections | {"routing": routing}
-    return Evaluator(parse_campaign(json.dumps(campaign).encode()))
+    return Evaluator(parse_campaign(json.dumps(campaign).encode()), spread)
 
 
 def proof_digest() -> str:
-    """A digest of the keys, costs and scores of the known wirings, in both stages and routings."""
+    """A digest of the keys, costs and scores of the known wirings, in both stages and routings.
+
+    It also has the fine stage's runs, since the choice of switches to fail seldom moves a score.
+    """
     digest = hashlib.sha256()
+
+    def noting_runs(
+        work: Callable[..., Outcome], parts: Sequence[Any], each_s: float = 0, /, *given: Any
+    ) -> Iterator[Outcome]:
+        runs = [(int(part.node), part.job) for part in parts if isinstance(part, Part)]
+        digest.update(msgspec.json.encode(runs) if runs else b"")
+        return in_turn(work, parts, each_s, *given)
+
     for routing, sections, genome in _KNOWN:
-        evaluator = small_evaluator(routing, **sections)
+        evaluator = small_evaluator(routing, noting_runs, **sections)
         candidate = evaluator.prepare(genome)
         for stage in STAGES:
             result = evaluator.score(candidate, stage)
             step = result.step_time_s, result.step_time_error_s
-            scores = *step, result.resilience, result.workloads
+            scores = *step, result.resilience, failure_error_in(result.needs), result.workloads
             digest.update(msgspec.json.encode([result.key, result.cost, *scores]))
     return digest.hexdigest()[:32]
 

@@ -30,7 +30,7 @@ NO_FRONT = Rivals(most_s=10.0)
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
-PROOF = "cefead031171afc09ed7596595a519c4"
+PROOF = "77c2c3b05fced8efb71e581bca018866"
 """What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
 
@@ -75,4 +75,7 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     source: Literal["search", "textbook", "user", "reused"] = "search"
     design: Design
     needs: bytes = b""
-    """What the wiring needs from a catalogue, packed, to price it again, and its lifelines."""
+    """What the wiring needs from a catalogue, packed, to price it again.
+
+    It also holds its lifelines, and the error of its step with a switch down.
+    """

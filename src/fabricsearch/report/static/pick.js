@@ -17,9 +17,11 @@ function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
   if (!pick) return [];
   const beats = (a, b) => COUNTS.every((c) => a[c] <= b[c]) && COUNTS.some((c) => a[c] < b[c]);
   const offer = (test) => marks.find((m) => test(m) && !marks.some((other) => beats(other, m)));
+  const leastGain = (mark) =>
+    Math.max(2 * Math.hypot(mark.resilience_error, pick.resilience_error), alike_resilience);
   const buysMore = (mark) =>
     mark.useful_step_s < pick.useful_step_s * (1 - noise(mark, pick, resolution)) ||
-    mark.fragility < pick.fragility - alike_resilience;
+    mark.fragility < pick.fragility - leastGain(mark);
   return Object.entries({
     Recommended: pick,
     "To spend less": offer((mark) => mark.cost < pick.cost * (1 - alike_cost)),

@@ -12,7 +12,13 @@ from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.fabric.needs import Needs, lifelines_in, with_lifelines
+from fabricsearch.fabric.needs import (
+    Needs,
+    failure_error_in,
+    lifelines_in,
+    with_failure_error,
+    with_lifelines,
+)
 from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.simulate.result import SIMULATOR, Result
 
@@ -73,7 +79,8 @@ class Requote:
         else:
             candidate = assemble(design, self._new)
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
-        bill = bill._replace(needs=with_lifelines(bill.needs, lifelines_in(result.needs)))
+        needs = with_lifelines(bill.needs, lifelines_in(result.needs))
+        bill = bill._replace(needs=with_failure_error(needs, failure_error_in(result.needs)))
         return replace(result, known_as=known_as, **bill._asdict())
 
     def _host_is_no_matter(self, result: Result) -> bool:

@@ -23,6 +23,9 @@ T = TypeVar("T")
 
 HEALTHY, FAILED = Aim(0.001, 0.3, 0.8), Aim(0.002, 0.05, 0.3)
 """For the step time, and for that with a switch down."""
+WORST, _WORST_ROUNDS = Aim(0.002, 1.0, 2.0), 2
+"""For the worst failure, where resilience rests on it, and for the next if that then looks worse.
+A few seeds can all miss its rare collisions, and then show too small an error."""
 _AS_BAD = 0.003
 """A failure that is not worse than the likeliest by this share, over the root of its workload's
 weight, is not looked into."""
@@ -39,6 +42,8 @@ class FineTimes(NamedTuple):
     workloads: tuple[WorkloadScore, ...]
     relative_error: float
     """The standard error of their geometric mean, over that mean."""
+    failure_error: float
+    """The same, each with its worst switch down."""
 
 
 class Part(NamedTuple):
@@ -49,6 +54,8 @@ class Part(NamedTuple):
     job: int
     least_paced_s: float = 0.0
     """If pacing is below this, the run is of no interest."""
+    is_worst: bool = False
+    """Whether it gets the seeds of `WORST`."""
 
 
 class Outcome(NamedTuple):
@@ -59,6 +66,14 @@ class Outcome(NamedTuple):
     error: float = 0.0
     """Of its seeds."""
     short_cut_error: float = 0.0
+
+
+def _error_of_mean(weights: Sequence[float], outcomes: Sequence[Outcome]) -> float:
+    weighed = list(zip(weights, outcomes, strict=True))
+    errors = [weight * outcome.error for weight, outcome in weighed]
+    # Short cuts nearly always err the same way, so theirs do not cancel between runs.
+    errors.append(math.fsum(weight * outcome.short_cut_error for weight, outcome in weighed))
+    return math.sqrt(math.fsum(error * error for error in errors))
 
 
 class FineStage:
@@ -75,12 +90,18 @@ class FineStage:
         self.planned = cache(self._planned)
 
     def times(
-        self, network: Network, ports: Ports, key: str, failures: Sequence[Mapping[int, float]]
+        self,
+        network: Network,
+        ports: Ports,
+        key: str,
+        failures: Sequence[Mapping[int, float]],
+        survives: bool = True,
     ) -> FineTimes:
         """`failures` has the network nodes to fail for each workload. None may cut GPUs off.
 
         Each comes with the slowdown expected of it, and is skipped if the first with the greatest
-        proves as bad. The seeds follow from `key`.
+        proves as bad. The seeds follow from `key`. Resilience rests on the worst failure only if
+        the wiring `survives` any switch.
         """
         site, count = Recheck(self, network, ports, key), len(failures)
         healthy = [Part(NONE, job) for job in range(len(self.weights))]
@@ -99,19 +120,30 @@ class FineStage:
                 for node, slowdown in failures[part.job].items()
                 if node != part.node and slowdown * means_s[part.job] > as_bad * step_s
             ]
-        failure_s: dict[int, float] = {}
-        for part, outcome in (found | self._outcomes(site, others)).items():
-            if part.node != NONE:
-                failure_s[part.job] = max(
-                    failure_s.get(part.job, means_s[part.job]), outcome.step_s
-                )
+        found |= self._outcomes(site, others)
+        worst = self._worst(site, found, _WORST_ROUNDS * survives)
+        failure_s = {part.job: worst[part.job].step_s for part in likeliest}
         pairs_s = enumerate(zip_longest(means_s[:count], means_s[count:]))
         scores = tuple(WorkloadScore(*pair_s, failure_s.get(job)) for job, pair_s in pairs_s)
-        weighed = list(zip(self.weights, map(found.__getitem__, healthy), strict=True))
-        errors = [weight * outcome.error for weight, outcome in weighed]
-        # Short cuts nearly always err the same way, so theirs do not cancel between runs.
-        errors.append(math.fsum(weight * outcome.short_cut_error for weight, outcome in weighed))
-        return FineTimes(scores, math.sqrt(math.fsum(error * error for error in errors)))
+        error = _error_of_mean(self.weights, [found[part] for part in healthy])
+        return FineTimes(scores, error, _error_of_mean(self.workload_weights, worst))
+
+    def _worst(self, site: "Recheck", found: dict[Part, Outcome], rounds: int) -> list[Outcome]:
+        """Each workload's slowest packed run. One that missed its aim is run with more seeds."""
+        worst = [found[Part(NONE, job)] for job in range(len(self.workload_weights))]
+        left = sorted((p for p in found if p.node != NONE), key=found.__getitem__)
+        for _ in range(max(1, rounds)):
+            slowest, again = {part.job: part for part in left}, []
+            for job, part in slowest.items():
+                left.remove(part)
+                is_rough = found[part].error * math.sqrt(self.workload_weights[job]) > WORST.error
+                if rounds and is_rough and found[part] > worst[job]:
+                    again.append(Part(part.node, job, is_worst=True))
+                else:
+                    worst[job] = max(worst[job], found[part])
+            for part, outcome in self._outcomes(site, again).items():
+                worst[part.job] = max(worst[part.job], outcome)
+        return worst
 
     def _outcomes(self, site: "Recheck", parts: list[Part]) -> dict[Part, Outcome]:
         """Parts with the same node down follow each other, and so share its paths."""
@@ -138,9 +170,9 @@ class Recheck:
     @divisible
     def run(self, part: Part) -> Outcome:
         """Route a job, and add seeds until its error is small enough."""
-        stage, (node, job, least_paced_s) = self._stage, part
+        stage, (node, job, least_paced_s, is_worst) = self._stage, part
         workload = job % len(stage.campaign.workloads)
-        aim, weight = FAILED, stage.workload_weights[workload]
+        aim, weight = WORST if is_worst else FAILED, stage.workload_weights[workload]
         if node == NONE:
             aim, weight = (
                 HEALTHY,
