@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from fabricsearch.cli.arguments import open_source
 from fabricsearch.cli.local import run
 from fabricsearch.cli.local.folder import locked
 from fabricsearch.client import InputError, Saved
@@ -74,13 +75,25 @@ def test_a_new_quote_that_had_yet_to_begin_asks_for_its_from_again(here, command
     assert command(*again, "--from", "out").status == 0
 
 
-def test_a_reader_never_mixes_the_files_of_two_moments(here, command):
-    saved = Saved("out")
+def test_a_command_never_mixes_the_files_of_two_moments(here, command):
+    saved = open_source("out")
     before = saved.front()
     assert command("score", "out", vendor_cable_list(here / "vendor.csv")).status == 0
     with pytest.raises(InputError, match="written again"):
         list(saved.results())
     assert saved.front().saved == before.saved + 1
+
+
+def test_a_program_may_keep_its_reader_while_the_run_gains_results(here, command):
+    reads = [
+        lambda saved: saved.front().saved,
+        lambda saved: saved.status().saved["fine"],
+        lambda saved: len(list(saved.results("fine"))),
+    ]
+    kept = [Saved("out") for _ in reads]
+    [before] = {read(saved) for read in reads for saved in kept}
+    assert command("score", "out", vendor_cable_list(here / "vendor.csv")).status == 0
+    assert [read(saved) for read, saved in zip(reads, kept, strict=True)] == [before + 1] * 3
 
 
 @pytest.mark.parametrize("kept", [0, -1])

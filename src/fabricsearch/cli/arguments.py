@@ -68,7 +68,7 @@ def open_source(argument: str) -> "Source":
     if Path(argument).exists():
         from fabricsearch.cli.client.saved import Saved
 
-        return Saved(argument)
+        return Saved(argument, as_one=True)
     if not _may_be_id(argument):
         raise InputError(
             f"{argument}: no such folder or archive. An ID needs FABRICSEARCH_SERVERS and"

@@ -41,10 +41,14 @@ class Saved(Source):
 
     A folder's status is active for as long as its other files are outdated or being replaced. So
     a file goes with the status that is the same before and after it is opened.
+
+    Each call reads the folder as it is then. With `as_one`, a call is refused if the folder has
+    been written again since an earlier one, so that their answers go together.
     """
 
-    def __init__(self, path: str | Path) -> None:
+    def __init__(self, path: str | Path, *, as_one: bool = False) -> None:
         self._path = Path(path)
+        self._as_one = as_one
         self._status: bytes | None = None
         self._has_given_records = False
         try:
@@ -68,7 +72,7 @@ class Saved(Source):
 
     def status(self) -> Status:
         data = self._read(STATUS)
-        self._keep_to(data, strictly=self._has_given_records)
+        self._keep_to(data, strictly=self._as_one and self._has_given_records)
         return self._decode(STATUS, data, Status)
 
     def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
@@ -141,18 +145,18 @@ class Saved(Source):
     def _open(self, name: str) -> Iterator[IO[bytes]]:
         file, is_record = self._root / name, name not in (INPUT, STATUS)
         if is_record:
-            self._check_whole()
+            self._check_whole(strictly=self._as_one)
         if not file.is_file():
             raise InputError(f"{self._path} has no {name}. `run` writes it when it finishes.")
         try:
             with file.open("rb") as opened:
                 if is_record:
-                    self._check_whole()
+                    self._check_whole(strictly=True)
                 yield opened
         except _ZIP_ERRORS as error:
             raise self._damaged(name, error) from None
 
-    def _check_whole(self) -> None:
+    def _check_whole(self, *, strictly: bool) -> None:
         if not (self._path / STATUS).is_file():  # An archive is written in one step.
             return
         data = self._read(STATUS)
@@ -161,7 +165,7 @@ class Saved(Source):
                 f"The run in {self._path} is unfinished, so its files lack what it has saved."
                 " `run` writes them when it finishes: wait for it, or run it again."
             )
-        self._keep_to(data, strictly=True)
+        self._keep_to(data, strictly=strictly)
         self._has_given_records = True
 
     def _keep_to(self, status: bytes, *, strictly: bool) -> None:

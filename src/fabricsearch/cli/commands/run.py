@@ -43,6 +43,6 @@ def run(
     except KeyboardInterrupt:
         note("Stopped. Nothing that was saved is lost: run the same command to resume.")
         raise
-    show_outcome(Saved(out), status, json, firmness)
+    show_outcome(Saved(out, as_one=True), status, json, firmness)
     if not json:
         say(f"\nReport: {(out / REPORT).resolve()}")
