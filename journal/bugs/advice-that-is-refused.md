@@ -6,7 +6,7 @@ Found by the tester of clients and the tester of operations. They were of one ki
 
 | Where | It said | Now |
 | --- | --- | --- |
-| An archived or outdated campaign, or an archive's file | Extend it | Search longer. An archived or outdated one says to use `--from`. |
+| An archived or outdated campaign, or an archive's file | Extend it | Search longer. An outdated one says to use `--from`, and an [archived one](archived-campaign-advises-a-new-quote.md) to submit its file again. |
 | A cancelled new quote that was archived or is outdated | Extend it to go on | Only that it stopped |
 | Wirings that no worker could score | Extending tries them again | The same, if it can still be extended |
 | Wirings left unscored, also in campaigns that take no results | Use `score` | Use `evaluate` |

@@ -1,14 +1,19 @@
 """What a message says to do can be done."""
 
+import io
 import shutil
 from pathlib import Path
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from rich.console import Console
 
 from fabricsearch.cli.local import run
+from fabricsearch.report.overview import Overview
 from fabricsearch.report.progress import trust_section, trust_sentence
+from fabricsearch.report.records import Front
+from fabricsearch.report.terminal import rivals_view
 from fabricsearch.service.common.room import Room
 from fabricsearch.store.base import StoreFull, Usage
 from tests.cli.test_client_commands import vendor_cable_list
@@ -23,7 +28,19 @@ def test_an_archived_campaign_is_to_be_searched_on_in_a_new_one(verdict):
     trust = replace(trust_of([samples.result(1, 100, 1.0, 0.5, stage="screen")]), verdict=verdict)
     status = samples.status(search=trust, archived=True)
     said = " ".join([trust_sentence(status), *trust_section(status).sentences])
-    assert "extend" not in said and "--from" in said
+    assert "extend" not in said and "--from" not in said  # The service refuses both.
+    assert "To search longer, submit its file again" in said
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+def test_a_verdict_says_by_which_scores_it_is(stage):
+    result = samples.result(1, 100, 1.0, 0.5, stage=stage)
+    front = Front(campaign="c", stage=stage, simulator="", upto=1, saved=1, members=[result])
+    console = Console(file=io.StringIO(), width=200)
+    console.print(rivals_view(result, Overview(samples.campaign(), samples.status(), front, [])))
+    said = console.file.getvalue()
+    assert f"{stage.capitalize()} scores" in said
+    assert ("--stage fine" in said) == (stage == "screen")
 
 
 def test_score_does_not_ask_for_an_old_run_to_be_finished(here, command, monkeypatch):

@@ -137,7 +137,7 @@ def status_notes(status: Status) -> list[str]:
     if status.archived:
         notes.append(
             "It is archived: only its input and its fronts are kept here. To search longer, submit"
-            " a new campaign --from it."
+            " its file again, with more evaluations."
         )
     return notes
 

@@ -75,9 +75,11 @@ def shortlist_view(
 
 def rivals_view(result: Result, overview: Overview) -> RenderableType:
     """A scored wiring, and what beats it in an overview of the same stage."""
-    contest = overview.contest()
+    contest, notes = overview.contest(), outdated_notes(result.simulator)
+    if result.stage == "screen" and not (notes or overview.status.archived):
+        notes = ["Before you decide, score it with --stage fine."]
     return sections_view(
-        replace(section, sentences=[*section.sentences, *outdated_notes(result.simulator)])
+        replace(section, sentences=[*section.sentences, stage_note(overview.front), *notes])
         for point in overview.points([result])
         for section in [rivals_section(point, contest)]
     )
