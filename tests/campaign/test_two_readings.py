@@ -44,6 +44,13 @@ def test_a_blank_field_keeps_the_merged_value():
     assert other.parallel == first.parallel and other.parallel.pp == 2
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_a_number_in_json_is_a_decimal_however_the_file_is_saved(encoding):
+    values = parse_campaign(edited(("12000", "13.4990"))).model_dump(mode="json")
+    saved = campaign_json(values).decode().encode(encoding)
+    assert parse_campaign(saved).hardware.switches[0].price == 13.499
+
+
 def test_text_in_json_has_two_readings_as_in_yaml():
     values = parse_campaign(edited(("12000", "13.4990"))).model_dump(mode="json")
     values["hardware"]["switches"][0]["name"] = "13.499"

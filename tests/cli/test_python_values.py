@@ -1,12 +1,13 @@
 """The client takes the values that a notebook has, and refuses those that it cannot mean."""
 
+import pickle
 from decimal import Decimal
 
 import numpy as np
 import pytest
 from ruamel.yaml import YAML
 
-from fabricsearch.client import Client, InputError, Saved
+from fabricsearch.client import Client, InputError, Saved, ServiceError
 from tests.cli.support import service_in, small
 
 
@@ -78,3 +79,22 @@ def test_an_archive_is_read_whatever_it_is_called(archive, command, tmp_path):
     assert outcome.status == 0 and bill.read_text().startswith("kind,")
     refused = command("score", archive, "fat-tree")
     assert refused.status == 2 and "is an archive" in refused.err
+
+
+def test_a_refusal_can_be_sent_back_from_a_pool_s_process(client):
+    with pytest.raises(ServiceError) as refusal:
+        client.campaign("0123456789ab").status()
+    copy = pickle.loads(pickle.dumps(refusal.value))
+    assert (type(copy), str(copy), copy.status) == (ServiceError, str(refusal.value), 404)
+
+
+@pytest.mark.parametrize("key", ["Zürich", "two\nlines", " "])
+def test_a_key_that_no_header_could_hold_is_a_mistake(client, key):
+    with pytest.raises(InputError, match="idempotency_key"):
+        client.submit(small(), idempotency_key=key)
+
+
+def test_spaces_around_a_key_are_dropped(client):
+    first, again = (client.submit(small(20), idempotency_key=key) for key in ("q 3", " q 3\n"))
+    assert first.id == again.id
+    first.delete()

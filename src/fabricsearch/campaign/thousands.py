@@ -1,8 +1,8 @@
 """Find numbers such as `20.000`, which are thousands in much of the world."""
 
+import json
 from collections.abc import Iterator
 
-import msgspec
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from fabricsearch.campaign.document import Document
@@ -13,9 +13,9 @@ from fabricsearch.campaign.fields import THOUSANDS
 def doubtful_points(section: BaseModel, document: Document, data: bytes) -> Iterator[Problem]:
     """Each field of the section that would take its number either way. `data` is the file."""
     try:
-        msgspec.json.decode(data)
+        json.loads(data)
         is_json = True
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except ValueError:
         is_json = False
     for path, text in _both_ways(section, document.values, ()):
         # A program writes 1.234, but never 1.200 or "1.234".

@@ -15,3 +15,6 @@ class ServiceError(Failure):
     def __init__(self, message: str, status: int) -> None:
         super().__init__(message)
         self.status = status
+
+    def __reduce__(self) -> tuple[type["ServiceError"], tuple[str, int]]:
+        return type(self), (str(self), self.status)

@@ -326,7 +326,10 @@ def _plain(value: Any, *place: object) -> Any:
 
 
 def _once(key: str | None = None) -> dict[str, str]:
-    return {"Idempotency-Key": key or secrets.token_hex(16)}
+    plain = (key or secrets.token_hex(16)).strip()
+    if not (plain and plain.isascii() and plain.isprintable()):
+        raise InputError(f"idempotency_key: {key!r} is not a line of ASCII text.")
+    return {"Idempotency-Key": plain}
 
 
 def _segment(text: str) -> str:

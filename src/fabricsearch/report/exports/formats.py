@@ -46,10 +46,10 @@ class Export(NamedTuple):
         return buffer.getvalue()
 
     def at(self, out: Path) -> dict[Path, bytes]:
-        """What to write for `--out`. Several files make it a folder, unless it ends in .zip."""
+        """What to write for `--out`. Several files make it a folder, if it can be one."""
         if out.suffix.lower() == ".zip":
             return {out: self._zipped()}
-        if len(self.files) == 1:
+        if len(self.files) == 1 or (out.exists() and not out.is_dir()):
             return {out: self.packed()[1]}
         return {out / name: data for name, data in self.files.items()}
 

@@ -48,7 +48,7 @@ def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
     longest, relayed, indirect = np.reshape(needs, (-1, 3)).max(axis=0, initial=0).tolist()
     forwarding = screen.fabric.forwarding
     classes = lossless_classes(screen.fabric.compact)
-    return RoutingNeeds(bool(relayed), bool(indirect), forwarding, longest, classes)
+    return RoutingNeeds(bool(relayed), bool(indirect), forwarding, int(longest), classes)
 
 
 def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
