@@ -4,7 +4,7 @@ Kind: hang. Status: open.
 
 The price of [not confirming the leader's damage](needed-copy-confirms-the-leader-s-damage.md). A node is away until the others' logs no longer reach back to it, and
 a second node goes down before it has caught up. A log on disk holds at least the last 64 MB of writes, which is only seconds at peak load. One that was just fetched holds
-less, and a node of 0.4.0 does not give its log in an outage. Saving waits until the third node is back, or until the operator runs `cluster trust`, as the status says.
+less. Saving waits until the third node is back, or until the operator runs `cluster trust`, as the status says.
 
 Cause: One store alone holds what was written meanwhile, and most of its keys have no checksum. The two nodes see the same whether that store is sound or not.
 

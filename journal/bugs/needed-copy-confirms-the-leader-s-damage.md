@@ -13,7 +13,8 @@ Fix: They are often still on its disk, under checksums. The late node refuses th
 If no log in sight reaches back, the node takes no copy. With enough nodes in sight to compare logs, it fetches as after an outage. Otherwise it waits, and names
 `cluster trust`, which takes the copy unchecked.
 
-A node still takes the leader's file beside a working majority, after eight fetches that were outrun. It then compares it with the others at once, and can confirm damage until it has.
+A node still takes the leader's file in two cases, and can confirm damage until it has compared it. One is beside a node of 0.4.0 or earlier, which gives no log in an outage, and whose servers
+answer from one copy anyway. The other is beside a working majority, after eight fetches that were outrun, where it compares at once.
 
 Wrong guesses: that only a checksum of every key could do without a wait. And the first version asked only peers whose stores were known to be whole, which a node
 that has run since the cluster's founding does not say of itself.

@@ -11,4 +11,6 @@ The key itself still works in these cases:
 - At a node that was away, until it serves again, and at one that still runs 0.4.0.
 - If the node last ran 0.4.0, and the operator's folder no longer has that certificate. Its serial number is then on no record.
 
+Only the first of those has a fix left: restarting the members in turn after each removal. It has not been tried, and gains little while the same folder holds an admin token.
+
 The test is in `tests/cli/test_node_keys.py`.

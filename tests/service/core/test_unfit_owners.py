@@ -99,7 +99,8 @@ async def test_campaigns_finish_while_no_worker_reaches_every_server(world):
         ({"a": "xy", "b": "xy", "c": "xy"}, "abc"),
         ({"a": "x", "b": "y", "c": "y"}, "bc"),
         ({"a": "x", "b": "x", "c": "y", "d": "y", "e": "x"}, "abe"),
-        ({"a": "x", "b": "y", "c": "y", "old": "x"}, ["b", "c", "old"]),
+        ({"a": "x", "b": "y", "c": "y", "old": "x"}, ["a", "b", "c", "old"]),
+        ({"a": "x", "b": "", "old": "xy"}, ["a", "old"]),
         ({"a": "xy", "b": "xy", "old": "x"}, ["a", "b", "old"]),
         ({"a": "x", "b": "x", "old": ""}, "ab"),
         ({"a": "", "b": ""}, "ab"),
@@ -108,7 +109,7 @@ async def test_campaigns_finish_while_no_worker_reaches_every_server(world):
 def test_the_most_servers_that_share_a_worker_are_owners(teams, owners, size):
     """Each letter stands for that many workers. The old server gives no sample.
 
-    While it has a worker, it would take back whatever was taken from it.
+    While it has a worker, it plans for all that have one, and the others must plan alike.
     """
     live = []
     for server, letters in teams.items():

@@ -78,7 +78,8 @@ class Reach:
     """Leaves servers out until some worker reaches all the rest, and so can save any task.
 
     The first to go are those with at most half as many workers as the one with the most.
-    A server of 0.4.0 stays while it has a worker, since it would take back whatever it lost.
+    While a server of 0.4.0 has a worker, all that have one stay. It plans for just those, and a
+    partition that two plans each leave to the other side would get no owner.
     """
 
     def __init__(self) -> None:
@@ -88,7 +89,8 @@ class Reach:
         """Those that may own things."""
         most = max((each.workers for each in live), default=0)
         kept = _sharing_a_worker([each for each in live if not 0 < most >= 2 * each.workers])
-        kept += [each.owner for each in live if each.workers and not each.sampled_workers]
+        if any(each.workers and not each.sampled_workers for each in live):
+            kept = [each.owner for each in live if each.workers]
         owners = [each.owner for each in live]
         alone = [owner for owner in owners if owner not in kept]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
