@@ -3,9 +3,10 @@
 import pytest
 
 from fabricsearch.report.progress import trust_sentence
+from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.pool.events import OUT_OF_MEMORY
 from tests.report import samples
-from tests.search.world import small_campaign
+from tests.search.world import World, small_campaign
 from tests.service.core.worlds import simulated
 
 
@@ -26,3 +27,24 @@ def test_a_whole_space_is_exhausted_only_if_workers_could_score_it(crashes_in, e
 
 def test_a_buyer_is_told_that_a_stalled_search_may_have_missed_wirings():
     assert "may be missing" in trust_sentence(samples.status(stopped_because="stalled"))
+
+
+def test_an_exhausted_search_is_not_told_to_search_longer():
+    world = World(small_campaign(gpus=8, server=2, ports=5, nic_ports=1, max_tiers=1))
+    explorer = Explorer(world.campaign, 100_000)
+    world.run(explorer, workers=8)
+    trust = explorer.trust()
+    assert explorer.stopped_because == "exhausted"
+    assert (trust.verdict, trust.open_families) == ("settled", [])
+
+
+def test_a_search_stalls_only_once_it_has_tried_every_listed_wiring(monkeypatch):
+    monkeypatch.setattr("fabricsearch.search.explorer.MAX_FRUITLESS", 50)
+    campaign, tried = small_campaign(nic_ports=1, max_tiers=2), set()
+    explorer = Explorer(campaign, 100)
+    while task := explorer.ask():
+        tried.add(task.design)
+        explorer.unbuildable(task, "max_cost")
+    listed = set(iter(Explorer(campaign, 100).proposer.survey.next_listed, None))
+    assert explorer.stopped_because == "stalled"
+    assert len(listed) > 50 and listed <= tried

@@ -57,7 +57,7 @@ class Coverage:
 
     def propose(self) -> Genome | None:
         """None if it is the breeder's turn, or nothing is owed."""
-        if self._credit >= 1 and (genome := self._next_listed() or self._next_neighbour()):
+        if self._credit >= 1 and (genome := self.next_listed() or self._next_neighbour()):
             self._credit -= self._price
             self._out[genome] = self._price
             return genome
@@ -82,7 +82,8 @@ class Coverage:
             return []
         return list(dict.fromkeys(family_of(members[i].design) for i in np.flatnonzero(is_open)))
 
-    def _next_listed(self) -> Genome | None:
+    def next_listed(self) -> Genome | None:
+        """The list's next new genome, whoever's turn it is."""
         return next(filter(self._proposer.claim, iter(self._survey.next_listed, None)), None)
 
     def _next_neighbour(self) -> Genome | None:

@@ -194,6 +194,8 @@ class Explorer:
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
         trust = self._trust.trust([] if self.proposer.exhausted else self._coverage.open_families())
+        if self.stopped_because == "exhausted":
+            trust = replace(trust, verdict="settled", open_families=[])
         return replace(trust, beaten=list(self._beaten.values()))
 
     @property
@@ -272,8 +274,13 @@ class Explorer:
             return None
         return self._screening.setdefault(task.design, task)
 
-    def _is_dry(self) -> bool:
+    def _has_hunted_in_vain(self) -> bool:
         return self.proposer.is_dry or self._fruitless >= MAX_FRUITLESS
+
+    def _is_dry(self) -> bool:
+        """The list of plain wirings is owed even after a long hunt."""
+        proposer = self.proposer
+        return proposer.exhausted or (self._has_hunted_in_vain() and not proposer.survey.listed)
 
     def _next_waiting(self) -> Task | None:
         while self._waiting:
@@ -286,9 +293,12 @@ class Explorer:
             if task := self._start_screen(self._wanted.popleft()):
                 return task
         rivals = self._current_rivals()
-        if self._is_dry() or not (genome := self._coverage.propose() or self.proposer.propose()):
-            return None
-        return self._screening.setdefault(genome, Task("screen", genome, rivals=rivals))
+        genome = None
+        if not self._has_hunted_in_vain():
+            genome = self._coverage.propose() or self.proposer.propose()
+        if not (genome or self._is_dry()):
+            genome = self._coverage.next_listed()
+        return genome and self._screening.setdefault(genome, Task("screen", genome, rivals=rivals))
 
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""
