@@ -391,3 +391,33 @@ async def test_wirings_that_get_their_evaluators_killed_do_not_excuse_each_other
     for campaign in campaigns:
         status = await world.finished(campaign, within_s=900)
         assert [each.stage for each in status.search.left_out] == ["fine"]
+
+
+@simulated(workers=1)
+async def test_a_machines_passing_fault_costs_no_sound_wiring(world):
+    async def segfault_for_a_while(step):
+        worker.pool.crashes_in = {step: "killed its evaluator with SIGSEGV"}
+        await asyncio.sleep(2)
+        worker.pool.crashes_in = {}
+
+    [worker] = world.workers
+    campaign = await world.submit(campaign_named("bad memory", 30))
+    await world.until(lambda: world.store.results[campaign])
+    await segfault_for_a_while("screen")
+    assert (await world.finished(campaign)).search.left_out == []
+    await checks.check_done(world, campaign, exactly=True)
+    asked = api_of(world).evaluate(None, campaign, DESIGN, "fine")
+    _, saved = await asyncio.gather(segfault_for_a_while("fine"), asked)
+    assert json.loads(saved)["outcome"] == "scored"
+
+
+@simulated()
+async def test_a_wiring_that_always_segfaults_is_still_refused_and_not_saved(world):
+    campaign = await world.submit(campaign_named("sound", 5))
+    await world.finished(campaign)
+    saved = len(world.store.results[campaign])
+    for worker in world.workers:
+        worker.pool.crashes_in = {"fine": "killed its evaluator with SIGSEGV"}
+    with pytest.raises(Unbuildable, match=r"nothing is saved.*SIGSEGV"):
+        await api_of(world).evaluate(None, campaign, DESIGN, "fine")
+    assert len(world.store.results[campaign]) == saved

@@ -137,7 +137,7 @@ async def test_a_task_whose_evaluator_was_pre_empted_is_not_blamed(start, tmp_pa
     assert isinstance(await driver.outcome("fine"), Scored)
 
 
-@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGSEGV])
 async def test_an_idle_evaluator_that_is_killed_or_stopped_is_counted(start, number):
     driver = await start()
     assert isinstance(await driver.outcome("fine"), Scored) and not driver.pool.kills

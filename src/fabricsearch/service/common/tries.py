@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from fabricsearch.service.pool.events import SIGNALLED
 from fabricsearch.service.wire.protocol import Report, Setback
 
 _WEIGHTS: dict[Setback, int] = {"crash": 10, "memory": 10, "interrupted": 1, "cut off": 0}
@@ -24,19 +25,23 @@ class Tries:
         self._weight = 0
         self._workers: set[str] = set()
         self._wants_memory = False
-        self._interruptions = 0
+        self._sure_weight = 0
 
     @property
     def blames_the_task(self) -> bool:
-        """Whether it would be hopeless had no worker or evaluator been killed."""
-        return self._weight - self._interruptions * _WEIGHTS["interrupted"] >= _ENOUGH
+        """Whether it would be hopeless had no worker or evaluator been killed.
+
+        A signal such as SIGSEGV counts as a kill here, since a failing machine sends it too.
+        """
+        return self._sure_weight >= _ENOUGH
 
     def add(self, worker: str, report: Report) -> None:
         assert report.setback
         self.count += 1
         self.problem = report.problem
         self._weight += _WEIGHTS[report.setback]
-        self._interruptions += report.setback == "interrupted"
+        if report.setback != "interrupted" and not report.problem.startswith(SIGNALLED):
+            self._sure_weight += _WEIGHTS[report.setback]
         self._workers.add(worker)
         if report.setback == "cut off":
             self.cut_off.add(worker)

@@ -2,7 +2,7 @@
 
 import signal
 
-from fabricsearch.service.pool.events import OUT_OF_MEMORY
+from fabricsearch.service.pool.events import OUT_OF_MEMORY, SIGNALLED
 from fabricsearch.service.system.template import Ending
 
 _OWN_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT}
@@ -20,7 +20,7 @@ def own_fault(ending: Ending, memory_limit_bytes: int) -> str | None:
     if number == signal.SIGPROF:
         return "hung: it used up its processor time"
     if number in _OWN_SIGNALS:
-        return f"killed its evaluator with {signal.Signals(number).name}"
+        return f"{SIGNALLED} {signal.Signals(number).name}"
     if number == signal.SIGKILL and ending.peak_bytes > memory_limit_bytes / 2:
         return OUT_OF_MEMORY
     return None

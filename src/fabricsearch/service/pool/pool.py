@@ -288,7 +288,8 @@ class EvaluatorPool:
             self._free.remove(orphan)  # Or the next step would be lost to the same death.
             self._evaluators[orphan].kill()
         is_dropped = task is not None and self._tasks.get(task.job.task) is not task
-        self.kills += isinstance(event, Interrupted) and not (seat.is_dismissed or is_dropped)
+        is_blameless = isinstance(event, Interrupted) or not was_busy
+        self.kills += is_blameless and not (seat.is_dismissed or is_dropped)
         if task is None or is_dropped:
             return
         if isinstance(event, Crashed):
