@@ -1,14 +1,14 @@
-# `run` never starts its search under a very low soft limit on open files
+# `run` never starts its search under a very low limit on open files
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 Found by the last tester. With a soft limit of 24 open files and a hard one of 20,000, `run` printed `queued: 0 of 12 screened` until it was stopped after 100 s, and gave no reason.
-Only `service.log` says "Too many open files". With a soft limit of 28 the search began. A shell's usual limit is 256 or more.
+Only `service.log` said "Too many open files". With a soft limit of 28 the search began. A shell's usual limit is 256 or more.
 
-Cause: [Workers](worker-runs-out-of-open-files.md) and a cluster's servers raise their soft limit, but the server that `run` starts does not. It cannot fork a breeder, and tries again twice a second.
+Cause: [Workers](worker-runs-out-of-open-files.md) and a cluster's servers raised their soft limit, but the server that `run` starts did not. It could not fork a breeder, and tried again twice a second.
 
-No fix was tried. `service/embedded.py` should call `allow_more_open_files`, and `run` should report the error if the hard limit is too low as well.
+Fix: That server raises its soft limit too, and the same run now ends. With a hard limit under 64, `run` and `score` say so and start nothing.
 
-Test: `tests/cli/test_run_open_files.py`, expected to fail. It checks the server's limit, and does not wait for the hang.
+Test: `tests/cli/test_run_open_files.py`.
 
-Until then, raise the limit with `ulimit -n`.
+Cost: A hard limit from 28 to 63, which a small run could live with, is refused.

@@ -10,6 +10,7 @@ from fabricsearch.service.common.config import EmbeddedConfig, from_stdin
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.server import serve_until_told
 from fabricsearch.service.system.json_logs import configure_logging
+from fabricsearch.service.system.resources import allow_more_open_files
 from fabricsearch.store.sqlite import SqliteStore
 
 _NAME = "embedded"
@@ -27,5 +28,6 @@ async def _serve(config: EmbeddedConfig) -> None:
 
 
 if __name__ == "__main__":
+    allow_more_open_files()
     configure_logging(_NAME)
     uvloop.run(_serve(from_stdin(EmbeddedConfig)))

@@ -15,7 +15,16 @@ from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.client.saved import FRONTS, INPUT, MARKED, PROPOSALS, RESULTS, STATUS, Saved
+from fabricsearch.cli.client.saved import (
+    FRONTS,
+    INPUT,
+    MARKED,
+    PROPOSALS,
+    RESULTS,
+    STATUS,
+    STORE,
+    Saved,
+)
 from fabricsearch.report.records import Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
@@ -26,7 +35,6 @@ from fabricsearch.store.sqlite import SqliteStore
 
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
-STORE = "store.sqlite"
 LOG = "service.log"
 _WRITTEN = (INPUT, STATUS, RESULTS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
 _LOCK = ".lock"

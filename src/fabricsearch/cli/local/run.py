@@ -12,12 +12,11 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client.remote import Client, Remote
-from fabricsearch.cli.client.saved import STATUS, Saved, write_records
+from fabricsearch.cli.client.saved import STATUS, STORE, Saved, write_records
 from fabricsearch.cli.local.folder import (
     FRONT_CSV,
     LOG,
     REPORT,
-    STORE,
     check_nothing_lost,
     check_same,
     claim,

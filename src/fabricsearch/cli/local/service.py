@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import socket
 import subprocess
 import time
@@ -28,6 +29,8 @@ _OF_THE_OTHER = {_SERVER: '"process": "worker on ', "agent": f'"process": "{_SER
 _POLL_S = 0.1
 _STOP_S = 5
 _PATIENCE_S = 10
+_LEAST_OPEN_FILES = 64
+"""The server needs about half of that to start a search, and would wait for ever with less."""
 
 
 class LocalService:
@@ -89,9 +92,19 @@ class LocalService:
             end_within(child, _STOP_S)
 
 
+def _check_open_files() -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most != resource.RLIM_INFINITY and most < _LEAST_OPEN_FILES:
+        raise Failure(
+            f"The hard limit on open files is {most}, and this needs at least {_LEAST_OPEN_FILES}."
+            " Raise the limit that `ulimit -Hn` shows."
+        )
+
+
 @contextlib.contextmanager
 def local_service(store: Path, log: Path, workers: int) -> Iterator[LocalService]:
     """A service that answers. Its worker, if it has one, may still be loading the kernels."""
+    _check_open_files()
     listener = socket.create_server(("127.0.0.1", 0))
     service = LocalService(store, log, listener)
     server = EmbeddedConfig(
