@@ -51,6 +51,10 @@ class Readers:
         """Whether this server could answer for it without reading much of its log."""
         return self._views.is_following(campaign)
 
+    def are_releases_mixed(self) -> bool:
+        """Whether a server of another release is running."""
+        return self._context.versions.are_mixed()
+
     async def note_a_reader(self, campaign: str) -> None:
         """One whom another server has answered."""
         with contextlib.suppress(NotFound, Damaged, Unavailable):
