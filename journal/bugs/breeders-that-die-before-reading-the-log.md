@@ -8,8 +8,20 @@ that its search died, [or is being read](silent-while-breeders-die-with-their-se
 Cause: Every successor reads from the start. `done` says that the re-checks cover the whole log, so only one that has read it all may write that.
 
 Why it is open: Progress across deaths needs the search's whole state saved as it reads: the population, the screened designs and the
-re-check's model. That is a new stored format of tens of megabytes, written again and again, whose errors would give a wrong `done`.
-Ending from the bookmark alone would too. Today's fault costs time, is shown, and needs deaths at least twice a minute. No fix was built.
+re-check's model. Ending from the bookmark alone could give a wrong `done`.
+
+Such a snapshot was tried in process, by pickling the search after it was told a log of real proposals for 1,024 GPUs with invented scores. Its space and its local functions
+cannot be pickled or were left out, so these costs are too low if anything:
+
+| Results | Reading the log, in core-seconds | Loading a snapshot | Writing one | Its size |
+| --- | --- | --- | --- | --- |
+| 10,000 | 0.29 | 0.19 | 0.66 | 2.8 MB |
+| 20,000 | 0.64 | 0.30 | 1.23 | 5.4 MB |
+| 40,000 | 1.10 | 0.58 | 2.21 | 10.8 MB |
+
+Loading grows with the log too, so breeders that die twice as often would still never end. Writing takes twice as long as the breeder's reading,
+so a short-lived one would seldom finish that either. The server's share of a replay, which a snapshot would spare, was not timed. It was not built into the service.
+Today's fault costs time, is shown, and needs deaths at least twice a minute.
 
 Smaller ways were weighed, by reading the code:
 

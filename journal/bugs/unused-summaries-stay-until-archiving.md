@@ -14,5 +14,8 @@ Deleting a summary that is then adopted would damage the campaign. Raising the c
 Release 0.3.0 writes parts with no guard but the campaign's existence, and takes a blob for whole if it has its first part. So a paused server could put that part back,
 and then archive the campaign under a summary that lacks the rest. That trades space for a loss, so it was not built.
 
+Waiting until no server of 0.3.0 is seen would not do either, since a paused one is not seen. Only a run's folder is sure to have none, by its lock.
+There a deletion would not make the file smaller, so that case was not built.
+
 Tests: `tests/service/core/test_full_store.py` has one for the first, expected to fail, and one for the blob in part. That one had been failing only because its own commit was too large.
 The simulation's `no_leaks` allows the second, and no more.

@@ -19,4 +19,7 @@ documented protocol that the fault harness and outside workers use. It would not
 and only a worker can tell a design's key and scores. A record in the store of who was given tasks would leave the protocol as it is, but one `ask` would earn that record too.
 `docs/api.md` says what is trusted.
 
+Two ways are left, and neither was built. A worker's token for each team would end the reading across teams, but also the shared pool of workers, and is a new feature.
+Having a second worker repeat each score would double the work, and one token can pose as any number of workers.
+
 The tests are in `tests/service/core/test_workers_rights.py`. The one for running campaigns is expected to fail.
