@@ -298,7 +298,9 @@ class Explorer:
             genome = self._coverage.propose() or self.proposer.propose()
         if not (genome or self._is_dry()):
             genome = self._coverage.next_listed()
-        return genome and self._screening.setdefault(genome, Task("screen", genome, rivals=rivals))
+        if not genome:
+            return None
+        return self._screening.setdefault(genome, Task("screen", genome, rivals=rivals))
 
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""
