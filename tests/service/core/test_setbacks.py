@@ -421,3 +421,16 @@ async def test_a_wiring_that_always_segfaults_is_still_refused_and_not_saved(wor
     with pytest.raises(Unbuildable, match=r"nothing is saved.*SIGSEGV"):
         await api_of(world).evaluate(None, campaign, DESIGN, "fine")
     assert len(world.store.results[campaign]) == saved
+
+
+@simulated()
+async def test_a_cancelled_campaign_is_not_said_to_be_trying_tasks_again(world):
+    for worker in world.workers:
+        worker.pool.trouble = 1
+    campaign = await world.submit(campaign_named("given up", 50))
+    await asyncio.sleep(5)
+    assert "of its tasks" in (await world.status(campaign)).message
+    await api_of(world).cancel(None, campaign)
+    for _ in range(10):
+        assert (await world.status(campaign)).message is None
+        await asyncio.sleep(1)

@@ -121,6 +121,7 @@ async def test_a_cancelled_campaign_is_not_said_to_be_reading_its_results(world)
     await asyncio.sleep(REPLAY_S / 3)
     assert "reading its results" in (await world.status(campaign)).message
     await world.call(lambda api: api.cancel(None, campaign))
+    assert (await world.status(campaign)).message is None
     for alive in (alive for server in world.servers.values() for alive in server.breeders):
         alive.clear()
     await asyncio.sleep(3 * REPLAY_S)

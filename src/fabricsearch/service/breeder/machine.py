@@ -299,8 +299,6 @@ class Breeder:
         if now >= self._trust_due_at or is_last:
             trust = self._trust()
             self._trust_due_at = now + _TRUST_S * (explorer.spent > _SHORT_LOG)
-        problems = [left_out_note(self._setbacks.left_out) or explorer.message]
-        problems.append(None if is_last else self._setbacks.message())
         return Progress(
             duplicates=explorer.duplicates,
             rechecks_pending=explorer.rechecks_pending,
@@ -309,6 +307,7 @@ class Breeder:
             reuse=self._seeds.note(self._reuse),
             inheritance=self._start.inheritance if self._backlog else None,
             core_seconds=dict(self._core_seconds),
-            message="; ".join(filter(None, problems)) or None,
+            message=left_out_note(self._setbacks.left_out) or explorer.message,
+            meanwhile=None if is_last else self._setbacks.message(),
             trust=trust,
         )

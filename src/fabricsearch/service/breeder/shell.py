@@ -145,20 +145,19 @@ class BreederShell:
                 raise
         await view.refresh()
         self._views.share(view)
-        if self._progress.message in (_LOST, _READING):
-            self._progress = replace(self._progress, message=None)
+        self._progress = replace(self._progress, meanwhile=None)
         return view.control.state != "running" and await compactor.put_away(self._progress)
 
     async def _note_slow_reading(self) -> None:
         await asyncio.sleep(_SILENT_S)
-        self._progress = replace(self._progress, message=_READING)  # So the next notes differ.
+        self._progress = replace(self._progress, meanwhile=_READING)  # So the next notes differ.
         await self._note_until_caught_up(_READING)
 
     async def _note_until_caught_up(self, message: str) -> None:
         with contextlib.suppress(Unavailable):
             revision, [found] = await self._store.read(Span(self._progress_key))
             progress = decode(found[0], Progress) if found else Progress()
-            notes = replace(progress, message=message, screens_per_s=None, as_of=revision)
+            notes = replace(progress, meanwhile=message, screens_per_s=None, as_of=revision)
             guards = [self._fence, unchanged(self._progress_key, found)]
             await self._store.commit(Transaction(guards, [(self._progress_key, encode(notes))]))
 
@@ -181,7 +180,7 @@ class BreederShell:
             if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))
-            if self._progress.counts and self._progress.message != _LOST:
+            if self._progress.counts and self._progress.meanwhile != _LOST:
                 self._noting = group.create_task(self._note_slow_reading())
             try:
                 if start.bookmark:

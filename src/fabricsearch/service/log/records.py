@@ -171,6 +171,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     screens_per_s: float | None = None
     rechecks_per_s: float | None = None
     message: str | None = None
+    meanwhile: str | None = None
+    """A further message, which is true only while the campaign runs."""
     trust: Trust | None = None
     searched_to: int | None = None
     """Set by repacking. The counts are then exact until the campaign is added to."""

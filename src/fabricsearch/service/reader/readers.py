@@ -294,6 +294,7 @@ class Readers:
             stall = context.room.problem or context.versions.problem(header.simulators)
             stall = stall or context.queue.problem(campaign)
             problems = [stall or context.workers.problem(header.simulators), progress.message]
+            problems.append(progress.meanwhile)
         elif progress.damage:
             problems = [f"its stored data is damaged: {progress.damage}"]
             control = msgspec.structs.replace(control, state="failed")
