@@ -29,6 +29,6 @@ Looking for the cause also turned up [another stall](slow-reads-stop-all-saving.
 
 Cost: a member that hangs just after slow answers is waited for longer, if no other answers either. etcd still ends a request of its own accord after 6.6 s.
 With a twentieth of a core for each server and syncs of 0.2 s, a read takes about 3 s, where 0.4.0 took 1.5 s. That is the price of [two copies](../two-copies.md),
-and a fault run that is starved so far can still miss the harness's 3 s for a health check.
+and it made [health checks time out](starved-servers-time-out.md).
 
 Tests: `tests/store/test_overload.py` and `tests/service/core/test_naming.py`.

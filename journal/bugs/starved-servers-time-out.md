@@ -1,12 +1,39 @@
 # With a twentieth of a core, a server's health checks and requests time out
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
-Found by the author of [the fix for starved machines](saving-stops-on-starved-machines.md). With a twentieth of a core for each server, a read takes about 3 s, where 0.4.0 took 1.5 s.
-A health check that waits 3 s then mostly fails, so a fault test can break `resumes`. No lost result or wrong answer was seen.
+Found by the author of [the fix for starved machines](saving-stops-on-starved-machines.md), and then by CI, where `test_promises_are_kept_on_one_core` failed once.
+A server that was saving results failed every health check for 120 s, each of which waits 3 s. Statuses and cancellations then took up to 14 s each, so the final log was not read in time.
 
-Cause: A read needs [two copies](../two-copies.md), and such a server is slow at everything.
+That run's `durable` lines came only from the missing log. Its 13,822 acknowledgements of 6,896 results agree with one another, and no status counted fewer than had been acknowledged.
+Later streams covered 2,742 of those results, and lacked none. The others cannot be checked, as the store is gone.
 
-[Ending the reads whose callers have left](reads-go-on-for-callers-who-left.md) was tried, and did not help the health checks: 2 of 18 came within 3 s.
+| Cause | Fix |
+| --- | --- |
+| A health check made a read of its own, which waited behind all others for up to 7 s. | It passes as soon as a majority answers any read or commit of that server. |
+| On busy machines reads go one call at a time, and the next call left before the callers of the last had woken. So each read of a request waited out two calls. | The call waits three turns of the event loop. |
+| Breeders read their logs and wrote their notes as fast as they could, which was about half of a server's calls to the store. | They rest up to 4 s while the server's timers are late. |
+| Each supervisor's upkeep took as much of the core as its server did. | It rests up to eight times as long while it waits for a processor. The watch for a lost majority shares the status that the mark asks for. |
+| While a template did its imports, each waiting fork read about every process of the machine, three times a second. That was an eighth of a starting server's time. | Children are looked for only if the template has not computed. |
 
-It has no test. Whether a check comes in time depends on the machine, so a strict one would fail now and then.
+In traced runs, a read of the store took about 7 s beside two busy loops. It now takes 2 to 4 s beside four or eight.
+These are all the runs of the test's scenario, with busy loops on its one core. Other work on the machine varied, and the runs that failed before did so as in CI.
+
+| Busy loops | Passed before | Passed after |
+| --- | --- | --- |
+| 0 or 1 | 2 of 2 | |
+| 2 to 4 | 3 of 5 | 2 of 2 |
+| 6 | 1 of 2 | 1 of 1 |
+| 8 | 0 of 2 | 4 of 4 |
+| 12 | 0 of 1 | 3 of 3 |
+| 16 | | 0 of 1 |
+
+Five of the runs after it used a draft in which the supervisor's own round and its check of withdrawn keys rested too. With 16 loops, a restarted node was not healthy within 120 s. Its imports take most of that time.
+With 12, one run came close to failing, because [a server takes on every read](starved-servers-take-on-every-read.md).
+
+A wrong guess was that [ending the reads whose callers have left](reads-go-on-for-callers-who-left.md) would help the health checks.
+
+Cost: a starved node takes up to eight times as long to notice a doubted key, a slow or full disk, or a peer's news. Its campaigns' notes lag, and their searches hear of results up to 4 s later.
+Reads still need [two copies](../two-copies.md), and the mark is kept as often as before.
+
+Tests: `tests/service/core/test_starved.py`, `test_reads_in_a_row_do_not_each_miss_a_call` in `tests/store/test_overload.py`, and `tests/service/pool/test_watch.py`.
