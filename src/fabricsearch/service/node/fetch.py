@@ -105,7 +105,9 @@ class Fetcher:
         witnesses = await self._witnesses(via, rest)
         lists = {via: theirs, **witnesses}
         self._ends = {peer: held.last for peer, held in lists.items()}
-        if not own and not _has_witness(lists, via, is_outage):
+        unsound = second_opinion.least_sound(self._broken)
+        is_the_sounder = bool(unsound) and via not in unsound and not _have_a_copy(lists)
+        if not (own or is_the_sounder or _has_witness(lists, via, is_outage)):
             await asyncio.to_thread(CopyGate(self._folder).mark)
         try:
             contents = own or await self._agreed_list(via, lists)
