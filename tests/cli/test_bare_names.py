@@ -21,10 +21,11 @@ def run_with(tmp_path):
     campaign = load_campaign(write_campaign(tmp_path / "c.yaml", small()))
     usual = named_baseline(FAMILY, campaign).candidate
 
-    def folder(usual_scores, other_scores):
+    def folder(usual_scores, other_scores, *better):
         first = samples.result(1, *usual_scores, known_as=FAMILY, design=usual.design)
         other = samples.result(2, *other_scores, known_as=FAMILY)
         results = [replace(first, key=usual.wiring.key), other]
+        results += [samples.result(3, *scores) for scores in better]
         return folder_of(tmp_path, "done", results, [], campaign, front_of)
 
     return folder, usual.wiring.key
@@ -62,6 +63,14 @@ def test_it_is_the_usual_build_where_no_other_is_put_forward(run_with, command):
     folder, key = run_with
     done = export(command, folder((100, 2.0, 0.5), (200, 3.0, 0.4)), FAMILY)
     assert done.status == 0 and f"is wiring {key[:8]}" in done.err
+
+
+def test_it_is_the_usual_build_where_another_is_only_shown_for_comparison(run_with, command):
+    folder, key = run_with
+    out = folder((200, 2.0, 0.5), (100, 2.0, 0.5), (50, 1.0, 0.9))
+    assert "00000002 (rail-only)" in command("shortlist", out).out
+    done = export(command, out, FAMILY)
+    assert done.status == 0 and f"is wiring {key[:8]}" in done.err and "give its key" in done.err
 
 
 def test_it_is_the_usual_build_before_a_run_has_written_its_results(run_with, command):

@@ -18,20 +18,17 @@ Shown = Callable[["Overview"], "list[Result]"]
 
 
 def put_forward(overview: "Overview") -> "list[Result]":
-    """Those in the recommendation and on the shortlist."""
+    """The pick, its offers to spend less or more, and the shortlist, but no beaten rival."""
     from fabricsearch.report.pick import pick_rows
     from fabricsearch.report.shortlist import shortlist
 
-    finalists = [each.result for each in shortlist(overview.ranking)]
-    return [row.point.result for row in pick_rows(overview)] + finalists
+    offers = [row.point.result for row in pick_rows(overview) if row.is_offer]
+    return offers + [each.result for each in shortlist(overview.ranking)]
 
 
 def worth_ordering(overview: "Overview") -> "list[Result]":
-    """Also those that a filter or a GPU price could pick, and the table of textbook designs."""
-    from fabricsearch.report.rivals import family_bests
-
-    others = *overview.ranking.contenders(), *family_bests(overview.points(overview.marked))
-    return [*put_forward(overview), *(point.result for point in others)]
+    """Also those that a filter or a GPU price could pick."""
+    return [*put_forward(overview), *(point.result for point in overview.ranking.contenders())]
 
 
 def usual_build(
@@ -51,11 +48,14 @@ def usual_build(
     ):
         listed = text.listed([f"{p.key[:KEY_DIGITS]} ({text.money(p.cost)})" for p in others])
         raise InputError(
-            f"{family} is ambiguous here. This campaign's report shows {listed} under that name,"
+            f"{family} is ambiguous here. This campaign's report offers {listed} under that name,"
             f" and the family's usual build is {key[:KEY_DIGITS]} ({cost})."
             f" Give the key that you were shown, or {usual.name!r} for the usual build."
         )
-    note(f"{family} is that family's usual build, {usual.name}.")
+    note(
+        f"{family} is that family's usual build, {usual.name} ({key[:KEY_DIGITS]}, {cost})."
+        " For another that a table shows, give its key."
+    )
     return usual.candidate.design
 
 

@@ -14,12 +14,19 @@ from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import beating
 from fabricsearch.report.shortlist import ALIKE_COST, BEST_VALUE, price_range, shortlist
 
+_RIVAL = "textbook design"
+
 
 class Row(NamedTuple):
     """A wiring, and why it stands beside the pick."""
 
     why: str
     point: Point
+
+    @property
+    def is_offer(self) -> bool:
+        """The best textbook design is only there to be compared with."""
+        return not self.why.endswith(_RIVAL)
 
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
@@ -33,7 +40,7 @@ def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
         "Recommended": passing,
         "To spend less": [p for p in offers if p.cost < pick.cost * (1 - ALIKE_COST)],
         "To spend more": [p for p in dearer if ranking.buys_more(p, pick)],
-        f"Best {'other ' * bool(family)}textbook design": [
+        f"Best {'other ' * bool(family)}{_RIVAL}": [
             p for p in passing if p.result.known_as not in (None, family)
         ],
     }
