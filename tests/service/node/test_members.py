@@ -265,3 +265,17 @@ def test_a_name_to_listen_on_becomes_the_address_that_etcd_needs(tmp_path, monke
     assert str(Site.load(nodes.folder / "n1", listen="node.example:7").listen) == "127.0.0.9:7"
     with pytest.raises(InputError, match=r"cannot listen on other\.example"):
         Site.load(nodes.folder / "n1", listen="other.example")
+
+
+async def test_a_node_left_alone_in_a_full_store_waits_for_no_removed_one(cluster):
+    nodes = await cluster(1, quota_mib=8)
+    await nodes.grow(1)
+    listing_both = (nodes.folder / "n1/node.json").read_bytes()
+    await nodes.fill()
+    await nodes.admin(Admin.remove, "n2")
+    await nodes.reaches("n1", lambda report: len(report.roster.members) == 1)
+    nodes.cut_power()
+    (nodes.folder / "n1/node.json").write_bytes(listing_both)
+    nodes.start("n1")
+    report = await nodes.reaches("n1", lambda each: each.serving or "n2" in each.awaiting)
+    assert report.serving

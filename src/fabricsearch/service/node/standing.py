@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.bundle import NodeBundle
 from fabricsearch.service.node.decide import is_offshoot
@@ -38,9 +40,7 @@ class Standing:
             await self._ledger.note_knows_eras(site.name)
         if self._lacks_record(own):
             own = await self._begin_era(own)
-        if own.roster.outdates(self._disk.roster):
-            await self._remote.settle(site.nearest)
-            await asyncio.to_thread(self._disk.remember, own.roster)
+        await self._remember(own.roster)
         if self.keys and (not self._keys_as_of or own.roster.outdates(self._keys_as_of)):
             with contextlib.suppress(OSError):  # A full disk does not keep it from serving.
                 await self._follow_keys(self.keys, own.roster)
@@ -51,6 +51,15 @@ class Standing:
             await asyncio.to_thread(NodeBundle.shut_out_older_releases, site.folder)
         self._numbering = numbering
         return numbering
+
+    async def _remember(self, roster: Roster) -> None:
+        """With the nodes that were removed in a full store, which only the ledger lists."""
+        known = self._disk.roster
+        retired = tuple(sorted({*roster.retired, *known.retired}))
+        if replace(roster, retired=retired).outdates(known):
+            retired = await self._ledger.retired(roster.retired)
+            await self._remote.settle(self._site.nearest)
+            await asyncio.to_thread(self._disk.remember, replace(roster, retired=retired))
 
     async def _follow_keys(self, keys: WithdrawnKeys, roster: Roster) -> None:
         await self._ledger.note_keys({self._site.name: keys.own})
