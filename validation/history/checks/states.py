@@ -30,6 +30,9 @@ STATUS_FIELDS = {
 }
 
 
+LONGEST_STALL_S = 45
+
+
 def counts(history, c):
     size = c.size(c.complete_to)
     for line, status in c.statuses:
@@ -292,3 +295,18 @@ def inputs(history, c):
             "the input reads back differently",
             line,
         )
+
+
+def progress(history, c):
+    """While a fault lasts. A cancel and an extension may come between two statuses."""
+    for fault in (line for line in history.ops["fault"] if "lasted" in line):
+        began, ended = fault["lasted"]
+        first = None
+        for line, status in c.statuses:
+            if line["op"] == "list" or not began < line["t0"] < line["t1"] < ended:
+                continue
+            state = is_running(status), status["saved"], status["budget"], status.get("idle_s")
+            if first is None or first[1] != state:
+                first = line["t1"], state
+            moves = not is_running(status) or line["t0"] < first[0] + LONGEST_STALL_S
+            history.expect("resumes", moves, "a campaign stood still", line, fault=fault["name"])

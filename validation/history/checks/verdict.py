@@ -15,6 +15,7 @@ OF_A_CAMPAIGN = (
     states.counts,
     states.states,
     states.endings,
+    states.progress,
     states.removals,
     states.inputs,
     quotes.quotes,

@@ -7,6 +7,7 @@ from validation.history.faults import (
     absences,
     bits,
     disks,
+    lasting,
     links,
     members,
     nodes,
@@ -24,6 +25,7 @@ GROUPS = {
     "members": members.FAULTS,
     "storms": storms.FAULTS,
     "absences": absences.FAULTS,
+    "lasting": (*lasting.HANGS, *lasting.CUTS),
     "bits": bits.FAULTS,
     "rot": (disks.rot_batches,),
 }
@@ -38,7 +40,8 @@ class Schedule:
         self.striker, self.cluster, self.record = striker, striker.cluster, striker.record
         self.faults = [fault for name in names for fault in BY_NAME[name]]
         if not self.cluster.network:
-            self.faults = [fault for fault in self.faults if fault.__module__ != links.__name__]
+            cuts = (*links.CUTS, *lasting.CUTS)
+            self.faults = [fault for fault in self.faults if fault not in cuts]
         if upgrades.outdated(self.cluster):
             self.faults += [upgrades.upgrade] * (1 + len(self.faults) // 8)
         self.stalled = False
