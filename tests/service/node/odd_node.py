@@ -1,5 +1,6 @@
 """Run a node with the oddity that the variable ODDITY names."""
 
+import dataclasses
 import errno
 import os
 import shutil
@@ -8,13 +9,14 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node import lone_keys, member, withdrawn_keys
+from fabricsearch.service.node import decide, lone_keys, member, withdrawn_keys
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.disk import BALLAST_BYTES, SHORT_BYTES
 from fabricsearch.service.node.donor import Donor
 from fabricsearch.service.node.etcd_command import TUNING
 from fabricsearch.service.node.etcd_log import store_file
+from fabricsearch.service.node.fetch import Fetcher
 from fabricsearch.service.node.remote import Remote
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.upkeep import Upkeep
@@ -59,6 +61,21 @@ def outrun():
 def out_of_tries():
     """It has given up as many of the leader's copies as it may."""
     member.COPIES_TO_REFUSE = 0
+
+
+def impatient():
+    """While the file `late` lies in its folder, every wait has lasted long, and fetches fail."""
+    late, decided, go_round = Path(sys.argv[1]) / "late", decide.decide, Fetcher.go_round
+
+    async def go_round_unless_late(*arguments, **options):
+        if late.exists():
+            raise Unavailable("the fetch takes long")
+        await go_round(*arguments, **options)
+
+    def decide_late(view):
+        return decided(dataclasses.replace(view, waited_s=3600) if late.exists() else view)
+
+    decide.decide, Fetcher.go_round = decide_late, go_round_unless_late
 
 
 def watchful():

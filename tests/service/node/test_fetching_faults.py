@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -173,6 +174,27 @@ async def test_even_the_last_copy_is_given_up_once_it_crowds_the_leader_s_store(
         nodes.start("n3")
         await nodes.check()
     assert "step: Hold(damaged=False)" in nodes.log("n3")
+
+
+@pytest.mark.parametrize("loses_a_peer", [False, True])
+async def test_a_stalled_member_keeps_its_data_until_it_has_new(cluster, odd, loses_a_peer):
+    nodes = await cluster()
+    nodes.kill("n3")
+    odd("impatient")
+    nodes.start("n3")
+    await nodes.check()
+    children = psutil.Process(nodes.processes["n3"].pid).children()
+    pause(next(child.pid for child in children if child.name() == "etcd"))
+    await nodes.reaches("n3", lambda report: not report.serving)
+    (late := nodes.folder / "n3" / "late").touch()
+    await nodes.waits("n3", "the fetch takes long")
+    if loses_a_peer:
+        nodes.kill("n1")
+    else:
+        late.unlink()
+    await nodes.check()
+    since = nodes.log("n3").partition("the fetch takes long")[2]
+    assert ("step: Inherit" in since) != loses_a_peer
 
 
 @pytest.mark.parametrize("disk", ["empty", "rebooted"])

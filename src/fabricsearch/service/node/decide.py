@@ -25,7 +25,7 @@ PATIENCE_S = 10.0
 COPY_S = 2.0
 """The leader's file grows for as long as it sends a copy. One that is done by then is harmless."""
 CATCHING_UP_S = 60.0
-"""Damaged data may never catch up, so after this long it is given up."""
+"""Damaged data may never catch up, so after this long it is replaced."""
 LEARNER_ABSENT_S = 4.0
 LEARNER_TURN_S = 120.0
 """etcd has one learner at a time, so no added node may keep the next waiting for longer."""
@@ -57,6 +57,8 @@ class View:
     """Its member was stopped because the leader, whose log begins too late, sent it a copy."""
     short_logs: Collection[Address] = ()
     """The peers whose logs on disk have since been found to begin too late as well."""
+    refetching: "Refetch | None" = None
+    """The step that has stopped its member, until that starts again."""
     is_cramped: bool = False
     """It has no room to keep its own store while it fetches into a copy, but has room for one."""
     copying_s: float = 0.0
@@ -99,6 +101,13 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class Refetch:
+    """Stop the member, to fetch new data. Its own may be sound, and stays proven until then."""
+
+    everything: bool
+
+
+@dataclass(frozen=True)
 class Fence:
     """Raise the stopped member's term, so that it follows no leader of an earlier era."""
 
@@ -121,6 +130,8 @@ class Fetch:
     """
 
     donor: Address | None = None
+    everything: bool = False
+    """The draft begins empty."""
 
 
 @dataclass(frozen=True)
@@ -172,7 +183,7 @@ class Wait:
 
 
 Step = (
-    Start | Found | Pause | Hold | Fence | Vouch | Fetch | Extend | Inherit
+    Start | Found | Pause | Hold | Refetch | Fence | Vouch | Fetch | Extend | Inherit
     | Join | Promote | Dismiss | Leave | Wait
 )  # fmt: skip
 
@@ -197,7 +208,7 @@ def decide(view: View) -> Step:
         return _with_majority(view, view.agreed)
     if any(each.serving or each.led for each in (me, *view.peers)):
         slow = Wait("the other nodes have a majority, but are slow to answer")
-        return Start() if me.paused and not view.outrun else slow
+        return Start() if me.paused and not (view.outrun or view.refetching) else slow
     return _without_majority(view, Sight([*view.peers, me]))
 
 
@@ -240,14 +251,15 @@ def _with_majority(view: View, agreed: Roster) -> Step:
         is_member = member is not None and member.peer_url == me.peer_url
         if me.failing or not is_member:
             return Hold(damaged=is_member and view.has_refetched)
-        if not (view.outrun and view.may_refuse_copy):
+        if not (view.refetching or (view.outrun and view.may_refuse_copy)):
             return Start(takes_copy=view.outrun)
+    is_suspect = bool(view.refetching and view.refetching.everything)
     if view.is_cramped:
-        return Hold()
+        return Hold(damaged=is_suspect)
     if me.short_of_disk:
         return _FULL
     if not view.fetched:
-        return Fetch()
+        return Fetch(everything=is_suspect)
     if member:
         return Inherit(member, LogEnd(view.agreed_term, agreed.position))
     return _join(view, agreed)
@@ -284,7 +296,8 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
         if view.is_leader_crowded and view.copying_s >= COPY_S:
             return Hold()
         if view.waited_s >= CATCHING_UP_S and not view.copying_s:
-            return Hold(damaged=not any(map(me.is_much_slower_than, view.peers)))
+            is_suspect = not any(map(me.is_much_slower_than, view.peers))
+            return Hold(damaged=is_suspect) if member.learner else Refetch(everything=is_suspect)
     return Wait("catching up with the other nodes")
 
 

@@ -158,11 +158,11 @@ class Disk:
     def become(self, member: Member) -> None:
         self._save(replace(self._record, peer_url=member.peer_url))
 
-    def draft(self, *, in_place: bool) -> Path:
+    def draft(self, *, in_place: bool, is_empty: bool = False) -> Path:
         """The folder to fetch into. It goes on from an earlier draft, or the node's own store."""
         ours, new = store_file(self.etcd), store_file(self._draft)
         _make_folders(self._draft)
-        if self._may_build_on() and not new.exists():
+        if self._may_build_on() and not (is_empty or new.exists()):
             if in_place:
                 self.whole = False
                 sync(ours.rename(new).parent)

@@ -81,6 +81,7 @@ class MemberKeeper:
         self._is_outrun = self._has_served = False
         """Since its member last started."""
         self._short_logs: set[Address] = set()
+        self._refetching: decide.Refetch | None = None
         self._lacks_list = False
         """Its member was started without the list of withdrawn keys."""
         self._copying_since: float | None = None
@@ -295,6 +296,7 @@ class MemberKeeper:
             fetched=fetched,
             outrun=self._is_outrun,
             short_logs=self._short_logs,
+            refetching=self._refetching,
             is_cramped=not self._etcd and self.disk.is_cramped(),
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
@@ -361,13 +363,16 @@ class MemberKeeper:
                     self._recovery.close()
                     await asyncio.to_thread(self.disk.drop_draft)
                 await self._hold(damaged=damaged)
+            case decide.Refetch() as refetch, _:
+                await self._stop()
+                self._refetching = refetch
             case decide.Fence(term), _:
                 await asyncio.to_thread(self.disk.fence, term)
             case decide.Vouch(), _:
                 await asyncio.to_thread(self.disk.vouch)
-            case decide.Fetch(donor), _:
+            case decide.Fetch(donor, everything), _:
                 self._await("fetching what it lacks from the other nodes")
-                await self._recovery.fetch(agreement, donor, view.peers)
+                await self._recovery.fetch(agreement, donor, view.peers, everything)
             case decide.Extend(donor), _:
                 await self._extend(donor)
             case decide.Inherit(member, floor), _:
@@ -456,7 +461,7 @@ class MemberKeeper:
         await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())
         await asyncio.to_thread(self.disk.vouch)
         self._is_outrun = self._has_served = False
-        self._short_logs = set()
+        self._short_logs, self._refetching = set(), None
         self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
         if not takes_copy:
             self.disk.gate.shut(self._etcd.pid)

@@ -44,7 +44,11 @@ class Recovery:
         return bool(self._copy_from or (self._fetcher and self._fetcher.is_fresh()))
 
     async def fetch(
-        self, agreement: Agreement | None, donor: Address | None, peers: Sequence[Report]
+        self,
+        agreement: Agreement | None,
+        donor: Address | None,
+        peers: Sequence[Report],
+        everything: bool = False,
     ) -> None:
         """One round, from the majority that has agreed, or else from `donor`."""
         self.is_at_work, helpers = True, _of_one_history(donor, peers)
@@ -59,7 +63,8 @@ class Recovery:
                 if agreement:
                     await self._remote.note_place(agreement.via)
                 in_place = bool(agreement) and not self._disk.proven
-                folder = await asyncio.to_thread(self._disk.draft, in_place=in_place)
+                draft = self._disk.draft
+                folder = await asyncio.to_thread(draft, in_place=in_place, is_empty=everything)
                 kept = None if agreement else await asyncio.to_thread(self._own_store)
                 self._fetcher = Fetcher(self._remote, folder, kept)
             try:
