@@ -276,9 +276,9 @@ def test_a_node_that_the_majority_needs_takes_entries_and_no_unchecked_copy():
     assert steps_of(me, leader, outrun=True)[0] == Extend(at)
     assert steps_of(me, outrun=True) == [Start()]
     stuck = {"outrun": True, "short_logs": [at], "waited_s": 3600}
-    for peer in (leader, running("b", 0, address=None)):
-        assert "waits for c" in steps_of(me, peer, **stuck)[0].reason
-        assert steps_of(replace(me, trusted=True), peer, **stuck)[0] == Start(takes_copy=True)
+    assert "waits for c" in steps_of(me, leader, **stuck)[0].reason
+    assert steps_of(replace(me, trusted=True), leader, **stuck)[0] == Start(takes_copy=True)
+    assert steps_of(me, running("b", 0, address=None), **stuck)[0] == Start(takes_copy=True)
     assert refusal_of_trust(View(me=me, peers=[leader], **stuck)) is None
     assert steps_of(me, leader, held("c"), **stuck)[0] == Extend(member("c").address)
     assert steps_of(me, leader, empty("c"), **stuck)[0] == Hold()

@@ -347,7 +347,9 @@ def _when_outrun(view: View, sight: Sight) -> Step:
     for each in sorted(ahead, key=lambda each: -each.committed):
         if each.address and each.address not in view.short_logs:
             return Extend(each.address)
-    if not ahead and not any(each.is_of_older_release and not each.held for each in peers):
+    if any(each.is_of_older_release and not each.held for each in peers):
+        return Start(takes_copy=True)  # It gives no log, and its servers answer from one copy.
+    if not ahead:
         return Start()
     if sight.is_trusted:
         return Start(takes_copy=True)

@@ -29,7 +29,7 @@ from fabricsearch.service.node.lone_keys import LoneKeys
 from fabricsearch.service.node.presence import Presence
 from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.service.node.recovery import Recovery
-from fabricsearch.service.node.remote import Agreement, Remote, Withheld
+from fabricsearch.service.node.remote import Agreement, NotOffered, Remote, Withheld
 from fabricsearch.service.node.report import Report, Roster
 from fabricsearch.service.node.site import Site
 from fabricsearch.service.node.standing import Standing
@@ -396,6 +396,8 @@ class MemberKeeper:
         try:
             await fill_gap(self._remote, donor, self.disk)
             self._is_outrun = False
+        except NotOffered:  # As beside any node of an older release.
+            await self._start(takes_copy=True)
         except Withheld as error:
             log.warning("the log at %s does not go on from this node's: %s", donor, error)
             self._short_logs.add(donor)
