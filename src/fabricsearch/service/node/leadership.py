@@ -1,5 +1,6 @@
 """Hand etcd's lead away from a slow disk. A slow follower delays nobody, but a leader all."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable
@@ -12,6 +13,7 @@ from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
 
 ROUND_S = 0.5
+TRIES, RETRY_S = 5, 0.1
 log = logging.getLogger(__name__)
 
 
@@ -25,17 +27,35 @@ def successor(me: Report, peers: Iterable[Report]) -> Member | None:
 
 
 async def change_leader(remote: Remote, agreement: Agreement, peers: Iterable[Report]) -> None:
-    """Have another voter lead, which begins with no notion of where any member's log ends."""
-    leader_id, roster = (await remote.status(agreement.via)).leader, agreement.roster
+    """Have another voter lead, which begins with no notion of where any member's log ends.
+
+    `peers` may be as few as the one that answered first, so each further try asks all the voters.
+    """
+    for _ in range(TRIES):
+        try:
+            await _end_term(remote, agreement, peers)
+            return
+        except Unavailable as error:
+            failure = error
+        await asyncio.sleep(RETRY_S)
+        peers = (await remote.reports(each.address for each in agreement.roster.voters)).values()
+    log.warning("the lead was not handed over, so the leader may send its copy: %s", failure)
+
+
+async def _end_term(remote: Remote, agreement: Agreement, peers: Iterable[Report]) -> None:
+    status, roster = await remote.status(agreement.via), agreement.roster
+    if status.header.raft_term > agreement.term or len(roster.voters) == 1:
+        return
     ready = sorted(
-        (peer for peer in peers if peer.serving),
-        key=lambda peer: (peer.sync_s > SLOW_SYNC_S, peer.address != agreement.via),
+        (peer for peer in peers if peer.serving or peer.led),
+        key=lambda x: (not x.serving, x.sync_s > SLOW_SYNC_S, x.address != agreement.via),
     )
     heirs = (roster.find(peer.name) for peer in ready)
-    heir = next((each for each in heirs if each and each.id != leader_id), None)
-    leader = next((each for each in roster.voters if each.id == leader_id), None)
-    if leader and heir:
-        await remote.hand_lead_over(leader.address, heir)
+    heir = next((each for each in heirs if each and each.id != status.leader), None)
+    leader = next((each for each in roster.voters if each.id == status.leader), None)
+    if not (leader and heir):
+        raise Unavailable("no other voter is ready to lead")
+    await remote.hand_lead_over(leader.address, heir)
 
 
 async def yield_while_slow(site: Site, remote: Remote, report: Callable[[], Report]) -> None:

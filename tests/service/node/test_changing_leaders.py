@@ -1,0 +1,35 @@
+"""A node that was far behind has another lead, or the old leader would send it the whole store."""
+
+import contextlib
+
+from fabricsearch.service.node.leadership import change_leader
+from fabricsearch.service.node.remote import Remote
+from fabricsearch.store.base import Unavailable
+from tests.service.node.test_fetching import leader_first
+
+
+async def test_the_lead_changes_though_only_the_leader_has_answered_or_a_call_is_lost(
+    cluster, caplog
+):
+    nodes = await cluster()
+    leader, _, away = await leader_first(nodes)
+    nodes.kill(away)
+
+    class Lossy(Remote):
+        to_lose = 0
+
+        async def hand_lead_over(self, via, member):
+            if self.to_lose:
+                self.to_lose -= 1
+                raise Unavailable("the call was lost")
+            await super().hand_lead_over(via, member)
+
+    async with contextlib.aclosing(Lossy(nodes.plan, nodes.folder)) as remote:
+        for has_heard, remote.to_lose in ([leader], 0), (nodes.processes, 1):
+            before = await nodes.agreement()
+            peers = [await nodes.reaches(name, lambda each: each.serving) for name in has_heard]
+            await change_leader(remote, before, peers)
+            assert (await nodes.agreement()).term > before.term
+        nodes.kill()
+        await change_leader(remote, before, peers)
+    assert caplog.text.count("the lead was not handed over") == 1
