@@ -11,3 +11,7 @@ The test now writes a spare key last, in a commit of its own: 0 of 60 did. It st
 
 **The test of archived picks** (`tests/cli/test_archived_picks.py`) needs a search whose pick is off the front, and what a search finds depends on timing.
 It now checks each search in full until one has such a pick, eight at most.
+
+**A waiting node's servers' port did not say why it waits** (`tests/service/node/test_disks.py`). The test asked once, as soon as the supervisor's report gave the reason.
+That held while the supervisor answered on that port itself. A process of its own does now, which starts later and asks for the reason four times a second.
+With that process delayed, the test failed at once. It now asks until the reason is given, and every answer must still be a 503 that closes the connection.

@@ -1,5 +1,6 @@
 """Real nodes that come back with a current, old, empty or garbled disk."""
 
+import contextlib
 import shutil
 
 import aiohttp
@@ -65,9 +66,15 @@ async def test_a_bad_disk_and_a_lagging_member_do_not_elect_a_leader(cluster, fa
         with pytest.raises(Unavailable):
             await store.read()
     url = nodes.plan.server_urls()[1] + "/healthz"
-    async with aiohttp.ClientSession() as keeps_alive, keeps_alive.get(url) as reply:
-        assert (reply.status, reply.headers["Connection"]) == (503, "close")
-        assert "n2 is not serving yet: this node" in (await reply.json())["error"]
+
+    async def says_why():
+        """Another process answers there, which starts after the node and hears of it later."""
+        with contextlib.suppress(aiohttp.ClientConnectorError):
+            async with aiohttp.ClientSession() as keeps_alive, keeps_alive.get(url) as reply:
+                assert (reply.status, reply.headers["Connection"]) == (503, "close")
+                return "n2 is not serving yet: this node" in (await reply.json())["error"]
+
+    await eventually(says_why)
     nodes.start("n1")
     await nodes.check()
 
