@@ -121,6 +121,26 @@ def test_a_case_that_changes_no_score_keeps_the_pick(seed):
         assert [row[2] for row in section.table.rows] == ["the pick"]
 
 
+@pytest.mark.parametrize(("error", "factor"), [(0.003, 2.0), (0.002, 0.5)])
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_case_that_moves_all_steps_alike_keeps_the_knee(error, factor, count):
+    """The lead of 0.7% is within the larger error, and beyond the smaller, at any speed."""
+    members = [
+        samples.result(n, 100 + n, step_s, 0.8, step_time_error_s=error * step_s)
+        for n, step_s in enumerate([1.0, 0.993])
+    ]
+    overview = Overview(samples.campaign(), samples.status(), samples.front(members), [])
+    trials = [t._replace(results=t.results[:count]) for t in firmness.trials(overview)[:2]]
+    before = trials[0].results
+    after = [replace(result, step_time_s=factor * result.step_time_s) for result in before]
+    moved = [firmness._moved(*each) for each in zip(before, before, after, strict=True)]
+    ranking = firmness._ranking_then(overview, trials[1], moved)
+    assert ranking.order[0].key == overview.ranking.order[0].key == members[error < 0.003].key
+    assert [point.error for point in ranking.wirings] == pytest.approx([error, error])
+    section = firmness.firmness_section(overview, UNFILTERED, trials, [before, after])
+    assert [row[2] for row in section.table.rows] == ["the pick"]
+
+
 def test_relaying_spares_a_moved_wiring_its_stops(results):
     one_port = next(result for result in results if result.gpus_cut_off)
     [relayed] = screened(campaign(cluster={"nic_failover": "server"}), [one_port.design])

@@ -121,11 +121,7 @@ def _ranking_then(overview: Overview, trial: Trial, moved: list[Result]) -> Rank
     tried = {result.key: result for result in trial.results}
     [was], [now] = points([tried[moved[0].key]]), points(moved[:1])
     ratio = now.step_time_s / was.step_time_s
-    others = [
-        replace(point.result, step_time_s=point.step_time_s * ratio)
-        for point in overview.ranking.wirings
-        if point.key not in tried
-    ]
+    others = [_slowed(point, ratio) for point in overview.ranking.wirings if point.key not in tried]
     return Ranking(trial.varied, overview.points([*moved, *others]))
 
 
@@ -165,12 +161,21 @@ def _moved(saved: Result, before: Result, after: Result) -> Result:
         )
     [was], [old], [new] = (points([result]) for result in (saved, before, after))
     return replace(
-        saved,
-        step_time_s=was.step_time_s * (new.step_time_s / old.step_time_s),
+        _slowed(was, new.step_time_s / old.step_time_s),
         resilience=after.resilience,
         failure_slowdown=after.failure_slowdown,
         gpus_cut_off=after.gpus_cut_off,
         needs=with_lifelines(saved.needs, lifelines_in(after.needs)),
+    )
+
+
+def _slowed(point: Point, ratio: float) -> Result:
+    """Its error stays the same share of its step, since the knee goes by that."""
+    error_s = point.result.step_time_error_s
+    return replace(
+        point.result,
+        step_time_s=point.step_time_s * ratio,
+        step_time_error_s=error_s and error_s * ratio,
     )
 
 
