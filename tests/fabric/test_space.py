@@ -86,6 +86,16 @@ def test_the_space_holds_a_dragonfly_of_two_unequal_groups():
     test_the_space_holds_every_textbook_wiring(small_campaign(gpus=136, ports=32))
 
 
+@pytest.mark.parametrize(("gpus", "server", "ports"), [(72, 8, 12), (136, 8, 12), (640, 16, 24)])
+def test_the_space_holds_textbook_pods_that_split_a_servers_rails(gpus, server, ports):
+    test_the_space_holds_every_textbook_wiring(small_campaign(gpus, server, ports))
+
+
+@pytest.mark.parametrize(("gpus", "server"), [(68, 4), (80, 16)])
+def test_the_space_has_room_for_textbook_wirings_of_nearly_empty_switches(gpus, server):
+    test_the_space_holds_every_textbook_wiring(small_campaign(gpus, server, ports=64))
+
+
 def test_enumeration_misses_nothing_that_is_drawn_or_bred():
     space = Space(small_campaign(gpus=16, ports=8), Scope(2, tiers=2, dimensions=0, bundles=1))
     assert set(genomes(space, 500)) <= set(space.everything())

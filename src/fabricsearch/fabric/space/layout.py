@@ -17,7 +17,7 @@ from fabricsearch.fabric.shape import (
     upper_size,
 )
 from fabricsearch.fabric.space.bounds import Bounds
-from fabricsearch.fabric.space.legal import Legal, with_ports
+from fabricsearch.fabric.space.legal import Legal, unit_of, with_ports
 from fabricsearch.fabric.space.values import Choose, DeadEnd, Values, counts
 
 _ANY = 1 << 30
@@ -128,7 +128,7 @@ class Layout:
             run = choose(legal.runs(gbps, stride, fold), wish.group // fold)
         tier = Attached(gbps, run * fold, copies, stride, fold)
         size, width = attached_size(tier, self._gpus), min(stride, self._server) * copies
-        switches = _Switches(size, stride * copies, width, ((gbps, tier.group),))
+        switches = _Switches(size, unit_of(tier), width, ((gbps, tier.group),))
         return tier, switches, with_ports(gpu_load, gbps, copies), (*spans, run * stride)
 
     def _upper(
@@ -141,7 +141,7 @@ class Layout:
         uplinks = choose(counts(1, self._spare_ports(parent, gbps)), wish.uplinks)
         switches = choose(legal.upper_switches(gbps, block, uplinks), wish.switches)
         tier = Upper(wish.parent, gbps, uplinks, switches, pod_size, planes, plane_stride)
-        load, unit = ((gbps, ceil_div(block * uplinks, switches)),), planes * switches
+        load, unit = ((gbps, ceil_div(block * uplinks, switches)),), unit_of(tier)
         own = _Switches(upper_size(tier, parent.size), unit, unit, load)
         return tier, own, parent.with_ports(gbps, uplinks)
 

@@ -1,12 +1,13 @@
 """For each gene, the values that the catalogue and the genes before it leave legal."""
 
+from collections.abc import Iterator
 from functools import cache
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.catalogue import Catalogue, Ports, free_ports
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.genome import Attached
-from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div, tier_sizes
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
 from fabricsearch.fabric.textbook import textbook_builds
 
@@ -19,6 +20,19 @@ def with_ports(load: Ports, gbps: int, ports: int) -> Ports:
     counts = dict(load)
     counts[gbps] = counts.get(gbps, 0) + ports
     return tuple(sorted(counts.items()))
+
+
+def _pods_of(genome: Genome, gpus: int) -> Iterator[tuple[int, int, int]]:
+    """The size and the unit of each tier that has another above it, and the size of its pods."""
+    sizes = tier_sizes(genome.tiers, gpus)
+    for tier in genome.tiers:
+        if isinstance(tier, Upper):
+            yield sizes[tier.parent], unit_of(genome.tiers[tier.parent]), tier.pod_size
+
+
+def unit_of(tier: Attached | Upper) -> int:
+    """The number of switches after which a tier's pattern moves to other GPUs."""
+    return tier.stride * tier.copies if isinstance(tier, Attached) else tier.planes * tier.switches
 
 
 class Legal:
@@ -43,9 +57,11 @@ class Legal:
             [cluster.gpus_per_server * times for times in doublings],
             *map(divisors, [gpus, *jobs]),
         )
-        # With few GPUs or few ports, a textbook build may have switches of one GPU.
-        tiers = (tier for build in textbook_builds(campaign) for tier in build.genome.tiers)
-        leaves = [tier for tier in tiers if isinstance(tier, Attached)]
+        # With few GPUs or few ports, a textbook build may break the rules below. It stays legal.
+        builds = [build.genome for build in textbook_builds(campaign)]
+        leaves = [tier for build in builds for tier in build.tiers if isinstance(tier, Attached)]
+        self._pods = {pods for build in builds for pods in _pods_of(build, gpus)}
+        self._largest_build = max((sum(tier_sizes(b.tiers, gpus)) for b in builds), default=0)
         self._wide_strides = between(gpus // 2 + 1, gpus, (tier.stride for tier in leaves))
         self._lone = {(tier.gbps, tier.stride, tier.fold) for tier in leaves if tier.group == 1}
         for name in vars(Legal):
@@ -95,9 +111,10 @@ class Legal:
         return counts(1 if (gbps, stride, fold) in self._lone else 2, most)
 
     def pod_sizes(self, size: int, unit: int) -> Values:
-        """Pods of whole units, or of equal parts of one. The last value is the whole tier."""
-        units = ceil_div(size, unit)
-        return between(2, units * unit, divisors(unit), range(unit, (units + 1) * unit, unit))
+        """Whole units, equal parts of one, or a textbook's. The last value is the whole tier."""
+        whole = ceil_div(size, unit) * unit
+        known = (pod for *tier, pod in self._pods if tier == [size, unit])
+        return between(2, whole, divisors(unit), range(unit, whole + 1, unit), known)
 
     def planes(self, pod_size: int, width: int) -> Values:
         """Plane counts that leave two switches in a block, and repeat within `width` switches."""
@@ -113,7 +130,7 @@ class Legal:
     def most_switches(self) -> int:
         """Half as many again as the largest four-tier Clos of the catalogue would have.
 
-        Switches of one GPU come on top of that.
+        Switches of one GPU come on top of that, and every textbook build has room.
         """
         gpu_ports = [
             (gbps, self._gpus * max(self.copies((), gbps))) for gbps in self.nic_speeds(())
@@ -124,7 +141,8 @@ class Legal:
             for model in self._models
             if gbps in model.ports
         )
-        return min(MAX_SWITCHES, _FEW_SWITCHES + 11 * largest + self._gpus * bool(self._lone))
+        room = _FEW_SWITCHES + 11 * largest + self._gpus * bool(self._lone)
+        return min(MAX_SWITCHES, max(room, self._largest_build))
 
     def upper_switches(self, gbps: int, block: int, uplinks: int) -> Values:
         """Switches above a block: enough for its links, and so few that any two below share one.
