@@ -6,22 +6,23 @@ Found by the testers of the readers, and by their developer with 237 sound files
 
 | The file has | What the reader suspects | The mapping that it asks for |
 | --- | --- | --- |
-| Spines numbered from 2, above leaves that are short of uplinks | That the first spine's rows were lost | `switches` |
+| Spines numbered from 2 | That the first spine's rows were lost | `switches` |
 | An unknown word that only one spine has, such as `6 weeks` under `Lead time` | A status | `skip_columns` |
 | A title with unknown words about one spine, or a blank on its rows where the others agree | That it is withdrawn | `skip_remarks`, `skip_columns` |
 | Half of the spines on each of two sheets with unknown words, such as `L2S-1` and `L2S-2` | A later set of spines | `sheets` |
-| A foreign sentence or an unknown note, with rows that have no ports and leaves that are short of uplinks | A quantity | `skip_remarks`, `skip_columns` |
+| A bill with two vendors' spines in one table | That rows were lost | `skip_remarks` |
+| Uplinks from ports of an unusual name, one to each spine, above hosts' rows that name no switch port | A bond | `switches` |
+| A foreign sentence, a name such as `Tres Cantos` or an unknown note, with rows that have no ports and leaves that are short of uplinks | A quantity | `skip_remarks`, `skip_columns` |
 
 Cause: The rules against [further spines and foreign counts](copies-and-further-spines-were-bought.md) and against lost rows cannot tell these files from slips.
 A list that has lost its first spine is, byte for byte, one that is numbered from 2. So one of them must be refused or misread, and a question costs less.
 
 Fixed so far: sheets named for racks or left as `Sheet2`, a borrowed word such as `café`, a page's number, and one spine's own length, part number, rack or day under any title.
-Spines may count from 2 where each leaf has just as many links up as down. Of the 237 files, 225 are read, where 0.4.0 read 234.
+A later tester wrote 150 sound files aimed at these rules, most of them with one spine that differs. 0.4.0 reads all, and this version 103. See also [codes and bills](codes-and-bills-were-misjudged.md).
 
-Wrong guess: That a code such as `P02` is never a status. Under a title such as `Phase` it is one.
+Wrong guesses: That a code such as `P02` is never a status. Under a title such as `Phase` it is one.
+That spines may count from 2 where leaves have as many links up as down. Leaves with 24 hosts and 32 uplinks look like that once the first of four spines is lost.
 
 Test: `test_a_sound_file_that_looks_like_a_slip_needs_no_mapping` in `tests/fabric/test_misjudged_files.py`. The last test there is expected to fail.
-
-Cost: A fabric with one spine more than its leaves can fill is not asked about if that first spine's rows are lost.
 
 Until then, add the line that the refusal gives to the file's mapping.

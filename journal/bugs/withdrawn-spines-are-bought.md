@@ -8,7 +8,7 @@ a bill's second line, a word, a blank or an `X` under a title such as Owner, or 
 Cause: A cell passed if it was formed like its column's others, and a title if it was an English sentence. Any sheets that differed only in numbers were parts of one list.
 A bill's lines were not added, and one with fewer spines than the rows was not compared.
 
-Fix: What only a few spines have must be explained, as a length, a colour, a place, an installer or a code is. A title about a few spines may say only where they stand or what they run.
+Fix: What only a few spines have must be explained, as a length, a colour, a place, an installer or a part's number is. A title about a few spines may say only where they stand or what they run.
 Sheets that differ in a version, a stage or a time are asked about. A bill's lines of one item add up, and fewer spines are a question too. All 13 files are now asked about.
 
 Of 78 further misleading files, given to `export`, 0.4.0 misread 77, and this version 5. These kinds are left:
@@ -18,6 +18,8 @@ Of 78 further misleading files, given to `export`, 0.4.0 misread 77, and this ve
 | A rare word such as `Shelved` among installers' or rooms' names, or another site's code | A spine may have its own installer or room, and only a dictionary tells a name from a status. Usual statuses are known. |
 | A title that names half of the spines or more, as in `This offer covers spine1 to spine3`, with no known word for a withdrawal | Sound titles and sheets name ranges of spines in the same way. |
 | Sheets such as `Uplinks 27` and `Uplinks 28` | They are formed as the parts of one list are. |
+| A title of words that are harmless elsewhere, as in `spine4 is planned`, or a blank on one spine's rows where the others say `yes` | Sound files follow the work on site in the same words. |
+| A bill whose item has an unknown word, as `Ethernet spine switch` has, and too few spines | It may be another network's. |
 | A bill whose quantity stands before its item, in a column with no such title | The number may be that of the line. |
 
 Wrong guesses: That any line that ends in `spine`, or any smaller number of spines, counts the fabric's. That refused bills with a spine's parts, and titles such as `Any 2 spines can be drained`.

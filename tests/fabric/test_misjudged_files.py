@@ -5,10 +5,11 @@ import re
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from tests.fabric.hall import DOWN
+from tests.fabric.hall import DOWN, HEADER
 from tests.fabric.readings import built, design_of, sheet
 from tests.fabric.test_two_readings import (
     BARE,
+    UP,
     in_halves,
     meant,
     titled,
@@ -16,13 +17,23 @@ from tests.fabric.test_two_readings import (
     with_bill,
     with_column,
 )
+from tests.fabric.workbooks import as_workbook
 
 
 def last_spine_marked(title, mark, usual):
     return with_column(title, lambda row: mark if "spine4" in row else usual, below=usual)
 
 
+def beside(name, *rows):
+    return as_workbook({"A": [HEADER, *DOWN, *UP], name: rows})
+
+
 DOUBTFUL = {
+    "a bill with no header": (
+        beside("Summary", ["Leaf switches", 8], ["Spine switches", 3]),
+        "withdrawn",
+    ),
+    "a bill by roles": (beside("BOM", ["Part", "Role", "Qty"], ["QM9700", "Spine", 6]), "lost"),
     **{
         f"sheets {one} and {other}": (in_halves(one, other), other)
         for one, other in [
@@ -30,6 +41,9 @@ DOUBTFUL = {
             ("2027", "2028"),
             ("Uplinks Q1", "Uplinks Q3"),
             ("Plan A", "Plan B"),
+            ("Uplinks", "Uplinks OPT-01"),
+            ("Uplinks Jan27", "Uplinks Sep28"),
+            ("Q-10231", "Q-10987"),
             ("Uplinks 1.0", "Uplinks 2.0"),
         ]
     },
@@ -41,6 +55,8 @@ DOUBTFUL = {
             ([["Spine switch", 4], ["Additional spine switch", 2]], "Additional"),
             ([["Spine switch, 64-port NDR", 6]], "lost"),
             ([["Spine switch", 3]], "withdrawn"),
+            ([["Spine switch, 64 ports", 3]], "withdrawn"),
+            ([["Storage not included"], ["Spine switch", 6]], "lost"),
         ]
     },
     **{
@@ -58,6 +74,8 @@ DOUBTFUL = {
             ("Label", "*", ""),
             ("VLAN", "200", "100"),
             ("Phase", "P02", "P01"),
+            ("Scope", "OPT-01", "LOT-01"),
+            ("Order", "RFQ-2002", "PO-1001"),
         ]
     },
     **{
@@ -69,6 +87,10 @@ DOUBTFUL = {
             "Last spine: budget permitting",
             "spine3 and spine4 are cancelled",
             "Only 3 spines are ordered",
+            "Only three spines will be delivered",
+            "We quote 3 spine switches",
+            "spine4 is on standby",
+            "spine4 is next",
         )
     },
     "one spine with no number or ports": (
@@ -116,6 +138,9 @@ SOUND = {
             ("MDA-1", "MDA-2"),
             ("Spine 1", "Spine 2"),
             ("2027 Rack 1", "2027 Rack 2"),
+            ("Rack Q1", "Rack Q2"),
+            ("SP01-SP02", "SP03-SP04"),
+            ("Room 2.1", "Room 2.2"),
         ]
     },
     **{
@@ -130,6 +155,9 @@ SOUND = {
             ("Tested", "", "yes"),
             ("Vendor", "ACME", "Acme"),
             ("Connector", "LC", "MPO"),
+            ("Price", "EUR 1300", "EUR 1200"),
+            ("Length", "100 feet", "50 feet"),
+            ("Model", "Arista 7800R4", "Arista 7060X6"),
         ]
     },
     **{
@@ -147,6 +175,20 @@ SOUND = {
             "Dos Santos Cabling Ltd",
         )
     },
+    "one spine near enough for the hosts' cables": with_column(
+        "Media", lambda row: "Kupfer" if "spine1" in row else "Glasfaser", below="Kupfer"
+    ),
+    "the spines of a cabinet": titled("Cabinet 12: 2 spines"),
+    "a bill that gives parts a role": beside(
+        "BOM", ["Item", "Role", "Qty"], ["QM9700", "Spine", 4], ["Power cord", "Spine", 8]
+    ),
+    "a bill with ports": with_bill(["Spine switch", 4], ["Spine ports", 32]),
+    "a bill with a variant": with_bill(["Spine switch", 2], ["Spine switch, reverse airflow", 2]),
+    "a bill with storage": with_bill(["Spine switch", 4], ["Storage fabric"], ["Spine switch", 2]),
+    "a bill for storage": beside("Storage BOM", ["Item", "Qty"], ["Spine switch", 2]),
+    "a table of heights": beside(
+        "Devices", ["Device", "Height (U)"], ["Spine switch", 2], ["Leaf switch", 1]
+    ),
     "a bill in two lines": with_bill(["QM9700 Spine switch", 1], ["QM9790 Spine switch", 3]),
     "a bill with parts": with_bill(["Spine", 4], ["Licence, spine switches", 1]),
     "a bill of all switches": with_bill(["Leaf & spine switches", 12]),
@@ -179,12 +221,23 @@ def from_2(spines):
     return sheet(DOWN + uplinks(spines, name=lambda n: f"spine{n + 1}"))
 
 
-def test_spines_may_count_from_2_if_the_leaves_need_no_more():
-    assert built(design_of(from_2(6))) == meant(6)
+@pytest.mark.parametrize("spines", [4, 6])
+def test_a_lost_first_spine_is_asked_about_however_many_uplinks_are_left(spines):
+    with pytest.raises(InputError, match="follows no number 1"):
+        design_of(from_2(spines))
+    assert built(design_of(from_2(spines), "switches: [spine2]")) == meant(spines)
+
+
+REFUSED = {
+    "spines numbered from 2": from_2(4),
+    "a remark on one spine": titled("spine1 provides the PTP grandmaster"),
+    "a place whose name is a number": titled("Tres Cantos data centre", BARE),
+}
 
 
 @pytest.mark.xfail(
     strict=True, raises=InputError, reason="journal/bugs/some-sound-files-are-still-refused.md"
 )
-def test_spines_may_count_from_2_above_leaves_that_are_short_of_uplinks():
-    assert built(design_of(from_2(4))) == meant()
+@pytest.mark.parametrize("case", REFUSED)
+def test_a_sound_file_that_is_formed_as_a_slip_is_needs_no_mapping(case):
+    assert built(design_of(REFUSED[case])) == meant()

@@ -84,14 +84,12 @@ class _Switches:
         self._below: dict[int, Counter[int]] = defaultdict(Counter)
         self._above: dict[int, Counter[int]] = defaultdict(Counter)
         self._gbps: Counter[int] = Counter()
-        self._speeds: dict[int, set[int]] = defaultdict(set)
         for a, b, gbps, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
             for node, peer in (a, b), (b, a):
                 if node >= graph.gpus:
                     side = self._below if tiers[peer] < tiers[node] else self._above
                     side[node][peer] += links
                     self._gbps[node] += gbps * links
-                    self._speeds[node].add(gbps)
         self._tiers: dict[int, _Families] = defaultdict(dict)
         for node, name in self._names.items():
             self._tiers[tiers[node]].setdefault(family(name), []).append(node)
@@ -192,19 +190,11 @@ class _Switches:
                 own = parts[nodes[0]]
                 # A rack's number stands before the word for a switch, and an address has no word.
                 is_count = not any(map(SWITCH_WORD.search, own[places[0] :]))
-                gaps = _gaps(set(numbers), is_count and not "".join(own).isdecimal())
-                if gaps == {1} and min(numbers) > 1 and self._need_no_more(nodes):
-                    continue
-                for gap in gaps:
+                for gap in _gaps(set(numbers), is_count and not "".join(own).isdecimal()):
                     lost = [*own]
                     lost[places[0]] = str(gap)
                     if gap + 1 in numbers and tuple(lost) not in named:
                         yield numbers[gap + 1], f"follows no number {gap}, whose rows may be lost"
-
-    def _need_no_more(self, nodes: list[int]) -> bool:
-        """Whether each switch below these has just as many links up as down, at the same speed."""
-        lower = {peer for node in nodes for peer in self._below[node]}
-        return all(len(set(self._size(each))) == len(self._speeds[each]) == 1 for each in lower)
 
     def _overfull(self, loads: dict[tuple[object, int], list[int]]) -> Iterator[tuple[int, str]]:
         """One with more links from below, beside one with fewer, has another's cable."""

@@ -47,7 +47,6 @@ _EDITION = re.compile(
     r"year|q|f?y)(?:[ ._]?[0-9][0-9.]*|[ ._][a-z]\b)|(?<![.])[0-9]\.[0-9](?![0-9.])|"
     r"20[2-4][0-9](?:[-./]?[0-9]{2}){0,2}(?![0-9]))"
 )
-_CODE = re.compile(r"(?=.*[a-z])(?=.*[0-9]{2})(?!.*[a-z]{4})[a-z0-9./_-]+", re.I)
 _HARMLESS = _any_of(
     r"connected|installed|active|planned|plan|up|ok|yes|new|existing|keep|in use|in service|"
     r"in progress|delivered|shipped|laid|complete(d)?|"
@@ -77,11 +76,6 @@ def is_gone(text: str, alone: bool = False) -> bool:
 def editions_in(text: str) -> tuple[str, ...]:
     """The versions, stages and times that it names."""
     return tuple(_EDITION.findall(text[:500].lower()))
-
-
-def is_a_code(word: str) -> bool:
-    """As a rack's `A03` and a part's `MFP7E10-N030` are, and `P2`, `v02` and `Phase02` are not."""
-    return bool(_CODE.fullmatch(word[:100])) and not editions_in(word)
 
 
 def is_undecided(text: str) -> bool:

@@ -13,8 +13,6 @@ from fabricsearch.fabric.sheets.columns import Role, words_of
 from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
 from fabricsearch.fabric.sheets.marks import (
-    editions_in,
-    is_a_code,
     is_a_way,
     is_gone,
     is_other_network,
@@ -48,12 +46,16 @@ _OF_THE_WORK |= {"checked", "tested", "labelled", "labeled"}
 """Titles that follow the work on site, which is shared out and done spine by spine."""
 _OF_A_CABLE = re.compile(
     r"\b(short|medium|long|m|ft|met(re|er)s|yellow|aqua|blue|green|orange|violet|purple|magenta|"
-    r"white|black|red|gr[ae]y|pink|brown|lc|sc|mtp|[sdflv]r|auto)\b",
+    r"white|black|red|gr[ae]y|pink|brown|lime|cyan|teal|erika|lc|sc|mtp|[sdflv]r|auto|lpo|mm|sm|"
+    r"trunk|patch|cord|transceiver)\b",
     re.I,
 )
 """Its length, colour or kind."""
 _KNOWN = re.compile(r"[1-9][0-9.,]* ?(m|ft)|om[345]|os2", re.I)
 """A length or a grade of fibre, under any title."""
+_CODE = re.compile(r"(?=.*[a-z])(?=.*[0-9])[a-z0-9./_-]{2,100}", re.I)
+_OF_CODES = re.compile(r"\b(cab|loc|tray|panel|p/n|artikel\w*|teile\w*)\b", re.I)
+"""Titles of places and parts. Under any other, a code such as `OPT-01` may be a status."""
 _DAY = re.compile(r"(20[0-9]{2}-[0-9]{2})-[0-9]{2}( 00:00:00)?")
 _LEAST_SERIALS = 8
 _MOST_MARKS = 6
@@ -268,7 +270,14 @@ def _odd_cable(
     folded = [cell.casefold() for cell in cells] if role in ("harmless", "part") else []
     if folded and (odd := singled_out(cables, folded, upper, only_few=True)):
         cell, names = cells[cables.index(odd)], words_of(title)
-        if words[cell] or "vlan" in names or not (cell or _is_of_the_work(title)):
+        others = {
+            words[each]
+            for cable, each in zip(cables, cells, strict=True)
+            if each.casefold() != cell.casefold()
+            or upper.isdisjoint(map(plain_name, (cable.a, cable.b)))
+        }
+        is_its_own = words[cell] and words[cell] not in others
+        if is_its_own or "vlan" in names or not (cell or _is_of_the_work(title)):
             return odd
     return None
 
@@ -281,9 +290,9 @@ def _marks(cells: set[str], role: Role, title: str) -> dict[str, str]:
         return {cell: _mark(cell, "harmless") for cell in cells}
     else:
         marks = {cell: _mark(cell, role, title) for cell in cells}
-    codes = [*filter(is_a_code, cells)] if role == "unknown" else []
-    if len(codes) > 1 and not (editions_in(f"{title} 1") or is_gone(f"{title} 1")):
-        marks |= dict.fromkeys(codes, "")  # Of racks or parts.
+    codes = [*filter(_CODE.fullmatch, cells)] if role == "unknown" else []
+    if len(codes) > 1 and _OF_CODES.search(title):
+        marks |= dict.fromkeys(codes, "")
     words = [cell for cell in cells if len(cell) > 1 and not has_number(cell)]
     if len(words) == 1 and role not in ("speed", "quantity"):
         marks[words[0]] = marks[words[0]] or _mark(words[0], "note", title)

@@ -4,7 +4,6 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from functools import cache
-from itertools import filterfalse
 
 from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name, plain_port, some
@@ -15,7 +14,6 @@ from fabricsearch.fabric.sheets.known import KnownDevices, has_number
 from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
 from fabricsearch.fabric.sheets.marks import (
     editions_in,
-    is_a_code,
     is_a_way,
     is_gone,
     is_other_network,
@@ -39,6 +37,9 @@ _GOES_ON = re.compile(r"\b(and|page|part|cont|continued)\b")
 _PARTS = {"cab", "mda", "hda", "idf", "mdf", "sheet", "tab", "table", "tabelle", "blatt"}
 _PARTS |= {"feuil", "feuille", "hoja", "foglio", "planilha", "blad", "arkusz", "лист"}
 """Short words for a place, and what spreadsheets call a sheet that has no name."""
+_RACK = re.compile(r"(?<!\S)([a-z][0-9]{2,3}|([a-z]{1,3})[0-9]{2,3}-\2[0-9]{2,3})(?!\S)")
+"""Its short name, or a range of such names."""
+_A_PLACE = re.compile(rf"\b({'|'.join(sorted(PLACES))}) \S+")
 _LEAST_ROWS = 8
 
 
@@ -248,10 +249,9 @@ class OtherRows:
 def _are_parts(sets: Counter[str], known: KnownDevices) -> bool:
     """Whether marks, each of so many spines, only divide up a list, as `Rack 1` and `Rack 2` do."""
     texts = [plain_name(known.without(mark)) for mark in sets]
-    if len(set(map(editions_in, texts))) > 1:
+    if len({editions_in(_A_PLACE.sub("", text)) for text in texts}) > 1:
         return False
-    uncoded = (" ".join(filterfalse(is_a_code, text.split())) for text in texts)
-    names = {family(_GOES_ON.sub("", text)) for text in uncoded}
+    names = {family(_GOES_ON.sub("", _RACK.sub("", text))) for text in texts}
     if len(names) > 1:
         return len(sets) == sets.total() > 2
     words = {word.removesuffix("s") for name in names for word in name} - PLACES - _PARTS

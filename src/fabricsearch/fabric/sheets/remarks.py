@@ -104,8 +104,9 @@ _APIECE = re.compile(r"(?:^|[,;(] ?|links )[^\W\dA-Z]{1,2} ([0-9]{1,2})\)?$")
 """As in `je 2` and `30 m, à 2`."""
 _OF_A_SWITCH = re.compile(
     rf"\b(({'|'.join(sorted(PLACES))}) \w*[0-9]\w*|"
-    r"(subnet|fabric) manager|(open)?sm|ufm|sharp|root|master|primary|standby|route reflector|"
-    r"managed|top|bottom|middle|same|next|"
+    r"(subnet|fabric) manager|(open)?sm|ufm|sharp|root|master|primary|route reflector|"
+    r"standby(?= (?:open)?sm| ufm| subnet| fabric)|next(?= row| rack| to)|"
+    r"managed|top|bottom|middle|same|"
     r"gateway|campus|console|attached|ports?|(cold|hot) aisle|rev|fixed|typo|"
     r"row|rack|connects|runs?|hosts|stands?|sits?|located|mounted|start|"
     r"with|note|the|is|are|has|have|and|of|as|also|"
@@ -246,7 +247,8 @@ class Remarks:
         ]
         most = _MOST_SPINES_A_LEAF * len(uplinks) or inf
         is_flat = not any(name(each.a) in upper and name(each.b) in upper for each in cables)
-        check_spines(billed(self._lines, upper, _as_counted), said, upper, most, is_flat)
+        bill = billed(self._lines, upper, len(uplinks), _as_counted)
+        check_spines(bill, said, upper, most, is_flat)
         for text, place in reversed(self._places.items()):
             for pattern, size in sizes.items():
                 if size < _least(pattern, text):
