@@ -33,6 +33,10 @@ DOUBTFUL = {
         beside("Summary", ["Leaf switches", 8], ["Spine switches", 3]),
         "withdrawn",
     ),
+    "a bill with a vendor": (
+        beside("BOM", ["Item", "Vendor", "Qty"], ["Spine", "Acme", 3]),
+        "withdrawn",
+    ),
     "a bill by roles": (beside("BOM", ["Part", "Role", "Qty"], ["QM9700", "Spine", 6]), "lost"),
     **{
         f"sheets {one} and {other}": (in_halves(one, other), other)

@@ -23,6 +23,8 @@ _OF_A_SPINE |= {"x", "pcs", "ea", "units", "eur", "usd", "gbp"}
 """With any other word, an item may be a part of a spine, or the spine of another network."""
 _A_VARIANT, _VARIANTS = re.compile(r"spine switch(es)?(,| \(| -)"), ","
 """`Spine switch, reverse airflow` may make up the number, but need not be a further spine."""
+_AN_ITEM = re.compile("item|desc|product|device|equipment", re.I)
+_A_SWITCH = re.compile(r"(?<!for )(?<!of )\bswitch(es)?($|,| \(| with)")
 _LEAVES = re.compile(r"lea(?:f|ves)(?: switch(?:es)?)? ([0-9]{1,4})(?!\S)")
 _LEFT_OUT = re.compile(r"\b(not?|excl\w*|without|and)\b|&", re.I)
 _HEADING_WORDS = 4
@@ -67,23 +69,27 @@ def billed(
             heading = line.text if line.text.count(" ") < _HEADING_WORDS else sheet
         if titled or sheet != last_sheet:
             table, column, last_sheet = table + 1, min(titled, default=-1), sheet
+            roles = [at for at, cell in enumerate(line.cells) if not _AN_ITEM.search(cell)]
         if is_heading or (is_other_network(heading) and not _LEFT_OUT.search(heading)):
             continue
         if column < 0 and (found := _LEAVES.match(words)) and int(found[1]) < leaves:
             no_bills.add(table)
         if "spine" not in words or known.named_in(line.text):
             continue
-        item, spines = _counted(line, column, plain)
+        item, spines = _counted(line, column, roles, plain)
         if spines and not re.search("lea[fv]", item):
             bill[table, item].append(Count(f"line {line.place}", line.text, spines))
     return {key: counts for key, counts in bill.items() if key[0] not in no_bills}
 
 
-def _counted(line: Line, column: int, plain: Callable[[str], str]) -> tuple[str, int]:
-    """The line's item, and its quantity or 0."""
+def _counted(
+    line: Line, column: int, roles: list[int], plain: Callable[[str], str]
+) -> tuple[str, int]:
+    """The line's item, and its quantity or 0. `roles` are the columns not titled as items."""
     if count := re.fullmatch(_QUANTITY, line.cell(column).lower()):
         cells = [plain(cell).strip() for cell in line.cells if cell.strip() != line.cell(column)]
-        if "spine" in cells:  # It is the role of what the other cells name.
+        is_role = any(line.cell(at).lower() == "spine" for at in roles)
+        if is_role and not any(map(_A_SWITCH.search, cells)):  # Of what the other cells name.
             return _other_words(" ".join(cells)), int(count[1])
         if any("spine" in cell and not _other_words(cell) for cell in cells):
             return "", int(count[1])
