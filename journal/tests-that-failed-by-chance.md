@@ -10,7 +10,8 @@ A first try to repeat it, with pauses between the writes, passed 12 times of 12.
 The test now writes a spare key last, in a commit of its own: 0 of 60 did. It still demands a refusal for every changed bit.
 
 **The test of archived picks** (`tests/cli/test_archived_picks.py`) needs a search whose pick is off the front, and what a search finds depends on timing.
-It now checks each search in full until one has such a pick, eight at most.
+At the default failure rates, 10 of 13 searches had one, each for its power alone. The campaign now has very costly failures.
+Weighed at those rates, each of the 13 had over 40 such picks, and at least one for its power. So one search is enough.
 
 **A waiting node's servers' port did not say why it waits** (`tests/service/node/test_disks.py`). The test asked once, as soon as the supervisor's report gave the reason.
 That held while the supervisor answered on that port itself. A process of its own does now, which starts later and asks for the reason four times a second.
