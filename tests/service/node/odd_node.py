@@ -11,6 +11,7 @@ from pathlib import Path
 
 from fabricsearch.service.node import decide, lone_keys, member, withdrawn_keys
 from fabricsearch.service.node.address import Address
+from fabricsearch.service.node.audit import Audit
 from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.disk import BALLAST_BYTES, SHORT_BYTES
 from fabricsearch.service.node.donor import Donor
@@ -76,6 +77,18 @@ def impatient():
         return decided(dataclasses.replace(view, waited_s=3600) if late.exists() else view)
 
     decide.decide, Fetcher.go_round = decide_late, go_round_unless_late
+
+
+def late_to_compare():
+    """It does not compare a marked store while the file `late` lies in its folder."""
+    check = Audit._check_copy
+
+    async def check_unless_late(*arguments):
+        if (Path(sys.argv[1]) / "late").exists():
+            raise Unavailable("its turn has not come")
+        await check(*arguments)
+
+    Audit._check_copy = check_unless_late
 
 
 def watchful():

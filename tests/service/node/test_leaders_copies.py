@@ -1,10 +1,12 @@
 """A node is too far behind for the leader's log, and the leader's file has a changed key."""
 
+import re
 import shutil
 import signal
 
 import pytest
 
+from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.etcd_log import ENTRY, leading_numbers, records, segments
 from fabricsearch.service.node.raft_log import append, read_log
 from fabricsearch.store.base import Unavailable, prefix
@@ -160,3 +162,25 @@ async def test_such_a_copy_never_outvotes_the_whole_store(cluster, harm, is_rebo
     data = store_file(nodes, absent).read_bytes()
     assert all(key in data for key in nodes.saved)
     assert BLAME not in nodes.log(absent)
+
+
+async def test_the_whole_store_is_kept_though_it_is_marked_too_and_compares_first(cluster, odd):
+    """As it is once it has fetched beside a copy. Here n2 holds a copy of n1's damage."""
+    nodes = await cluster()
+    sound = await with_a_header(nodes)
+    nodes.kill()
+    for damaged, marked in ("n1", "n2"), ("n2", "n3"):
+        change_the_key(nodes, damaged)
+        CopyGate(nodes.data(marked) / "etcd").mark()
+    (late := nodes.folder / "n2" / "late").touch()
+    (later := nodes.folder / "n3" / "late").touch()
+    odd("late_to_compare")
+    nodes.start()
+    await nodes.serving()
+    later.unlink()
+    await eventually(lambda: re.search("none has a majority|given up", nodes.log("n3")))
+    late.unlink()
+    await eventually(lambda: "given up" in nodes.log("n2") + nodes.log("n3"))
+    assert "given up" not in nodes.log("n3")
+    await nodes.waits("n2", "takes neither")
+    assert await own_copy(nodes, "n3", KEY) == sound

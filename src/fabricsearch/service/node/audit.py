@@ -5,6 +5,8 @@ ran, and could not say where two stores differ, or which of them passes its chec
 
 A store that came as a leader's copy repeats the leader's damage. So it counts against no other
 until it has been compared with a majority besides itself, and is given up if they dispute it.
+But a node that fetches into its own store beside such a copy is marked too. So a store that alone
+holds its version of a page is given up only if unmarked stores outvote it.
 """
 
 import asyncio
@@ -144,6 +146,10 @@ class Audit:
             return []
         if len(copies) == agreeing + 1:
             raise Unavailable("too few nodes answer to confirm the leader's copy")
+        if all(copy.pages != own.pages for copy in copies[1:]):
+            if others := await self._outvoted_by(own, span):
+                return others
+            raise Unavailable("this store may be the only whole one")
         self._say(f"the leader's copy differs from another node's store after {span.start!r}")
         return [copy.member for copy in copies[1:]]
 
