@@ -19,7 +19,7 @@ from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
-from fabricsearch.search.trust import TrustTracker
+from fabricsearch.search.trust import TrustTracker, with_nothing_left
 from fabricsearch.simulate.result import NO_FRONT, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
@@ -195,7 +195,7 @@ class Explorer:
         """How the front has moved of late, and which families were tried."""
         trust = self._trust.trust([] if self.proposer.exhausted else self._coverage.open_families())
         if self.stopped_because == "exhausted":
-            trust = replace(trust, verdict="settled", open_families=[])
+            trust = with_nothing_left(trust)
         return replace(trust, beaten=list(self._beaten.values()))
 
     @property

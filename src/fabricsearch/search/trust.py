@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from itertools import compress
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fabricsearch.search.evidence import Family, Trust
@@ -22,6 +23,12 @@ SETTLED_EVALUATIONS = 10_000
 """With fewer, a front that stands still has more likely stalled than settled."""
 _NO_SCORES = (math.nan,) * 3
 _CATCH_UP_EVERY = 8192
+
+
+def with_nothing_left(trust: Trust) -> Trust:
+    """A search that has tried every wiring is not moving, however late its finds came."""
+    is_long = trust.evaluations >= SETTLED_EVALUATIONS
+    return replace(trust, verdict="settled" if is_long else "too_short", open_families=[])
 
 
 class _EarlierFront:
