@@ -64,6 +64,22 @@ async def test_only_a_new_answer_of_a_majority_shows_health(store, monkeypatch):
     await hearing
 
 
+@pytest.mark.parametrize(("waited_s", "counts"), [(1, True), (3, False)])
+def test_an_answer_that_waited_out_a_pause_does_not_show_health(waited_s, counts):
+    async def main():
+        contact = Contact(SimpleNamespace(read=lambda: asyncio.sleep(waited_s + 0.1)))
+        reading = asyncio.create_task(contact.read())
+        await asyncio.sleep(waited_s)
+        hearing = asyncio.create_task(contact.next_answer())
+        await reading
+        await asyncio.sleep(1)
+        assert hearing.done() == counts
+        await contact.read()
+        await asyncio.wait_for(hearing, 1)
+
+    run_virtually(main())
+
+
 def test_rests_follow_the_share_of_time_spent_waiting_for_a_processor(monkeypatch):
     machine = SimpleNamespace(now_s=0, waited_s=0)
     monkeypatch.setattr(strain, "time", SimpleNamespace(monotonic=lambda: machine.now_s))
