@@ -2,13 +2,12 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-417 are fixed, and 31 are open.
+453 are fixed, and 26 are open.
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
-| Loss | [`run` deletes a damaged SQLite log that may hold the only copy of saved results](bugs/refused-folder-loses-its-log.md) |
 | Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
 | Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
 | Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
@@ -20,23 +19,19 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Wrong answer | [A backup of a deposed leader's disk gives positions again](bugs/from-disk-reuses-positions.md) |
 | Wrong answer | [A lone node believes a key that changes between a crash and its next start, if it was written just before](bugs/lone-node-s-last-keys-have-no-note.md) |
 | Wrong answer | [A list that has lost rows is priced too low](bugs/lost-rows-are-not-missed.md) |
-| Wrong answer | [A leader's copy that the majority needs confirms the leader's damage](bugs/needed-copy-confirms-the-leader-s-damage.md) |
 | Wrong answer | [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
-| Wrong answer | [Under ECMP, fine resilience is far noisier than the report allows for](bugs/resilience-has-no-error.md) |
 | Wrong answer | [Fine steps miss their tolerance of 0.5%](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
-| Wrong answer | [Spines that are withdrawn or offered twice can still be bought](bugs/withdrawn-spines-are-bought.md) |
+| Wrong answer | [Spines whose withdrawal is formed as a sound file is can still be bought](bugs/withdrawn-spines-are-bought.md) |
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
+| Hang | [With one of three nodes gone, another that is behind all logs waits for it or for `cluster trust`](bugs/far-behind-node-waits-for-the-third.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
-| Hang | [If all nodes reboot in the middle of an upgrade, they may wait until the rest are upgraded](bugs/outage-in-an-upgrade-waits-for-the-rest.md) |
-| Hang | [`run` never starts its search under a very low soft limit on open files](bugs/run-waits-for-want-of-open-files.md) |
-| Broken promise | [A textbook build with one GPU a switch is outside the search's space](bugs/one-gpu-a-switch-is-outside-the-space.md) |
 | Broken promise | [Some sound files that 0.4.0 read need a mapping](bugs/some-sound-files-are-still-refused.md) |
-| Broken promise | [With a twentieth of a core, a server's health checks and requests time out](bugs/starved-servers-time-out.md) |
+| Broken promise | [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md) |
 | Broken promise | [Unused summaries stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
@@ -59,11 +54,13 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`--from-disk` on a running node replaced a good backup with one that could not be restored](bugs/from-disk-of-running-node-destroys-backup.md)
 - [`--from-disk` took another cluster's store, and labelled it as this one's](bugs/from-disk-takes-wrong-cluster.md)
 - [The first node of a grown cluster founded it afresh, and the others wiped their stores](bugs/grown-node-founds-again.md)
+- [A role that damage hides is lost by each node that fetches from there](bugs/hidden-role-is-copied.md)
 - [After a loss of power, a lagging node can still side with a damaged one](bugs/lagging-node-can-side-with-a-damaged-one.md)
 - [Damage that no checksum covers wins if the leader sends its copy first](bugs/leader-s-copy-spreads-its-damage.md)
 - [A lone node served from an old copy of its data, and gave the lost positions again](bugs/lone-node-reuses-positions.md)
 - [A lone node takes a zeroed sector in its log for the end](bugs/lone-node-serves-less-after-a-hole-in-its-log.md)
 - [With `/dev/shm` full, the proof of a disk stopped advancing, and would have passed an old one](bugs/mark-left-behind.md)
+- [The only whole store is given up for a leader's damage and its copy](bugs/marked-whole-store-gives-way-to-a-copy.md)
 - [`node --data DIR` deleted a folder named `etcd` that was not its own](bugs/node-deletes-foreign-etcd-folder.md)
 - [A client of 0.4.0 archives a newer campaign without one of its fields](bugs/old-client-archives-without-a-field.md)
 - [A client of 0.4.0 archived a new campaign without its results' new field](bugs/old-client-archives-without-new-fields.md)
@@ -75,6 +72,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An export to standard output replaces the file behind it](bugs/out-to-stdout-replaces-the-file.md)
 - [After a loss of power, one changed bit on one disk reaches all three nodes](bugs/outage-spreads-one-disk-s-damage.md)
 - [A new quote that is made during an upgrade can lose the earlier quote's names](bugs/quote-loses-names-in-an-upgrade.md)
+- [`run` deleted a damaged SQLite log that could hold the only copy of saved results](bugs/refused-folder-loses-its-log.md)
 - [Two `cluster replace` in a row left one voter](bugs/replace-twice-leaves-one-voter.md)
 - [A restored cluster relayed requests to the old cluster's servers](bugs/restored-cluster-relays-to-old.md)
 - [`run` resumed without saved results when one bit of SQLite's log was damaged](bugs/run-resumes-without-saved-results.md)
@@ -82,6 +80,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [With etcd 3.5 or 3.6, a sound store's place is set back too far](bugs/sound-place-is-set-back-too-far.md)
 - [`cluster trust` started a disk that the node could know was old](bugs/trust-starts-a-disk-known-to-be-old.md)
 - [In a cluster of five, two nodes alone acknowledged results](bugs/two-of-five-acknowledge.md)
+- [What a node fetched from one peer alone could outvote the whole store](bugs/unchecked-fetch-outvotes-the-whole-store.md)
 - [`cluster up` on a copy of a running cluster's folder succeeded, and handed over the original](bugs/up-on-a-copy-runs-the-original.md)
 
 ### Wrong answers
@@ -96,6 +95,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The mapping that is offered puts PCI addresses out of order](bugs/bus-addresses-offered-out-of-order.md)
 - [A sheet's first cable is taken for its header](bugs/cable-row-taken-as-header.md)
 - [A cancel can make a new quote say that a user's wiring is left out](bugs/cancel-says-a-seed-is-left-out.md)
+- [A cancelled campaign is said to be reading its results, or trying tasks again](bugs/cancelled-campaign-said-to-be-at-work.md)
 - [A changed bit in `node.json` gives a node other settings](bugs/changed-bit-in-node-json.md)
 - [After a loss of power, a lagging node copies a changed note of compaction](bugs/changed-compaction-is-copied-to-a-lagging-node.md)
 - [After a loss of power, a changed last revision outvotes the sound node](bugs/changed-last-revision-outvotes-the-sound-node.md)
@@ -103,6 +103,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After `cluster trust` of an old disk, a client's front kept results that were not saved](bugs/client-keeps-lost-results.md)
 - [The Python client crashes on numpy's numbers, and reads a misspelt stage as empty](bugs/client-refuses-numpy-and-takes-any-stage.md)
 - [`Client.submit` turns NaN into a blank field](bugs/client-sends-nan-as-a-blank.md)
+- [A lost first spine and optional spines were read, and plain bills were refused](bugs/codes-and-bills-were-misjudged.md)
 - [Traffic within servers is booked as computation](bugs/compute-includes-tensor-traffic.md)
 - [A table pasted twice, or a later set of spines, was bought](bugs/copies-and-further-spines-were-bought.md)
 - [With a tight `max_cost` a campaign ended `exhausted` and empty, though wirings fit](bugs/cost-cap-exhausted-and-empty.md)
@@ -124,6 +125,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One empty seed gave a restored cluster whose nodes held different stores](bugs/empty-seed-diverges.md)
 - [Results change their positions after a reboot on a full disk](bugs/era-in-a-full-store-moves-positions.md)
 - [After a clock has gone back once, later eras take positions past 2^53](bugs/eras-after-a-clock-step-outgrow-javascript.md)
+- [The JSON of an exhausted campaign says to search longer](bugs/exhausted-campaign-said-to-be-moving.md)
 - [Exports cable some GPUs' ports into the wrong plane](bugs/export-crosses-the-planes.md)
 - [`export` orders a wiring on which the job has no route](bugs/export-orders-a-wiring-with-no-route.md)
 - [`export recommended` bills another wiring than `shortlist` picked](bugs/export-recommended-breaks-the-budget.md)
@@ -142,12 +144,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Fine steps of wirings that route alike are 2.2% apart, each with an error of 0.09%](bugs/fine-error-is-understated.md)
 - [Firmness keeps a pick that would break the buyer's filter](bugs/firmness-forgets-the-filter.md)
 - [Firmness names a better wiring in a case that changes no score](bugs/firmness-invents-a-better-wiring.md)
+- ["How firm is it?" could change the knee in a case that slows all wirings alike](bugs/firmness-rescales-the-error.md)
 - [One flipped bit in the kernel cache gets wrong scores saved](bugs/flipped-kernel-bit-saves-wrong-scores.md)
 - [After `cluster trust` of an old disk, a returning node served a store of its own](bugs/follower-keeps-lost-results.md)
 - [Forked processes that share a client get each other's answers](bugs/forked-client-swaps-answers.md)
 - [GB/s is read as Gb/s](bugs/gigabytes-read-as-gigabits.md)
 - [A search gives a wiring up by a margin that is smaller than the gap between the stages](bugs/given-up-within-the-gap.md)
 - [A stalled disk gets a sound wiring saved as failed](bugs/hang-limit-fails-sound-wiring.md)
+- [A server that wakes from a pause passes a health check without a majority](bugs/health-passes-after-a-pause.md)
 - [A host in two letter cases is exported as two](bugs/host-in-two-cases-exported-twice.md)
 - [A device's pattern in `ignore` drops other devices' cables](bugs/ignore-pattern-matches-ports.md)
 - [An indented `strict graph` loses parallel cables](bugs/indented-strict-dot-loses-cables.md)
@@ -162,6 +166,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The list does not count the results of a queued campaign](bugs/list-misses-a-queued-campaigns-results.md)
 - [A spine that is listed, but whose rows are lost, passes](bugs/listed-spine-without-rows-passes.md)
 - [Bonds and subinterfaces are bought as cables](bugs/logical-links-count-as-cables.md)
+- [A lone node starts on a store whose revisions jump, or whose role is garbled](bugs/lone-node-does-not-check-its-tables.md)
 - [A lone node gives a key that changes as it runs, until it next looks](bugs/lone-node-gives-a-changed-key-for-a-while.md)
 - [A lone node gave a changed position or key as if it were right](bugs/lone-node-misses-a-changed-position.md)
 - [One step of over 60 s gets a sound wiring saved as failed](bugs/long-step-fails-sound-wiring.md)
@@ -175,6 +180,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Rows under a name that is shown once are dropped](bugs/name-shown-once-drops-rows.md)
 - [A campaign that is being deleted lists no proposals, with status 200](bugs/names-read-beside-a-delete-are-missing.md)
 - [A wiring that barely beats a proposal hides a much cheaper one that ties](bugs/narrow-win-hides-a-cheaper-tie.md)
+- [A leader's copy that the majority needs confirms the leader's damage](bugs/needed-copy-confirms-the-leader-s-damage.md)
 - [The NetBox and DOT exports read back as another wiring](bugs/netbox-reads-back-as-another-wiring.md)
 - [A new quote drops results that no worker could price again, and says that they no longer fit](bugs/new-quote-drops-what-no-worker-could-price.md)
 - [`run --from` took a folder whose store lacked results, and said that all were reused](bugs/new-quote-from-stale-store-says-all-reused.md)
@@ -209,6 +215,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A workbook's placeholder zeros are read as quantities](bugs/recalculation-flag-spelled-true.md)
 - [Rows that are marked as gone are bought](bugs/removed-rows-are-bought.md)
 - [The filter that is advised against stops doubles them](bugs/resilience-filter-doubles-stops.md)
+- [Under ECMP, fine resilience is far noisier than the report allows for](bugs/resilience-has-no-error.md)
 - [`reuse` says that a result no longer fits when a user scored it first](bugs/reuse-gives-the-wrong-reason.md)
 - [With one server down, `token revoke` and `delete` report success when they did nothing](bugs/revoke-and-delete-report-false-success.md)
 - [A proposal that has both stages' scores is said to have only one's](bugs/scored-proposal-said-to-lack-scores.md)
@@ -259,6 +266,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [During an upgrade, an upgraded server has uploads read and pages made by the old release](bugs/upgraded-server-relays-to-an-old-one.md)
 - [A workbook's sheet of uplinks is skipped](bugs/uplinks-sheet-skipped.md)
 - [A vague name with no ports was bought as one spine](bugs/vague-names-become-one-spine.md)
+- [A verdict advises scoring a proposal where that is refused](bugs/verdict-advises-scoring-where-it-is-refused.md)
 - [The last column of What was asked is clipped](bugs/what-was-asked-is-clipped.md)
 - [Rows that are whited or blacked out are read as cables](bugs/whited-out-rows-are-read.md)
 - [Fine resilience is too high where the screen ranks the worst failure too low](bugs/worst-failure-never-tried.md)
@@ -290,6 +298,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`cluster backup` waited for ever if the node that it copied from was lost](bugs/backup-hangs-on-lost-node.md)
 - [A log file that could not be read kept its node from ever starting](bugs/bad-sector-in-the-log.md)
 - [A node whose log nobody reads deletes its store and stays down](bugs/broken-log-pipe-keeps-etcd-down.md)
+- [A changed revision before the last keeps a lagging node out after an outage](bugs/changed-earlier-revision-keeps-a-node-out.md)
 - [After a loss of power, one changed bit in the newest log keeps all three nodes down](bugs/changed-kind-in-a-log-stops-all-nodes.md)
 - [After a loss of power, a lagging node takes a store whose place in the log has changed](bugs/changed-place-in-the-log-stops-all-nodes.md)
 - [`chmod -R` on one node's data stopped a cluster for as long as a third node was away](bugs/chmod-stops-the-cluster-for-ever.md)
@@ -312,6 +321,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A number of 20 digits in a design stops other teams' campaigns](bugs/large-number-in-a-design-stops-workers.md)
 - [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md)
 - [`node --listen HOST` with a host's name never started](bugs/listen-on-a-name-never-starts.md)
+- [A lone node waits for nodes that were removed in a full store](bugs/lone-node-waits-for-removed-nodes.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
 - [A node whose list of withdrawn keys is lost refuses every new caller](bugs/lost-list-of-keys-shuts-everybody-out.md)
 - [A node whose revision once jumped stops comparing its store](bugs/mended-node-stops-comparing.md)
@@ -323,11 +333,16 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One lost disk during another node's rejoin took the cluster down for good](bugs/one-lost-disk-during-a-rejoin.md)
 - [A loss of power just after a promotion left the nodes waiting for ever](bugs/outage-after-a-promotion.md)
 - [A loss of power just after `cluster remove` left the nodes waiting for ever](bugs/outage-during-a-removal.md)
+- [If all nodes reboot in the middle of an upgrade, they may wait until the rest are upgraded](bugs/outage-in-an-upgrade-waits-for-the-rest.md)
 - [A link that is followed in an outage never loads](bugs/page-never-loads-after-an-outage.md)
 - [A rebooted node stays out while the peer that answers first has a damaged log](bugs/quickest-peer-s-damaged-log-keeps-a-node-out.md)
 - [A server goes on with reads whose callers have left](bugs/reads-go-on-for-callers-who-left.md)
 - [An upgraded node that reboots cannot rejoin nodes of 0.3.0](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md)
+- [A refusal hung a pool of processes for ever](bugs/refusal-hangs-a-pool.md)
+- [Nodes that still vote are out of the operator's reach](bugs/replaced-nodes-are-forgotten-too-soon.md)
 - [Replacing a successor that never ran leaves the old node a voter for ever](bugs/replacing-a-successor-keeps-the-old-node.md)
+- [A node that was far behind fetches again and again if the leader answers it first](bugs/returning-node-leaves-the-old-leader.md)
+- [`run` never starts its search under a very low limit on open files](bugs/run-waits-for-want-of-open-files.md)
 - [Saving stops, instead of slowing, on machines that are starved](bugs/saving-stops-on-starved-machines.md)
 - [A server uses only the members that it knew when it started](bugs/servers-know-only-the-first-nodes.md)
 - [A slow disk cost its node the vote, so five nodes then survived only one more loss](bugs/slow-disk-costs-a-vote.md)
@@ -335,23 +350,28 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [No result is saved while reads of the store take 3 s](bugs/slow-reads-stop-all-saving.md)
 - [From an old copy of the operator's folder, `cluster add` made two nodes that evicted each other](bugs/stale-plan-gives-a-name-twice.md)
 - [A stalled backup made a store that was a fifth full count as full](bugs/stalled-backup-fills-store.md)
+- [A node whose member has stalled gives up a sound store](bugs/stalled-member-gives-up-a-sound-store.md)
 - [A breeder that a debugger or a disk holds hangs its campaign](bugs/stuck-breeder-hangs-campaign.md)
 - [An evaluator that a debugger or a disk holds hangs the campaign](bugs/stuck-evaluator-hangs-campaign.md)
 - [A learner that could not start kept every other node from rejoining](bugs/stuck-learner-blocks-all-joins.md)
 - [A task that takes its whole worker down is tried for ever, and the status says nothing](bugs/task-that-ends-its-worker-is-tried-for-ever.md)
 - [Campaigns stall while no worker reaches both their breeder and every partition](bugs/two-cut-workers-stall-every-campaign.md)
+- [Two members that keep ending are restarted for ever beside a sound third](bugs/two-failing-members-restart-for-ever.md)
+- [In an upgrade, a lost node's partitions can get no owner](bugs/two-releases-plan-partitions-differently.md)
 - [A worker that stays up takes no work from a lone node that has been rolled back](bugs/worker-ignores-a-rolled-back-node.md)
 - [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md)
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
 
 ### Crashes
 
+- [A backup to a device crashes, and one to a pipe is not read back](bugs/backup-to-a-device-crashes.md)
 - [One empty kernel file keeps every worker on a machine from starting](bugs/damaged-cache-never-mended.md)
 - [A changed bit in `member.json` could end a node with an unforeseen error](bugs/damaged-record-of-a-node.md)
 - [A damaged zip that is packed with LZMA or bzip2 is not refused in words](bugs/damaged-zip-of-another-packing-crashes.md)
 - [A result with only the documented fields breaks the page and the report](bugs/documented-result-breaks-the-page.md)
 - [A backup that is told to end prints a traceback](bugs/ended-backup-prints-a-traceback.md)
 - [A switch speed that has no cable crashed the textbook](bugs/hpn-without-a-cable.md)
+- [A mistyped host stops clients, workers and new nodes](bugs/impossible-host-spoils-every-folder.md)
 - [`run --from` ends in a traceback if either folder's disk is full](bugs/new-quote-crashes-on-a-full-disk.md)
 - [Two mistakes in YAML end in a traceback, or a 500](bugs/odd-yaml-crashes-the-reader.md)
 - [No worker starts where no kernel cache can be written](bugs/read-only-cache-stops-workers.md)
@@ -366,6 +386,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`cluster add` beside a `cluster remove` made a voter that the operator could not see](bugs/add-beside-remove-loses-a-node.md)
 - [Messages advise what would be refused](bugs/advice-that-is-refused.md)
 - [`explain` and `export` refuse an archive whose name does not end in `.zip`](bugs/archive-known-only-by-its-ending.md)
+- [An archived campaign advised a command that is refused](bugs/archived-campaign-advises-a-new-quote.md)
 - [A backup fails on a sound cluster whose nodes have changed](bugs/backup-asks-the-folders-nodes.md)
 - [The API refuses base64 with line breaks](bugs/base64-in-lines-refused.md)
 - [A paused worker takes a resumed campaign past its budget](bugs/budget-passed-after-a-cancel.md)
@@ -402,6 +423,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Ports such as `0x0c` were taken for quantities, and a `.zip` could be no zip](bugs/hexadecimal-ports-and-zip-names.md)
 - [An interrupted `cluster init`, `restore` or first `up` is refused when it is typed again](bugs/interrupted-init-is-in-its-own-way.md)
 - [An interrupted new quote is given advice that cannot be followed](bugs/interrupted-new-quote-gets-wrong-advice.md)
+- [A program's `Saved` failed once its run had been extended](bugs/kept-reader-fails-after-an-extension.md)
 - [A killed backup leaves a hidden part of its zip for good](bugs/killed-backup-leaves-its-zip.md)
 - [A backup that was stopped left a copy of the store in the operator's folder](bugs/killed-backup-leaves-store-copy.md)
 - [A sound wiring is left out because evaluators keep being killed](bugs/killed-evaluators-cost-a-sound-wiring.md)
@@ -413,6 +435,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A long `score` gives up at once when its server fails](bugs/long-score-has-no-patience-left.md)
 - [One lost cable list stops a new quote from reusing anything](bugs/lost-cable-list-stops-a-quote-s-reuse.md)
 - [One `token create` whose reply is lost leaves two valid tokens](bugs/lost-reply-makes-two-tokens.md)
+- [A machine's passing fault leaves sound wirings out](bugs/machines-segfaults-cost-sound-wirings.md)
 - [Two refusals pointed away from their causes](bugs/module-column-and-leaves-as-hosts.md)
 - [A monitor never sees that the store is down](bugs/monitor-never-sees-the-store-down.md)
 - [NetBox refuses a second site's interfaces](bugs/netbox-refuses-a-second-site.md)
@@ -422,8 +445,10 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A new quote's answer waits for a commit for each name](bugs/new-quote-waits-for-every-name.md)
 - [After a new simulator, `--from` builds each of users' wirings before it answers](bugs/new-simulator-quote-waits-for-every-own-wiring.md)
 - [A campaign whose limits nothing meets says only "0 of 600" for minutes](bugs/no-word-on-what-keeps-wirings-out.md)
+- [Half way through an upgrade, a page on a node of 0.3.0 shows no rows](bugs/old-nodes-pages-break-in-an-upgrade.md)
 - [One damaged copy fails a campaign that two nodes hold whole](bugs/one-damaged-copy.md)
 - [One death of the evaluators' template interrupts two steps](bugs/one-death-interrupts-two-steps.md)
+- [A textbook build with one GPU a switch is outside the search's space](bugs/one-gpu-a-switch-is-outside-the-space.md)
 - [Ordinary files are refused, or for the wrong cause](bugs/ordinary-files-refused.md)
 - [A page offers what cannot work](bugs/page-offers-what-cannot-work.md)
 - [The pages export with default options only](bugs/pages-export-without-options.md)
@@ -451,17 +476,22 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [The editors' schema marked values that `check` takes](bugs/schema-marks-what-check-takes.md)
 - [`score` tries for an hour, where other commands give up after 20 s](bugs/score-does-not-give-up.md)
 - [The screen simulates no failure if any switch loses servers](bugs/screen-simulates-no-failure.md)
+- [A search stalls with plain wirings still on its list](bugs/search-stalls-with-its-list-unfinished.md)
+- [A second copy of a node opens data that is in use](bugs/second-node-opens-data-in-use.md)
 - [A quote of a quote ignores `start_from_known: false`](bugs/second-quote-ignores-start-from-known.md)
 - [`settled` was said on less evidence than 0.4.0 promised](bugs/settled-on-less-than-was-promised.md)
 - [Commands refuse half of the roles that the shortlist shows](bugs/shown-role-is-refused.md)
 - [A campaign says nothing while its breeders keep dying with their servers](bugs/silent-while-breeders-die-with-their-servers.md)
 - [A small budget ended `done` without the textbook builds](bugs/small-budget-drops-textbook.md)
+- [Four small faults of the commands and the client](bugs/small-faults-of-the-clients.md)
 - [Some sound files that 0.4.0 read were refused until a mapping answered a question](bugs/sound-files-need-a-mapping.md)
 - [Sound files that 0.4.0 read were asked about](bugs/sound-files-taken-for-slips.md)
 - [Spines called backbone1 are refused](bugs/spines-by-another-name-refused.md)
 - [A copy of a node's folder, started elsewhere, evicted the live node again and again](bugs/stale-copy-evicts-live-node.md)
 - [An editor marks a mistake in the file that `init` writes](bugs/starter-fails-its-schema.md)
+- [With a twentieth of a core, a server's health checks and requests time out](bugs/starved-servers-time-out.md)
 - [A stored cable list with a speed such as `1_600` does not open after the upgrade](bugs/stored-list-with-an-odd-number-is-refused.md)
+- [A stored score is refused if its wiring was saved under another design](bugs/stored-score-needs-a-worker-and-room.md)
 - [In a full store, asking again for a saved cable list's score got 507](bugs/stored-score-refused-in-full-store.md)
 - [A stored list with a speed such as `+400` does not open](bugs/stored-speed-no-longer-opens.md)
 - [An uncabled spare server is refused with words about forwarding](bugs/uncabled-server-blamed-on-forwarding.md)
@@ -473,6 +503,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After a container restarted, `cluster up` took one node's process for another's](bugs/up-takes-one-node-for-another.md)
 - [`cluster up` waits out its time on a folder whose copy has gone on](bugs/up-waits-on-old-disks.md)
 - [During an upgrade, an upgraded server says that a campaign's contenders do not exist](bugs/upgraded-server-relays-an-old-404.md)
+- [`score` did not say that its verdict was by screen scores](bugs/verdict-hides-its-stage.md)
 - [The client takes a web page for the service's answer](bugs/web-page-taken-for-an-answer.md)
 - [The Python client refuses a campaign that ruamel.yaml has loaded](bugs/yaml-library-s-numbers-refused.md)
 - [An export to a `.zip` did not read back](bugs/zipped-export-does-not-read-back.md)
