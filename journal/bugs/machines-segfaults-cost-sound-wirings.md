@@ -15,4 +15,5 @@ A worker whose proof crashes still exits. That is as promised, since the proof's
 Test: `tests/service/core/test_setbacks.py` and `tests/service/pool/test_pool.py`.
 
 Cost: A wiring that really segfaults is tried six times, and holds its request or the campaign's end for 20 to 40 s more.
+That adds up, since a worker has one trial at a time. In the simulation, a campaign all of whose screens segfault fails after 2.6 hours, where one whose screens raise an error fails after 10 s.
 A machine that fails only on one wiring, six times running, still cannot be told from that.
