@@ -39,6 +39,8 @@ class RaftLog(NamedTuple):
     """As committed, and then as at its end if that differs."""
     tail: tuple[Path, int, int] | None
     """The file, offset and checksum at which it goes on. None if it is garbled."""
+    vote: int = 0
+    """The member that it has voted for in `term`, if any."""
 
     def has(self, entry: LogEnd) -> bool:
         """Of the snapshot's entry, or a later one."""
@@ -139,8 +141,9 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
     firsts = {term: at for at, term in reversed(list(enumerate(terms, start.position + 1)))}
     committed = min(state[3], last.position)
     rosters = _rosters(snapshot, changes, committed)
+    term, vote = state[1], state.get(2, 0)
     return RaftLog(
-        identity[1], identity[2], last, state[1], committed, snapshot, firsts, rosters, tail
+        identity[1], identity[2], last, term, committed, snapshot, firsts, rosters, tail, vote
     )
 
 
