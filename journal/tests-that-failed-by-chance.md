@@ -13,6 +13,7 @@ The test now writes a spare key last, in a commit of its own: 0 of 60 did. It st
 At the default failure rates, 10 of 13 searches had one, each for its power alone. The campaign now has very costly failures.
 Weighed at those rates, each of the 13 had over 40 such picks, and at least one for its power. So one search is enough.
 
-**A waiting node's servers' port did not say why it waits** (`tests/service/node/test_disks.py`). The test asked once, as soon as the supervisor's report gave the reason.
+**A waiting node's servers' port may not yet say why it waits** (`tests/service/node/test_disks.py`). This one was seen only on purpose, while [another failure](bugs/leader-sends-its-copy-for-ever.md) was traced.
+The test asked once, as soon as the supervisor's report gave the reason.
 That held while the supervisor answered on that port itself. A process of its own does now, which starts later and asks for the reason four times a second.
 With that process delayed, the test failed at once. It now asks until the reason is given, and every answer must still be a 503 that closes the connection.

@@ -12,6 +12,7 @@ from fabricsearch.service.node.decide import (
     LEARNER_ABSENT_S,
     LEARNER_TURN_S,
     PATIENCE_S,
+    STEP_DOWN_S,
     Dismiss,
     Extend,
     Fence,
@@ -282,6 +283,12 @@ def test_a_node_that_the_majority_needs_takes_entries_and_no_unchecked_copy():
     assert refusal_of_trust(View(me=me, peers=[leader], **stuck)) is None
     assert steps_of(me, leader, held("c"), **stuck)[0] == Extend(member("c").address)
     assert steps_of(me, leader, empty("c"), **stuck)[0] == Hold()
+
+
+def test_a_node_that_has_filled_its_gap_lets_the_leader_step_down_before_it_starts():
+    me, leader = paused("a", 5), running("b", committed=5)
+    assert "step down" in steps_of(me, leader, outrun=True, waited_s=1.6)[0].reason
+    assert steps_of(me, leader, outrun=True, waited_s=STEP_DOWN_S)[0] == Start()
 
 
 @pytest.mark.parametrize("sign", ["serving", "led"])

@@ -24,6 +24,11 @@ PATIENCE_S = 10.0
 """How long to wait for a node that is not strictly needed."""
 COPY_S = 2.0
 """The leader's file grows for as long as it sends a copy. One that is done by then is harmless."""
+STEP_DOWN_S = 3.0
+"""A leader goes by where it last saw a member's log, and would send its copy again and again.
+
+Without a majority it steps down within two election timeouts, unless that member is back by then.
+"""
 CATCHING_UP_S = 60.0
 """Damaged data may never catch up, so after this long it is replaced."""
 LEARNER_ABSENT_S = 4.0
@@ -350,7 +355,8 @@ def _when_outrun(view: View, sight: Sight) -> Step:
     if any(each.is_of_older_release and not each.held for each in peers):
         return Start(takes_copy=True)  # It gives no log, and its servers answer from one copy.
     if not ahead:
-        return Start()
+        is_early = sight.running and view.waited_s < STEP_DOWN_S
+        return Wait("waiting a little for the leader to step down") if is_early else Start()
     if sight.is_trusted:
         return Start(takes_copy=True)
     if sight.is_conclusive:  # Enough nodes are in sight to stop, and compare their stores.
