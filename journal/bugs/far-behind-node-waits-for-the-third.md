@@ -6,6 +6,9 @@ The price of [not confirming the leader's damage](needed-copy-confirms-the-leade
 a second node goes down before it has caught up. A log on disk holds at least the last 64 MB of writes, which is only seconds at peak load. One that was just fetched holds
 less. Saving waits until the third node is back, or until the operator runs `cluster trust`, as the status says.
 
+Under the load of `validation.history`, on a crowded machine, the log grew by 0.07 to 0.18 MB a second, so the node must be away for 6 to 15 minutes at least. It must also not have
+rebooted, or it would wait in any case, as under 0.4.0. After four absences of 2.5 to 5 minutes, each ended as a second node was killed, the two served in 5 to 35 s. Under 0.4.0 it took 6 and 8 s.
+
 Cause: One store alone holds what was written meanwhile, and most of its keys have no checksum. The two nodes see the same whether that store is sound or not.
 
 Fix: None was built. Longer logs only move the limit, and each start reads them. etcd's index is a second copy of the keys only if it has not restarted.
