@@ -27,6 +27,7 @@ async def try_archiving(context: Context, view: View, upto: int) -> bool:
     if not control.repacked:
         if context.room.refuses_writes:
             raise _no_room(campaign)
+        context.queue.to_archive.add(campaign)
         return False
     guards = [*await view.nothing_newer(), await no_running_heir(context.store, campaign)]
     _check_copied(view, upto)

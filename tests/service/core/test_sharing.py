@@ -19,6 +19,7 @@ from fabricsearch.service.ownership.plan import (
     plan_partitions,
 )
 from fabricsearch.service.wire.turnstile import MESSAGES_A_TURN, Turnstile
+from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.loop import now
 from tests.service.simulation.world import campaign_named
@@ -74,6 +75,16 @@ async def test_a_team_that_fills_the_servers_stalls_no_other_and_is_told_why_it_
     await asyncio.sleep(3)
     started = await world.status(many[-2])
     assert (started.state, started.message) == ("running", None)
+
+
+@simulated(servers=1, workers=0, partitions=1)
+async def test_a_campaign_that_was_cancelled_in_the_queue_can_be_archived(world):
+    many = [campaign_named(f"many-{n}", 5000) for n in range(CAMPAIGNS_A_SERVER + 2)]
+    *_, waiting, last = [await world.submit(campaign, "many") for campaign in many]
+    api = api_of(world)
+    await api.cancel(None, last)
+    assert (await api.archive(None, last, 0)).archived
+    assert "number 1 of your team's 1" in (await world.status(waiting)).message
 
 
 def given_up_after(*silences_s):

@@ -7,6 +7,13 @@ class BreederQueue:
     def __init__(self) -> None:
         self.teams: dict[str, str] = {}
         """Of each waiting campaign, the oldest first."""
+        self.to_archive: set[str] = set()
+        """Those that have ended, and whose repacking a user of this server is waiting for."""
+
+    def take_those_to_archive(self) -> set[str]:
+        """They pass the queue, as repacking needs no breeder process."""
+        wanted, self.to_archive = self.to_archive, set()
+        return wanted & self.teams.keys()
 
     def problem(self, campaign: str) -> str | None:
         """Why the campaign has no breeder, if it is waiting for one. It names no other team's."""

@@ -198,6 +198,7 @@ class OwnershipManager:
         ]
         if overdue and len(self.campaigns.shells) < CAMPAIGNS_A_SERVER:
             plan[min(overdue, key=lambda campaign: tie_break(me + campaign))] = me
+        plan |= {c: me for c in self._context.queue.take_those_to_archive() if me in able[c]}
         for campaign, held in assigned.items():
             goes_on_here = campaign not in plan and self.campaigns.has_ended(campaign)
             if plan.get(campaign) == me or goes_on_here:
