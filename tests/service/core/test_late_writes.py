@@ -11,9 +11,9 @@ from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
-from fabricsearch.service.log.records import Control, decode
+from fabricsearch.service.log.records import Control, Progress, decode
 from fabricsearch.store.base import Entry, Span, Unavailable, prefix
-from tests.service.core.test_campaigns import api_of
+from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks, endings, users
 from tests.service.simulation.reusing import submit_reusing
@@ -169,3 +169,36 @@ async def test_no_transaction_does_harm_by_landing_again_much_later(world):
         await land_all_again()
         await checks.check_front(world, campaign, "fine")
         await checks.check_front(world, reusing, "fine")
+
+
+@pytest.mark.parametrize("lands_while_repacking", [False, True])
+def test_a_cancel_does_not_bring_back_the_notes_of_a_reuse_that_is_over(lands_while_repacking):
+    def ends_the_reuse(key, value):
+        is_notes = key.startswith(layout.PROGRESS)
+        return is_notes and decode(Entry(key, value, 0), Progress).reuse
+
+    @simulated()
+    async def scenario(world):
+        api, old = api_of(world), await put_away(world, 40)
+        with held_back(world, ends_the_reuse, most=10**6) as held:
+            new = await submit_reusing(world, "team", campaign_named("quoted", 5000), old)
+            await world.until(lambda: held)
+        apply = world.store.apply
+
+        def land_the_notes(transaction):
+            is_due = not lands_while_repacking or world.store.states[new] == "cancelled"
+            wanted = layout.data(new) if lands_while_repacking else layout.CONTROLS
+            if held and is_due and any(key.startswith(wanted) for key, _ in transaction.puts):
+                assert apply(held.pop())
+                held.clear()
+            if held and any(ends_the_reuse(*put) for put in transaction.puts):
+                raise Unavailable("timed out")
+            return apply(transaction)
+
+        with patch.object(world.store, "apply", land_the_notes):
+            await api.cancel(None, new)
+            await asyncio.sleep(5)
+        status = await world.status(new)
+        assert not held and not status.reusing and "are reused" in status.reuse
+
+    scenario()

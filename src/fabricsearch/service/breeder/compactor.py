@@ -44,7 +44,7 @@ class LogCompactor:
                     await self._repack_a_lane()
                     await self._checkpoint()
 
-    async def put_away(self, progress: Progress) -> bool:
+    async def put_away(self, progress: Progress, last_notes: Guard) -> bool:
         """Repack, index, summarise and give the campaign up, unless it changes meanwhile."""
         view = self._view
         guards = [self._fence, view.control_guard]
@@ -61,7 +61,7 @@ class LogCompactor:
         spent = map(Span, (self._fence.key, layout.bookmark(self._campaign)))
         adoption = draft.as_summary(repacked=True)
         puts, deletes = [*adoption.puts, notes], [*adoption.deletes, *spent]
-        return await landed(self._store, Transaction(adoption.guards, puts, deletes))
+        return await landed(self._store, Transaction([*adoption.guards, last_notes], puts, deletes))
 
     async def _repack_a_lane(self) -> None:
         """Never ahead of the search: `done` looks for each lane's next batch."""

@@ -145,8 +145,12 @@ class BreederShell:
                 raise
         await view.refresh()
         self._views.share(view)
-        self._progress = replace(self._progress, meanwhile=None)
-        return view.control.state != "running" and await compactor.put_away(self._progress)
+        # Notes land unheard if their commit times out, or the campaign stops just then.
+        stored = decode(view.notes[0], Progress) if view.notes else Progress()
+        newest = max(self._progress, stored, key=lambda notes: notes.as_of)
+        self._progress = replace(newest, meanwhile=None)
+        as_read = unchanged(self._progress_key, view.notes)
+        return view.control.state != "running" and await compactor.put_away(self._progress, as_read)
 
     async def _note_slow_reading(self) -> None:
         await asyncio.sleep(_SILENT_S)
