@@ -116,6 +116,14 @@ def test_mistakes_are_refused_before_anything_is_written(command, folder, argume
     assert message in outcome.err
 
 
+def test_a_backup_in_a_pipe_is_not_called_broken(command, folder):
+    reading, writing = os.pipe()
+    os.close(writing)
+    with os.fdopen(reading):
+        outcome = command("cluster", "restore", f"/dev/fd/{reading}", "--data", folder)
+    assert (outcome.status, "is a pipe" in outcome.err, folder.exists()) == (2, True, False)
+
+
 def test_a_cluster_is_never_written_over_another(command, folder):
     assert command("cluster", "init", "a.invalid", "--data", folder).status == 0
     plan = (folder / "plan.json").read_text()

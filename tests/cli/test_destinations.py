@@ -284,3 +284,20 @@ def test_a_name_that_promises_another_kind_of_output_is_refused(here, command, c
     assert outcome.status == 2
     assert "Name another" in outcome.err
     assert not (here / out).exists()
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["export c.yaml fat-tree --format bom --out", "report out --out", "archive ID --out", "init"],
+)
+def test_a_folder_s_name_does_not_become_a_file_s(command, here, line):
+    outcome = command(*line.split(), "new/")
+    assert (outcome.status, "names a folder" in outcome.err) == (2, True)
+    assert not (here / "new").exists()
+
+
+def test_an_export_of_several_files_takes_a_folder_s_name(command, here):
+    assert (
+        command("export", "c.yaml", "fat-tree", "--format", "netbox", "--out", "new/").status == 0
+    )
+    assert (here / "new" / "cables.csv").is_file()

@@ -173,6 +173,7 @@ def test_an_old_simulator_s_scores_are_marked_in_every_form(command, tmp_path, a
     old = samples.result(1, 100, 1.0, 0.5, simulator="fine-2", position=1)
     done = command(arguments[0], folder_of(tmp_path, "done", [old], []), *arguments[1:])
     assert (done.status, "an old simulator with known mistakes" in done.err) == (0, True)
+    assert "afresh if you have only its archive" in " ".join(done.err.split())
 
 
 @pytest.mark.parametrize("archived", [False, True])

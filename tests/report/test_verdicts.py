@@ -46,7 +46,7 @@ def said(request, tmp_path, monkeypatch):
             monkeypatch.setattr("fabricsearch.report.offline._jobs", lambda *_: {})
             monkeypatch.setattr("fabricsearch.report.offline.trials", lambda _: [])
             monkeypatch.setattr("fabricsearch.service.pool.engine.prove", lambda: None)
-            read.report(str(folder), folder / "page.html", stage)
+            read.report(str(folder), str(folder / "page.html"), stage)
             return (folder / "page.html").read_text()
         capture = request.getfixturevalue("capfd")
         read.shortlist(str(folder), stage)

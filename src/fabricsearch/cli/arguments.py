@@ -51,6 +51,13 @@ _ROLES = (
 _KEY = re.compile(rf"(?:(.+)/)?([0-9a-f]{{4,32}}|{_ROLES})", re.IGNORECASE)
 
 
+def file_to_write(argument: str) -> Path:
+    """A Path would drop the last slash of a folder's name, and so name a file."""
+    if argument.endswith(("/", "/.")):
+        raise InputError(f"{argument} names a folder, and this writes one file. Name that file.")
+    return Path(argument)
+
+
 def remote(campaign_id: str) -> "Remote":
     """A campaign on the service that the environment names."""
     from fabricsearch.cli.client.remote import Client

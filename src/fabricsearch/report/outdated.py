@@ -25,5 +25,6 @@ def outdated_notes(simulator: str) -> list[str]:
     faults = next((f" {words}" for last, words in _FAULTS.items() if version <= last), "")
     return [
         f"These scores are by {simulator}, an old simulator with known mistakes.{faults}"
-        " Before you order, start a new campaign --from this one."
+        " Before you order, start a new campaign --from this one's ID or folder, or afresh if you"
+        " have only its archive."
     ]

@@ -1,12 +1,11 @@
 """Commands about campaign files."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.arguments import CampaignFile
+from fabricsearch.cli.arguments import CampaignFile, file_to_write
 from fabricsearch.cli.output import JsonOption, print_json, say
 
 app = typer.Typer()
@@ -14,13 +13,12 @@ app = typer.Typer()
 
 @app.command()
 def init(
-    path: Annotated[Path, typer.Argument(metavar="PATH", help="A new file.")] = Path(
-        "campaign.yaml"
-    ),
+    name: Annotated[str, typer.Argument(metavar="PATH", help="A new file.")] = "campaign.yaml",
 ) -> None:
     """Write a commented campaign file to start from."""
     from fabricsearch.campaign.template import starter_campaign
 
+    path = file_to_write(name)
     try:
         with path.open("x", encoding="utf-8") as file:
             file.write(starter_campaign())

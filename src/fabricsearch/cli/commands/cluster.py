@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.arguments import file_to_write
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
@@ -159,7 +160,7 @@ def trust(data: Data, name: Name) -> None:
 @cluster.command()
 def backup(
     data: Data,
-    out: Annotated[Path, typer.Option(metavar="FILE", help="The backup to write.")],
+    out: Annotated[str, typer.Option(metavar="FILE", help="The backup to write.")],
     from_disk: Annotated[
         Path | None,
         typer.Option(metavar="DIR", help="With no majority left: a stopped node's data folder."),
@@ -169,7 +170,7 @@ def backup(
     from fabricsearch.cli.local.backup import write_backup
 
     with _admin(data) as admin:
-        write_backup(admin, out, from_disk)
+        write_backup(admin, file_to_write(out), from_disk)
 
 
 @cluster.command()

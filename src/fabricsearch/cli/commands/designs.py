@@ -11,6 +11,7 @@ from fabricsearch.cli.arguments import (
     CampaignArgument,
     DesignArgument,
     StageOption,
+    file_to_write,
     names_a_role,
     open_campaign,
     open_design,
@@ -98,7 +99,9 @@ def export(
     campaign: CampaignArgument,
     design: DesignArgument,
     export_format: Annotated[ExportFormat, typer.Option("--format", help="What to write.")],
-    out: Annotated[Path, typer.Option(help="The file to write. For netbox, a folder or a .zip.")],
+    out: Annotated[
+        str, typer.Option(metavar="PATH", help="The file to write. For netbox, a folder or a .zip.")
+    ],
     server_name: Annotated[
         str | None, typer.Option(help="Host names, from {server} or {number}.")
     ] = None,
@@ -154,7 +157,9 @@ def export(
     exported = formats.export(question, candidate, export_format, options)
     key, cost = candidate.wiring.key, candidate.bill.cost
     notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(cost)}.")
-    files = exported.at(out)
+    files = exported.at(Path(out))
+    if Path(out) in files:
+        file_to_write(out)
     for path in files:
         check_destination(path, [campaign, design])
     for path, data in files.items():

@@ -11,6 +11,7 @@ from fabricsearch.cli.arguments import (
     DesignArgument,
     IdArgument,
     StageOption,
+    file_to_write,
     open_design,
     open_source,
     remote,
@@ -142,15 +143,17 @@ def cancel(campaign_id: IdArgument, json: JsonOption = False) -> None:
 @app.command()
 def archive(
     campaign_id: IdArgument,
-    out: Annotated[Path | None, typer.Option(help="A new file. Default: ID.zip.")] = None,
+    out: Annotated[
+        str | None, typer.Option(metavar="FILE", help="A new file. Default: ID.zip.")
+    ] = None,
     json: JsonOption = False,
 ) -> None:
     """Move a finished campaign's results into a file.
 
     The file is audited before anything is dropped. The service keeps the input and the fronts.
     """
-    out = out or Path(f"{campaign_id}.zip")
-    _confirm(remote(campaign_id).archive(out), f"is archived in {out}", json)
+    path = file_to_write(out or f"{campaign_id}.zip")
+    _confirm(remote(campaign_id).archive(path), f"is archived in {path}", json)
 
 
 @app.command()

@@ -3,13 +3,18 @@
 import sys
 from contextlib import suppress
 from itertools import chain, islice
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.arguments import SourceArgument, StageName, StageOption, open_source
+from fabricsearch.cli.arguments import (
+    SourceArgument,
+    StageName,
+    StageOption,
+    file_to_write,
+    open_source,
+)
 from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
@@ -158,7 +163,7 @@ def results(
 @app.command()
 def report(
     source: SourceArgument,
-    out: Annotated[Path, typer.Option(help="The file to write.")] = Path("report.html"),
+    out: Annotated[str, typer.Option(metavar="FILE", help="The file to write.")] = "report.html",
     stage: StageOption = "fine",
 ) -> None:
     """Write the report: one HTML file that works offline."""
@@ -167,12 +172,12 @@ def report(
     from fabricsearch.service.pool.engine import prove
     from fabricsearch.service.system.resources import usable_cores
 
-    check_report_destination(out, source)
+    check_report_destination(path := file_to_write(out), source)
     campaign = open_source(source)
     overview = campaign.whole_overview(stage)
     prove()  # Or on a new machine each of the report's processes would compile for itself.
-    write_report_file(overview, out, usable_cores())
-    say(f"Wrote {out}.")
+    write_report_file(overview, path, usable_cores())
+    say(f"Wrote {path}.")
 
 
 @app.command()

@@ -119,6 +119,8 @@ def restore(
     backup: Path, folder: Path, addresses: Sequence[Address], settings: layout.Settings
 ) -> Plan:
     """Write a new cluster, with a new identity, whose nodes start from a backup."""
+    if backup.is_fifo():
+        raise InputError(f"{backup} is a pipe. Save the backup to a file, and restore that.")
     manifest = read_manifest(backup)
     folder.parent.mkdir(parents=True, exist_ok=True)
     with nameless(folder.parent) as (file, snapshot):
