@@ -284,6 +284,8 @@ class MemberKeeper:
             self._stepped_at = now
         if bool(agreed) != bool(self._view and self._view.agreed):
             self._stepped_at = now
+        if self._recovery.is_deadlocked():  # Its own store may settle that.
+            self._refetching = None
         self._view = View(
             me=self.report(),
             peers=list(peers.values()),

@@ -38,7 +38,12 @@ class Recovery:
         self._shunned_until: dict[Address, float] = {}
         self._copy_from: Address | None = None
         """A peer that offers no parts of its data. All is then copied at once, with the log."""
+        self._disputes = 0
         self.is_at_work = False
+
+    def is_deadlocked(self) -> bool:
+        """Whether the peers still differ once their checksums have been looked at."""
+        return self._disputes > 1
 
     def is_fresh(self) -> bool:
         return bool(self._copy_from or (self._fetcher and self._fetcher.is_fresh()))
@@ -75,6 +80,7 @@ class Recovery:
                     return
                 self._shunned_until[donor] = time.monotonic() + SHUNNED_S
                 if isinstance(error, Disputed):
+                    self._disputes += 1
                     raise
                 advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
                 raise Withheld(f"{error}: {advice}") from error
@@ -131,7 +137,7 @@ class Recovery:
             raise
 
     def close(self) -> None:
-        self.is_at_work, self._copy_from = False, None
+        self.is_at_work, self._copy_from, self._disputes = False, None, 0
         if self._fetcher:
             self._fetcher.close()
             self._fetcher = None

@@ -1,0 +1,27 @@
+"""A node whose member has stalled may hold the only store that can settle a dispute."""
+
+from tests.service.node.test_audit import BLAME, is_mended
+from tests.service.node.test_fetching_faults import odd as odd
+from tests.service.node.test_joining import members_of
+from tests.service.node.test_second_opinions import KEY, change_the_key, with_a_header
+from tests.waiting import pause
+
+
+async def test_a_stalled_member_starts_on_its_own_store_if_its_peers_differ(cluster, odd):
+    nodes = await cluster()
+    sound = await with_a_header(nodes)
+    nodes.kill("n3")
+    odd("impatient")
+    nodes.start("n3")
+    await nodes.check()
+    [member] = members_of(nodes, "n3")
+    pause(member.pid)
+    nodes.kill("n1")
+    change_the_key(nodes, "n1")
+    nodes.start("n1")
+    await nodes.serving("n1", "n2")
+    (late := nodes.folder / "n3" / "late").touch()
+    await nodes.waits("n3", "the fetch takes long")
+    late.unlink()
+    await is_mended(nodes, "n1", KEY, sound)
+    assert BLAME not in nodes.log("n2") + nodes.log("n3")
