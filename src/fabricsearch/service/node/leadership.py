@@ -39,6 +39,8 @@ async def change_leader(remote: Remote, agreement: Agreement, peers: Iterable[Re
             failure = error
         await asyncio.sleep(RETRY_S)
         peers = (await remote.reports(each.address for each in agreement.roster.voters)).values()
+        if (running := [x for x in peers if not x.stopped]) and not any(x.led for x in running):
+            break  # The term is over, and they may need this member to elect a leader.
     log.warning("the lead was not handed over, so the leader may send its copy: %s", failure)
 
 
