@@ -301,7 +301,8 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
         if view.is_leader_crowded and view.copying_s >= COPY_S:
             return Hold()
         if view.waited_s >= CATCHING_UP_S and not view.copying_s:
-            is_suspect = not any(map(me.is_much_slower_than, view.peers))
+            # Beside an unchecked copy, its own store may be the only whole one.
+            is_suspect = not any(x.copied or me.is_much_slower_than(x) for x in view.peers)
             return Hold(damaged=is_suspect) if member.learner else Refetch(everything=is_suspect)
     return Wait("catching up with the other nodes")
 
