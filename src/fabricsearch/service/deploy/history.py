@@ -153,7 +153,21 @@ def agree(copies: Sequence[Copy]) -> Agreed:
     tables = {**copies[0].tables, b"alarm": []}
     marks = dict.fromkeys(_COMPACTED, name_of(revision - 1)) if revision > 1 else {}
     tables[b"meta"] = sorted((dict(tables.get(b"meta", ())) | marks).items())
-    return Agreed(revision, sorted(changes), tables, sorted(outvoted), doubts)
+    return Agreed(revision, _named_apart(changes), tables, sorted(outvoted), doubts)
+
+
+def _named_apart(changes: Iterable[Change]) -> list[Change]:
+    """In order. If two copies give one entry different keys, either may be right, so both stay."""
+    ordered = sorted(changes)
+    last = {each.revision: _NAME.unpack_from(each.name)[2] for each in ordered}
+    named: dict[bytes, Change] = {}
+    for change in ordered:
+        name = change.name
+        if name in named:
+            last[change.revision] += 1
+            name = name_of(change.revision, last[change.revision], deletes=change.deletes)
+        named[name] = change._replace(name=name)
+    return sorted(named.values())
 
 
 def _best(held: Sequence[Change | None], spotless: Sequence[bool]) -> tuple[Change | None, bool]:

@@ -1,0 +1,28 @@
+"""A node that takes neither side of a dispute advises a backup, so that must work then."""
+
+from fabricsearch.service.deploy.history import Copy, KeyValue, Spool, agree, name_of
+from fabricsearch.service.log.records import encode
+
+
+def test_an_entry_with_another_key_on_each_of_two_nodes_is_kept_under_both(tmp_path):
+    with (tmp_path / "spool").open("w+b") as file:
+        spool = Spool(file)
+
+        def copy(node, key):
+            entries = (2, 0, key), (2, 1, b"n/same"), (3, 0, b"n/later")
+            changes = []
+            for at, number, name in entries:
+                stored = KeyValue(key=name, mod_revision=at, value=encode("header"))
+                changes.append(spool.add(name_of(at, number), stored.SerializeToString()))
+            return Copy(node, changes, {})
+
+        agreed = agree([copy("n1", b"n/a"), copy("n2", b"n/b")])
+    names = [change.name for change in agreed.changes]
+    assert names == sorted({*names})
+    assert {(change.key, change.revision) for change in agreed.changes} == {
+        (b"n/a", 2),
+        (b"n/b", 2),
+        (b"n/same", 2),
+        (b"n/later", 3),
+    }
+    assert agreed.doubts == [f"the nodes differ on the record {key!r}" for key in (b"n/a", b"n/b")]
