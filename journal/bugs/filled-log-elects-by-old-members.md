@@ -11,4 +11,4 @@ at most one change behind its log, and this one was four behind.
 
 Fix: The log notes what is committed before each change of members, and at the end. That record also holds the member's vote, which is kept.
 
-Test: `tests/service/node/test_log_gap.py`. On real nodes, the same steps then elected nobody until a third node was started.
+Test: `tests/service/node/test_log_gap.py` and `test_log_gap_model.py`. On real nodes, the same steps (`python -m validation.filled_logs grown`) then elected nobody until a third node was started.
