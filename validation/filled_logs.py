@@ -30,9 +30,9 @@ def log_end(nodes, name):
 
 
 async def kill_once_filled(nodes, name):
-    """Before its member hears from a leader what is committed."""
+    """Once its disk is proven and its member is started, but before that hears from a leader."""
     async with asyncio.timeout(SERVING_S):
-        while "step: Start" not in nodes.log(name).partition("step: Extend")[2]:
+        while "pkg/flags" not in nodes.log(name).partition("step: Extend")[2]:
             await asyncio.sleep(0.01)
     nodes.kill(name)
 
@@ -62,6 +62,7 @@ async def grown(nodes):
     end = log_end(nodes, late)
     nodes.start(late, old)
     await asyncio.sleep(ELECTIONS_S)
+    assert not (await nodes.report(late)).stopped, "it stood for no election: run this again"
     assert log_end(nodes, late) == end, "two nodes of five have had a leader"
     nodes.start(leader, fourth, fifth)
     await nodes.check()
