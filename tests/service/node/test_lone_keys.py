@@ -80,14 +80,16 @@ def test_notes_that_are_damaged_or_of_another_history_change_nothing(tmp_path):
     assert store_file(tmp_path).read_bytes() == other
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log has that key")
 async def test_a_key_that_the_crash_left_without_a_note(cluster):
     nodes = await cluster(1)
-    await flush(nodes, "n1")
-    saved = await all_in(nodes)
-    nodes.cut_power()
     notes = nodes.data("n1") / "etcd/keys"
-    notes.write_bytes(notes.read_bytes().partition(saved[-1].key)[0] if notes.exists() else b"")
-    damage(nodes, "n1", *saved[-1][:2], "key")
+    earlier = notes.read_bytes()
+    await nodes.save(1)
+    await flush(nodes, "n1")
+    nodes.cut_power()
+    notes.write_bytes(earlier)
+    key = max(nodes.saved)
+    damage(nodes, "n1", key, key, "key")
     nodes.start()
-    assert await all_in(nodes) == saved
+    await nodes.check()
+    assert "is put back from the log" in nodes.log("n1")

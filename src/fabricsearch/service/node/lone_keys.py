@@ -2,7 +2,8 @@
 
 An entry of etcd's history never changes. So the node notes the *head* of each new one, which is
 its key and revisions, with a checksum of the whole entry. A head is put back only if the entry
-then passes that checksum, so a damaged or outdated note changes nothing.
+then passes that checksum, so a damaged or outdated note changes nothing. The entries after the
+last note are checked against the log, by `last_keys`.
 """
 
 import asyncio
@@ -21,6 +22,7 @@ from typing import NamedTuple
 import google_crc32c
 from google.protobuf.message import DecodeError
 
+from fabricsearch.service.node import last_keys
 from fabricsearch.service.node.bolt import HISTORY, Entry, Tree, newest_meta
 from fabricsearch.service.node.etcd_log import store_file
 from fabricsearch.service.system.files import write_private
@@ -32,6 +34,8 @@ CHECK_SHARE = 0.02
 """Of the time, at most."""
 _AT_ONCE = 32
 _FILE = "keys"
+_BOOKMARK = b"bookmark"
+"""Its note has a checksum of itself."""
 _SIZES = struct.Struct("=IHH")
 _UNREADABLE = OSError, ValueError, LookupError, struct.error
 log = logging.getLogger(__name__)
@@ -55,10 +59,15 @@ class LoneKeys:
         self._path, self._store = etcd_folder / _FILE, store_file(etcd_folder)
         self._last = b""
         """The newest entry that has been noted."""
+        self._bookmark = b""
+        """As of the last look that came to the store's end."""
         self._turn = threading.Lock()
 
     def mend(self, *, is_lone: bool) -> None:
         """The member must be stopped. Damage to the file as a whole is for others to find."""
+        if is_lone:
+            with contextlib.suppress(*_UNREADABLE, DecodeError):
+                self._mend_from_log()
         with contextlib.suppress(*_UNREADABLE):
             for entry, note, _ in self._check() if is_lone or self._path.exists() else ():
                 log.error("a key or position had changed on disk, and is put back: %r", note.head)
@@ -71,9 +80,12 @@ class LoneKeys:
 
     def note_new(self) -> None:
         with self._turn, contextlib.suppress(*_UNREADABLE), self._path.open("ab") as file:
-            for entry, note, _ in self._look(self._last, {}):
+            last = self._last
+            for entry, note, _ in self._look(last, {}):
                 file.write(_packed(entry.key, note))
                 self._last = entry.key
+            if self._last != last:
+                file.write(_packed_bookmark(self._bookmark))
 
     async def run(
         self, is_lone: Callable[[], bool], restart: Callable[[], Awaitable[None]]
@@ -90,13 +102,23 @@ class LoneKeys:
                         await restart()
                 check_at = began + max(CHECK_S, (time.monotonic() - began) / CHECK_SHARE)
 
+    def _mend_from_log(self) -> None:
+        """Before the entries that have no note get one as they are."""
+        if not self._store.exists():
+            write_private(self._path, _packed_bookmark(last_keys.OF_A_NEW_STORE))
+            return
+        found = (note for name, note in self._read() if name == _BOOKMARK and note.head)
+        if whole := [x.head for x in found if google_crc32c.value(x.head) == x.checksum]:
+            last_keys.mend_after(whole[-1], self._path.parent)
+
     def _check(self) -> list[_Seen]:
         """The entries that have changed. The notes of those that were compacted are dropped."""
         with self._turn:
             self._last = b""
             seen = list(self._look(b"", dict(self._read())))
             with contextlib.suppress(OSError):
-                write_private(self._path, b"".join(_packed(x.entry.key, x.note) for x in seen))
+                notes = b"".join(_packed(x.entry.key, x.note) for x in seen)
+                write_private(self._path, notes + _packed_bookmark(self._bookmark))
                 self._last = seen[-1].entry.key if seen else b""
             return [each for each in seen if each.is_changed]
 
@@ -111,11 +133,13 @@ class LoneKeys:
                     entries = (x for node in tree.nodes(HISTORY, after) for x in node.entries)
                     later = islice((x for x in entries if x.key > after), _AT_ONCE)
                     seen = [_compared(tree, each, notes.get(each.key)) for each in later]
+                    bookmark = b"" if seen else last_keys.bookmark_of(tree)
                 except _UNREADABLE:
                     if newest_meta(read) == meta:
                         raise
                 if newest_meta(read) == meta:
                     if not seen:
+                        self._bookmark = bookmark
                         return
                     yield from seen
                     after = seen[-1].entry.key
@@ -149,3 +173,7 @@ def _note_of(data: bytes) -> _Note:
 
 def _packed(name: bytes, note: _Note) -> bytes:
     return _SIZES.pack(note.checksum, len(name), len(note.head)) + name + note.head
+
+
+def _packed_bookmark(bookmark: bytes) -> bytes:
+    return _packed(_BOOKMARK, _Note(bookmark, google_crc32c.value(bookmark)))

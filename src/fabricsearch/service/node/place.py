@@ -21,7 +21,7 @@ from fabricsearch.service.node.log_entries import covers, entries_after, request
 from fabricsearch.service.node.raft_log import RaftLog
 from fabricsearch.store.etcd_messages import CLASSES, Message
 
-_PLACE = b"consistent_index"
+PLACE = b"consistent_index"
 _NO_KEY = b"~"
 """Reads delete it, to go through the log."""
 _DEACTIVATE = 2
@@ -50,7 +50,7 @@ class _Entry(NamedTuple):
 def mend_place(tree: Tree, etcd_folder: Path, held: RaftLog) -> int:
     """Returns the place. One that the log says nothing of stays, as does one past its end."""
     entries = {each.key: each for node in tree.nodes(b"meta") for each in node.entries}
-    if not (entry := entries.get(_PLACE)):
+    if not (entry := entries.get(PLACE)):
         return 0
     noted = int.from_bytes(tree.value(entry))
     try:

@@ -1,0 +1,121 @@
+"""The keys that have no note are checked against the log of a real member."""
+
+import shutil
+from functools import partial
+
+import pytest
+
+from fabricsearch.service.node.bolt import HISTORY, Tree, newest_meta
+from fabricsearch.service.node.etcd_log import field, segments, store_file
+from fabricsearch.service.node.lone_keys import LoneKeys
+from fabricsearch.store.base import Guard, Span, Transaction, prefix
+from tests.store.etcd_cluster import EtcdCluster, patiently
+
+NEVER = [Guard(b"absent", b"present")]
+
+
+def puts(*keys, value=b"same", guards=()):
+    return Transaction(guards, puts=[(key, value) for key in keys])
+
+
+def deletes(span):
+    return Transaction(deletes=[span])
+
+
+async def unnoted(tmp_path, *transactions):
+    """The folder of a stopped member that has no note of these, and its store's bytes."""
+    etcd = EtcdCluster(tmp_path / "cluster", tls=False)
+    [member], folder = etcd.members, etcd.folder / "n1/etcd"
+
+    async def save_and_stop(stretch):
+        async with etcd.store() as store:
+            for each in stretch:
+                await patiently(partial(store.commit, each))
+        etcd.processes[0].terminate()
+        etcd.processes[0].wait()
+
+    try:
+        await save_and_stop([puts(b"old/0", b"old/1", b"old/2")])
+        LoneKeys(folder).note_new()
+        etcd.processes = [etcd.start(member)]
+        await save_and_stop(transactions)
+    finally:
+        etcd.close()
+    return folder, store_file(folder).read_bytes()
+
+
+def mended(folder, data, changes):
+    """The store's bytes after a start on `data` with those keys changed. The notes are kept."""
+    notes = (folder / "keys").read_bytes()
+    for key, other in changes.items():
+        assert field(1, key) in data
+        data = data.replace(field(1, key), field(1, other))
+    store_file(folder).write_bytes(data)
+    LoneKeys(folder).mend(is_lone=True)
+    (folder / "keys").write_bytes(notes)
+    return store_file(folder).read_bytes()
+
+
+def keys_in(data):
+    """Its free pages hold stale copies, which nothing mends."""
+    tree = Tree(read := lambda size, at: data[at : at + size], newest_meta(read))
+    return tree.pairs(HISTORY)
+
+
+async def test_the_order_of_the_log_tells_keys_of_one_value_apart(tmp_path):
+    folder, sound = await unnoted(
+        tmp_path,
+        puts(b"new/0"),
+        puts(b"new/1", b"new/2"),
+        puts(b"new/3"),
+        puts(b"not/0", guards=NEVER),
+        puts(b"new/4", value=b"other"),
+        deletes(Span(b"old/1")),
+    )
+    for changes in (
+        {b"new/0": b"old/0"},
+        {b"new/1": b"new/9"},
+        {b"new/1": b"new/3"},
+        {b"new/0": b"new/8", b"new/2": b"nuw/2", b"new/4": b"new/5"},
+        {b"old/1": b"old/3"},
+    ):
+        assert keys_in(mended(folder, sound, changes)) == keys_in(sound)
+
+
+async def test_a_sound_store_stays_as_it_is_whatever_is_lost_of_the_notes_or_the_log(tmp_path):
+    folder, sound = await unnoted(
+        tmp_path,
+        puts(b"not/0", guards=NEVER),
+        puts(b"new/0"),
+        deletes(Span(b"not/1")),
+        deletes(prefix(b"old/")),
+        puts(b"not/2", guards=NEVER),
+        puts(b"new/1"),
+    )
+    notes, [path] = (folder / "keys").read_bytes(), segments(folder)
+    with path.open("rb") as file:
+        log = file.read(2**20).rstrip(b"\0")
+    for size in range(len(log) + 8, log.index(b"old/0"), -40):
+        path.write_bytes(log.ljust(size, b"\0")[:size])
+        assert mended(folder, sound, {}) == sound
+    path.write_bytes(log + bytes(64))
+    for at in range(len(notes) - 48, len(notes)):
+        for left in (notes[:at], notes[:at] + bytes([notes[at] ^ 1]) + notes[at + 1 :]):
+            (folder / "keys").write_bytes(left)
+            assert mended(folder, sound, {}) == sound
+    (folder / "keys").write_bytes(notes)
+    shutil.rmtree(path.parent)
+    assert mended(folder, sound, {}) == sound
+
+
+async def test_a_key_that_the_log_leaves_in_doubt_is_named_and_not_guessed(tmp_path, caplog):
+    folder, sound = await unnoted(tmp_path, puts(b"not/0", guards=NEVER), puts(b"new/0"))
+    assert field(1, b"not/0") not in (data := mended(folder, sound, {b"new/0": b"new/1"}))
+    assert field(1, b"new/0") not in data
+    assert "b'new/1' may have changed" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not say which failed")
+async def test_a_key_beside_a_failed_write_of_the_same_value(tmp_path):
+    folder, sound = await unnoted(tmp_path, puts(b"not/0", guards=NEVER), puts(b"new/0"))
+    assert keys_in(mended(folder, sound, {b"new/0": b"new/1"})) == keys_in(sound)
