@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-453 are fixed, and 26 are open.
+465 are fixed, and 26 are open.
 
 ## Open bugs
 
@@ -49,6 +49,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A damaged key on one node gets results overwritten on all](bugs/damaged-key-overwrites-results.md)
 - [Deleting a campaign from a full store takes a cancelled quote's names with it](bugs/deleting-in-a-full-store-loses-names.md)
 - [Damage that no checksum covers wins if a second node fetches it first](bugs/fetched-damage-outvotes-the-whole-copy.md)
+- [A node that took a peer's log could be elected by the members of long ago](bugs/filled-log-elects-by-old-members.md)
 - [An old disk could have forgotten a vote, so two leaders could share a term](bugs/forgotten-vote.md)
 - [`cluster backup --from-disk` left out acknowledged results that the same disk held](bugs/from-disk-drops-the-raft-log.md)
 - [`--from-disk` on a running node replaced a good backup with one that could not be restored](bugs/from-disk-of-running-node-destroys-backup.md)
@@ -78,6 +79,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [`run` resumed without saved results when one bit of SQLite's log was damaged](bugs/run-resumes-without-saved-results.md)
 - [A restored cluster's seed started it afresh, and the nodes that held the results gave them up](bugs/seed-starts-cluster-afresh.md)
 - [With etcd 3.5 or 3.6, a sound store's place is set back too far](bugs/sound-place-is-set-back-too-far.md)
+- [A node that had stalled gives up the only whole store for a leader's damage and its copy](bugs/stalled-node-gives-up-the-only-whole-store.md)
 - [`cluster trust` started a disk that the node could know was old](bugs/trust-starts-a-disk-known-to-be-old.md)
 - [In a cluster of five, two nodes alone acknowledged results](bugs/two-of-five-acknowledge.md)
 - [What a node fetched from one peer alone could outvote the whole store](bugs/unchecked-fetch-outvotes-the-whole-store.md)
@@ -94,6 +96,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A cable listed from both ends counts twice if its ports are spelt in two ways](bugs/both-ends-count-twice.md)
 - [The mapping that is offered puts PCI addresses out of order](bugs/bus-addresses-offered-out-of-order.md)
 - [A sheet's first cable is taken for its header](bugs/cable-row-taken-as-header.md)
+- [A cancel brings back a reuse that was over](bugs/cancel-brings-back-a-reuse-that-is-over.md)
 - [A cancel can make a new quote say that a user's wiring is left out](bugs/cancel-says-a-seed-is-left-out.md)
 - [A cancelled campaign is said to be reading its results, or trying tasks again](bugs/cancelled-campaign-said-to-be-at-work.md)
 - [A changed bit in `node.json` gives a node other settings](bugs/changed-bit-in-node-json.md)
@@ -295,6 +298,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 
 ### Hangs
 
+- [No backup can be made in the very dispute for which a node advises one](bugs/backup-fails-in-the-dispute-that-asks-for-it.md)
 - [`cluster backup` waited for ever if the node that it copied from was lost](bugs/backup-hangs-on-lost-node.md)
 - [A log file that could not be read kept its node from ever starting](bugs/bad-sector-in-the-log.md)
 - [A node whose log nobody reads deletes its store and stays down](bugs/broken-log-pipe-keeps-etcd-down.md)
@@ -310,16 +314,19 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An evaluation waits for ever at a server whose workers cannot save it](bugs/evaluation-waits-for-workers-that-cannot-save.md)
 - [A server that cannot run a breeder keeps its campaigns for ever](bugs/failing-server-keeps-its-campaigns.md)
 - [A node that is far behind never returns if its disk cannot hold two stores](bugs/far-behind-node-needs-room-for-two-stores.md)
+- [A former leader that took a peer's log could pass for an old disk](bugs/filled-log-passes-for-an-old-disk.md)
 - [After a loss of power, four of five nodes waited for ever](bugs/four-of-five-not-enough.md)
 - [A full disk under a node's folder stops its first start after an upgrade](bugs/full-disk-stops-the-first-start-after-an-upgrade.md)
 - [A store at its quota whose campaign was not yet repacked could be freed only by deleting it](bugs/full-store-only-delete.md)
 - [One garbled role is copied, and stops the cluster for good](bugs/garbled-role-stops-the-cluster.md)
+- [A returning node spends 20 s on a leader that hangs, while the cluster is down without it](bugs/handing-over-holds-up-a-needed-member.md)
 - [A voter that hangs just after a slow spell holds a server up for a minute](bugs/hung-voter-is-waited-for-after-a-slow-spell.md)
 - [An evaluator that is killed again and again hangs the campaign](bugs/killed-for-memory-hangs-campaign.md)
 - [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md)
 - [A commit that has landed is not acknowledged while the machines stay starved](bugs/landed-commit-unconfirmed-on-starved-machines.md)
 - [A number of 20 digits in a design stops other teams' campaigns](bugs/large-number-in-a-design-stops-workers.md)
 - [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md)
+- [A node that has filled the gap in its log refuses the leader's copy for ever](bugs/leader-sends-its-copy-for-ever.md)
 - [`node --listen HOST` with a host's name never started](bugs/listen-on-a-name-never-starts.md)
 - [A lone node waits for nodes that were removed in a full store](bugs/lone-node-waits-for-removed-nodes.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
@@ -351,6 +358,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [From an old copy of the operator's folder, `cluster add` made two nodes that evicted each other](bugs/stale-plan-gives-a-name-twice.md)
 - [A stalled backup made a store that was a fifth full count as full](bugs/stalled-backup-fills-store.md)
 - [A node whose member has stalled gives up a sound store](bugs/stalled-member-gives-up-a-sound-store.md)
+- [A node that had stalled stays out, though its store would settle its peers' dispute](bugs/stalled-node-withholds-the-deciding-store.md)
 - [A breeder that a debugger or a disk holds hangs its campaign](bugs/stuck-breeder-hangs-campaign.md)
 - [An evaluator that a debugger or a disk holds hangs the campaign](bugs/stuck-evaluator-hangs-campaign.md)
 - [A learner that could not start kept every other node from rejoining](bugs/stuck-learner-blocks-all-joins.md)
@@ -393,6 +401,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A campaign that is cancelled and at once extended passes its new budget](bugs/budget-passed-when-an-extension-follows-a-cancel.md)
 - [A late copy of `cancel` or `extend` undoes a later command](bugs/cancel-and-extend-applied-twice.md)
 - [A cancelled campaign cannot be finished on a smaller budget](bugs/cancelled-campaign-cannot-be-finished.md)
+- [A campaign that was cancelled in the queue cannot be archived](bugs/cancelled-in-the-queue-cannot-be-archived.md)
 - [A finalist's card does not say that some GPUs have no cable](bugs/card-hides-uncabled-gpus.md)
 - [Changing the nodes writes revoked tokens over the ones that replaced them](bugs/changing-nodes-writes-over-new-tokens.md)
 - [A finished campaign that is damaged on every node is listed as done](bugs/damaged-campaign-listed-as-done.md)
@@ -416,6 +425,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A filter that is typed as shown rejects its wiring in the terminal](bugs/filter-rejects-the-figure-shown.md)
 - ["How firm is it?" tries relaying where a server has one GPU](bugs/firmness-tries-relays-in-a-server-of-one.md)
 - [A valid cable list is saved as failed for a fixed limit of 8 GiB](bugs/fixed-memory-limit-fails-valid-list.md)
+- [`--out new/` writes a file called `new`](bugs/folder-s-name-becomes-a-file-s.md)
 - [A backup from a disk calls a sound log damaged](bugs/from-disk-calls-a-sound-log-damaged.md)
 - [`--from-disk` refuses a sound disk, or takes another cluster's, on the word of `member.json`](bugs/from-disk-trusts-member-json.md)
 - [`front` shows proposals without their names](bugs/front-leaves-out-proposals-names.md)
@@ -446,6 +456,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After a new simulator, `--from` builds each of users' wirings before it answers](bugs/new-simulator-quote-waits-for-every-own-wiring.md)
 - [A campaign whose limits nothing meets says only "0 of 600" for minutes](bugs/no-word-on-what-keeps-wirings-out.md)
 - [Half way through an upgrade, a page on a node of 0.3.0 shows no rows](bugs/old-nodes-pages-break-in-an-upgrade.md)
+- [The warning on old scores gives advice that an archive's file cannot follow](bugs/old-scores-advice-does-not-fit-an-archive.md)
 - [One damaged copy fails a campaign that two nodes hold whole](bugs/one-damaged-copy.md)
 - [One death of the evaluators' template interrupts two steps](bugs/one-death-interrupts-two-steps.md)
 - [A textbook build with one GPU a switch is outside the search's space](bugs/one-gpu-a-switch-is-outside-the-space.md)
@@ -453,6 +464,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A page offers what cannot work](bugs/page-offers-what-cannot-work.md)
 - [The pages export with default options only](bugs/pages-export-without-options.md)
 - [One click on a page can make two tokens, or cancel twice](bugs/pages-repeat-requests.md)
+- [A sound backup in a pipe is called "not a whole backup"](bugs/piped-backup-is-called-broken.md)
 - [The test of a planted bug fails on starved machines](bugs/planted-bug-missed-on-starved-machines.md)
 - [Scores changed four times, and the proof's digest did not](bugs/proof-misses-changed-scores.md)
 - [A proposal that breaks a new quote's limit disappears without a word](bugs/proposal-vanishes-from-new-quote.md)

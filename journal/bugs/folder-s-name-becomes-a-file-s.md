@@ -1,6 +1,6 @@
 # `--out new/` writes a file called `new`
 
-Kind: usability. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by the tester of the clients, with `export --format bom`. `init new/` did the same, and `report`, `archive` and `cluster backup` took their names in the same way.
 

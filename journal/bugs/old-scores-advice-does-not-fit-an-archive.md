@@ -1,6 +1,6 @@
 # The warning on old scores gives advice that an archive's file cannot follow
 
-Kind: usability. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by the tester of the clients. The warning said to start a new campaign `--from` this one, and `run --from x.zip` is refused.
 

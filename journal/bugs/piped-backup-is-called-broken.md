@@ -1,6 +1,6 @@
 # A sound backup in a pipe is called "not a whole backup"
 
-Kind: usability. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by the tester of the operator's tools, with `cat monday.zip | fabricsearch cluster restore /dev/stdin`.
 
