@@ -201,3 +201,21 @@ def test_a_rollback_that_the_mark_cannot_show_voids_the_proof(disk, tmp_path, me
     for path, content in image.items():
         path.write_bytes(content)
     assert not disk_in(tmp_path).proven
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stamp changes before the mark")
+def test_a_kill_between_a_new_stamp_and_its_mark_leaves_the_disk_proven(tmp_path, monkeypatch):
+    monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "marks"))
+    opened, end = partial(proof.Proof, tmp_path, tmp_path / "etcd", "n1"), LogEnd(2, 7)
+    (first := opened()).renew(end.position)
+    first.seal(end)
+    if not opened().holds_for(end):
+        pytest.fail("the disk was not proven to begin with")
+
+    def killed(*_):
+        raise SystemExit
+
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(proof.Proof, "advance", killed)
+        opened().renew(end.position)
+    assert opened().holds_for(end)
