@@ -65,7 +65,11 @@ def out_of_tries():
 
 
 def impatient():
-    """While the file `late` lies in its folder, every wait has lasted long, and fetches fail."""
+    """While the file `late` lies in its folder, every wait has lasted long, and fetches fail.
+
+    On a busy machine its peers may be silent or leaderless for a moment, and it would rightly start
+    on its own store. So it waits that out, unless the file `outage` says that one is gone.
+    """
     late, decided, go_round = Path(sys.argv[1]) / "late", decide.decide, Fetcher.go_round
 
     async def go_round_unless_late(*arguments, **options):
@@ -74,6 +78,9 @@ def impatient():
         await go_round(*arguments, **options)
 
     def decide_late(view):
+        sees_majority = view.agreed or any(each.serving or each.led for each in view.peers)
+        if view.refetching and not (sees_majority or late.with_name("outage").exists()):
+            return decide.Wait("its peers are silent by chance")
         return decided(dataclasses.replace(view, waited_s=3600) if late.exists() else view)
 
     decide.decide, Fetcher.go_round = decide_late, go_round_unless_late

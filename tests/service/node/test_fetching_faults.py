@@ -190,6 +190,7 @@ async def test_a_stalled_member_keeps_its_data_until_it_has_new(cluster, odd, lo
     await nodes.waits("n3", "the fetch takes long")
     if loses_a_peer:
         nodes.kill("n1")
+        late.with_name("outage").touch()
     else:
         late.unlink()
     await nodes.check()
