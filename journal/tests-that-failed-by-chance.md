@@ -17,3 +17,6 @@ Weighed at those rates, each of the 13 had over 40 such picks, and at least one 
 The test asked once, as soon as the supervisor's report gave the reason.
 That held while the supervisor answered on that port itself. A process of its own does now, which starts later and asks for the reason four times a second.
 With that process delayed, the test failed at once. It now asks until the reason is given, and every answer must still be a 503 that closes the connection.
+
+**A stalled member may start on its own store before the test lets it fetch** (`tests/service/node/test_fetching_faults.py`). This too was seen only on purpose, with both peers paused for 9 s.
+A node that sees no majority rightly starts on its own store, and the test then waited for a fetch that never came. The test's node now waits out silent peers, unless the test has killed one.

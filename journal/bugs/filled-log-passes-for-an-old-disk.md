@@ -9,4 +9,6 @@ Cause: The log comes in parts of 16 MB, and the first ended among the entries th
 
 Fix: Nothing is written until there is enough to reach the log's former end. A kill within that very write can still leave it shorter, and the node then waits as after a reboot.
 
+Cost: The entries that replace its uncommitted ones are held in memory until then.
+
 Test: `tests/service/node/test_log_gap.py`. On real nodes, `python -m validation.filled_logs tail`.
