@@ -20,3 +20,10 @@ With that process delayed, the test failed at once. It now asks until the reason
 
 **A stalled member may start on its own store before the test lets it fetch** (`tests/service/node/test_fetching_faults.py`). This too was seen only on purpose, with both peers paused for 9 s.
 A node that sees no majority rightly starts on its own store, and the test then waited for a fetch that never came. The test's node now waits out silent peers, unless the test has killed one.
+
+**A store that does not sync was caught, but a campaign never ended** (`tests/faults/test_real_processes.py`). That test plants a careless etcd, and wants the checker to report lost results. It reported 185.
+But the store had lost a whole campaign, whose last status so stayed `running`, and the test allowed no such campaign. It now leaves those out of the evidence,
+and demands a loss in the complete logs of the others.
+
+**No node gave its store up** (`tests/service/node/test_unchecked_fetches.py`). The witness voted before the emptied node had fetched, so its store stood against the damaged one, and the emptied node stayed out.
+That is as documented, but the test waited only for the other order. It now accepts either, and still demands that the witness is not blamed and holds the sound key.

@@ -11,7 +11,7 @@ from faults.checker import violations
 from faults.history import History
 from faults.needs import lacking
 from faults.network import can_isolate
-from faults.record import FinalLog, Listing, Stall, read_record
+from faults.record import FinalLog, Listing, Stall, Status, read_record
 from faults.rig import HARNESS
 from faults.scenarios import SCENARIOS
 
@@ -93,7 +93,15 @@ def test_a_store_that_syncs_only_as_it_starts_is_caught(tmp_path):
     careless.write_text(f"#!/bin/sh\nsync --file-system {folder}/cluster/n?\nexec {etcd}\n")
     careless.chmod(0o755)
     path = f"{tmp_path}{os.pathsep}{os.environ['PATH']}"
-    assert_broken("durable", run("kill_all power_all --endless=10", folder, PATH=path), folder)
+    outcome = run("kill_all power_all --endless=10", folder, PATH=path)
+    assert outcome.returncode == 1, outcome.stdout + outcome.stderr
+    # A campaign that such a store has lost is never seen to end, so only the others are evidence.
+    events = list(read_record(folder / "record"))
+    statuses = sorted(History(events).all(Status), key=lambda each: each.sent)
+    states = {each.campaign: each.state for each in statuses}
+    endless = {campaign for campaign, state in states.items() if state in ("queued", "running")}
+    history = History(each for each in events if getattr(each, "campaign", None) not in endless)
+    assert_shown("durable", history, outcome, endless)
 
 
 def assert_kept(outcome, folder):
@@ -102,9 +110,13 @@ def assert_kept(outcome, folder):
 
 def assert_broken(promise, outcome, folder):
     assert outcome.returncode == 1, outcome.stdout + outcome.stderr
-    history = History(read_record(folder / "record"))
+    assert_shown(promise, History(read_record(folder / "record")), outcome)
+
+
+def assert_shown(promise, history, outcome, left_out=frozenset()):
     broken = violations(history)
     assert promise in broken, outcome.stdout + outcome.stderr
     # The bug may also stall the service, but the evidence must rest on complete, final logs.
     assert broken.get("resumes", []) == list(map(str, history.all(Stall)))
-    assert {final.campaign for final in history.all(FinalLog)} == set(history.all(Listing)[0].names)
+    finals = {final.campaign for final in history.all(FinalLog)}
+    assert finals == set(history.all(Listing)[0].names) - left_out

@@ -13,6 +13,7 @@ COMPARED = "has been compared with the other nodes' stores"
 
 
 async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd):
+    """If the witness votes before the emptied node has fetched, it is one store against one."""
     odd("quiet")
     nodes = await cluster()
     leader, witness, emptied = await leader_first(nodes)
@@ -27,7 +28,13 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd):
     store_file(nodes, emptied).unlink()
     change_the_key(nodes, leader)
     nodes.start()
-    await eventually(lambda: "given up" in nodes.log(witness) + nodes.log(emptied))
+
+    def is_decided():
+        own, third = nodes.log(witness), nodes.log(emptied)
+        stays_out = "takes neither" in third and "step: Inherit" not in third
+        return "given up" in own + third or (stays_out and "none has a majority" in own)
+
+    await eventually(is_decided)
     assert BLAME not in nodes.log(witness)
     assert await own_copy(nodes, witness, KEY) == sound
 
