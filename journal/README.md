@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-465 are fixed, and 27 are open.
+465 are fixed, and 28 are open.
 
 ## Open bugs
 
@@ -28,6 +28,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
+| Hang | [After a loss of power on a busy machine, some clients made no progress for two minutes](bugs/clients-stall-after-a-loss-of-power.md) |
 | Hang | [With one of three nodes gone, another that is behind all logs waits for it or for `cluster trust`](bugs/far-behind-node-waits-for-the-third.md) |
 | Hang | [A node that is killed just as its member starts waits as after a reboot](bugs/kill-at-a-start-unproves-the-disk.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
