@@ -22,7 +22,7 @@ With that process delayed, the test failed at once. It now asks until the reason
 A node that sees no majority rightly starts on its own store, and the test then waited for a fetch that never came. The test's node now waits out silent peers, unless the test has killed one.
 
 **A store that does not sync was caught, but a campaign never ended** (`tests/faults/test_real_processes.py`). That test plants a careless etcd, and wants the checker to report lost results. It reported 185.
-But the store had lost a whole campaign, whose last status so stayed `running`, and the test allowed no such campaign. It now leaves those out of the evidence,
+But the store had lost a whole campaign, whose last status so stayed `running`, and the test allowed no such campaign. It now leaves out such a campaign if the final listing lacks it too,
 and demands a loss in the complete logs of the others.
 
 **No node gave its store up** (`tests/service/node/test_unchecked_fetches.py`). The witness voted before the emptied node had fetched, so its store stood against the damaged one, and the emptied node stayed out.

@@ -97,11 +97,12 @@ def test_a_store_that_syncs_only_as_it_starts_is_caught(tmp_path):
     assert outcome.returncode == 1, outcome.stdout + outcome.stderr
     # A campaign that such a store has lost is never seen to end, so only the others are evidence.
     events = list(read_record(folder / "record"))
-    statuses = sorted(History(events).all(Status), key=lambda each: each.sent)
-    states = {each.campaign: each.state for each in statuses}
+    whole = History(events)
+    states = {x.campaign: x.state for x in sorted(whole.all(Status), key=lambda x: x.sent)}
     endless = {campaign for campaign, state in states.items() if state in ("queued", "running")}
-    history = History(each for each in events if getattr(each, "campaign", None) not in endless)
-    assert_shown("durable", history, outcome, endless)
+    lost = endless - set(whole.all(Listing)[0].names)
+    history = History(each for each in events if getattr(each, "campaign", None) not in lost)
+    assert_shown("durable", history, outcome)
 
 
 def assert_kept(outcome, folder):
@@ -113,10 +114,9 @@ def assert_broken(promise, outcome, folder):
     assert_shown(promise, History(read_record(folder / "record")), outcome)
 
 
-def assert_shown(promise, history, outcome, left_out=frozenset()):
+def assert_shown(promise, history, outcome):
     broken = violations(history)
     assert promise in broken, outcome.stdout + outcome.stderr
     # The bug may also stall the service, but the evidence must rest on complete, final logs.
     assert broken.get("resumes", []) == list(map(str, history.all(Stall)))
-    finals = {final.campaign for final in history.all(FinalLog)}
-    assert finals == set(history.all(Listing)[0].names) - left_out
+    assert {final.campaign for final in history.all(FinalLog)} == set(history.all(Listing)[0].names)
