@@ -27,3 +27,13 @@ and demands a loss in the complete logs of the others.
 
 **No node gave its store up** (`tests/service/node/test_unchecked_fetches.py`). The witness voted before the emptied node had fetched, so its store stood against the damaged one, and the emptied node stayed out.
 That is as documented, but the test waited only for the other order. It now accepts either, and still demands that the witness is not blamed and holds the sound key.
+
+## Found by reading
+
+None of these is known to have failed a run.
+
+- **A settled leader.** Several tests asked once who leads, and a busy machine may be holding an election. They now wait until all members follow the same one.
+- **A present worker.** An evaluation gets 503 until the agent has passed its proof. `tests/service/api/test_api.py` wanted 422 for bad designs, and relied on an earlier test to have waited. `service_in` now waits.
+- **A single child.** A supervisor has other children besides its member, so `tests/service/node/test_disks.py` picks the member by its command.
+- **Two tests that are expected to fail could pass,** which fails the run too. One looked for the founding of a cluster only in n1's log, though n1 may join the other two.
+  The other asked whether a position was among the acknowledged ones, and a repeated write leaves a gap in those. It now asks whether it lies beyond them all.

@@ -58,7 +58,10 @@ def write_campaign(path, campaign):
 
 @contextlib.contextmanager
 def service_in(folder, workers=2):
+    """Evaluations get 503 until a worker is there, so this waits for one."""
     with local_service(folder / "store.sqlite", folder / "service.log", workers) as service:
+        if workers:
+            service.wait_for_worker()
         yield service
 
 

@@ -8,7 +8,6 @@ import aiohttp
 import msgspec
 import pytest
 
-from fabricsearch.service.node.remote import Remote
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import EtcdCluster, patiently
@@ -30,9 +29,7 @@ async def put(store, key, value=b"1"):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 async def test_writes_go_on_when_the_leader_that_they_went_to_fails(start, fault):
     cluster = start(3, tls=False)
-    async with contextlib.aclosing(Remote(cluster.plan, cluster.folder)) as remote:
-        statuses = [await patiently(lambda m=m: remote.status(m.address)) for m in cluster.members]
-    leader = [status.header.member_id for status in statuses].index(statuses[-1].leader)
+    leader = cluster.members.index(await cluster.leader())
     endpoints = cluster.config.endpoints
     cluster.config = msgspec.structs.replace(
         cluster.config, endpoints=endpoints[leader:] + endpoints[:leader]

@@ -15,7 +15,6 @@ def http(tmp_path):
         headers = {"Authorization": f"Bearer {service.admin_token}"}
         options = {"base_url": service.url, "headers": headers, "timeout": 300, "trust_env": False}
         with httpx.Client(**options) as client:
-            service.client.submit(small(1)).wait()  # Evaluations get 503 until a worker is there.
             yield client
 
 

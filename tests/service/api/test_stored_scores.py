@@ -10,7 +10,6 @@ def test_a_wiring_that_was_saved_under_another_design_needs_no_worker(tmp_path):
     with service_in(tmp_path, workers=1) as service:
         campaign = service.client.submit(small())
         campaign.cancel()
-        service.wait_for_worker()
         result = campaign.score(saved, stage="screen")
 
     with service_in(tmp_path, workers=0) as service:

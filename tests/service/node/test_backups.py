@@ -24,6 +24,7 @@ from fabricsearch.store.etcd_gateway import Reply
 from tests.cli.support import command as command
 from tests.cli.support import spawn
 from tests.service.node.nodes import Nodes
+from tests.service.node.test_fetching import leader_first
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually, until
 
@@ -174,9 +175,7 @@ async def test_a_disk_that_is_in_use_another_s_or_old_replaces_nothing(priced, b
 
 async def test_a_deposed_leader_s_longer_log_replaces_no_backup(priced, back_up, tmp_path):
     nodes = await priced(3)
-    status = await nodes.admin(Admin.status)
-    [leader] = [node.name for node in status.nodes if node.leader]
-    others = sorted(nodes.plan.nodes.keys() - {leader})
+    leader, *others = await leader_first(nodes)
     async with nodes.store(leader) as store:
         await patiently(store.read)
         nodes.kill(*others)

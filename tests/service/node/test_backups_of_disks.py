@@ -4,7 +4,6 @@ import contextlib
 
 import pytest
 
-from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node import deposed
 from fabricsearch.service.node.etcd_log import segments
@@ -15,6 +14,7 @@ from tests.service.node.nodes import Nodes
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import commit, everything_in, held_by
 from tests.service.node.test_backups import priced as priced
+from tests.service.node.test_fetching import leader_first
 from tests.waiting import eventually
 
 _DROPPED = b"d/quote/dropped"
@@ -52,8 +52,7 @@ _DIED_AT_ONCE = pytest.mark.xfail(strict=True, reason="its log looks like that o
 @pytest.mark.parametrize("has_noticed", [True, pytest.param(False, marks=_DIED_AT_ONCE)])
 async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp_path, has_noticed):
     nodes = await priced(3)
-    [leader] = [node.name for node in (await nodes.admin(Admin.status)).nodes if node.leader]
-    others = [name for name in nodes.plan.nodes if name != leader]
+    leader, *others = await leader_first(nodes)
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
         nodes.kill(*others)
         with contextlib.suppress(Unavailable):

@@ -4,12 +4,12 @@ import contextlib
 import shutil
 
 import aiohttp
-import psutil
 import pytest
 
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.etcd_log import segments
 from fabricsearch.store.base import Unavailable
+from tests.service.node.test_joining import members_of
 from tests.waiting import eventually
 
 
@@ -131,7 +131,7 @@ async def test_a_lone_node_survives_power_loss_but_never_starts_again_from_nothi
 
 async def test_a_running_node_mends_a_dead_member_and_a_wiped_folder(cluster):
     nodes = await cluster()
-    (etcd,) = psutil.Process(nodes.processes["n1"].pid).children()
+    [etcd] = members_of(nodes, "n1")
     etcd.kill()
     await eventually(lambda: "step: Start" in nodes.log("n1").partition("etcd ended")[2])
     await nodes.check()

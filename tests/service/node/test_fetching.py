@@ -138,9 +138,16 @@ async def test_a_value_that_changed_on_disk_is_found_before_the_node_votes(clust
 
 
 async def leader_first(nodes):
-    statuses = {name: await own_status(nodes, name) for name in nodes.processes}
-    (leader,) = (name for name, each in statuses.items() if each.leader == each.header.member_id)
-    return leader, *sorted({*statuses} - {leader})
+    """Once all follow the same one. A busy machine may hold an election at any time."""
+
+    async def agreed_on():
+        statuses = {name: await own_status(nodes, name) for name in nodes.processes}
+        names = {each.header.member_id: name for name, each in statuses.items()}
+        leaders = {names.get(each.leader) for each in statuses.values()}
+        return len(leaders) == 1 and leaders.pop()
+
+    leader = await eventually(agreed_on)
+    return leader, *sorted({*nodes.processes} - {leader})
 
 
 async def strand_a_write(nodes, leader):

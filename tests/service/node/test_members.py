@@ -237,7 +237,7 @@ async def test_seeds_that_are_used_twice_give_no_position_twice(restored, tmp_pa
 @pytest.mark.xfail(strict=True, reason="unused seeds on new disks look just like a first start")
 async def test_a_cluster_that_has_lost_every_disk_stays_down(restored, tmp_path):
     await form_again(restored, tmp_path)
-    assert "step: Found" not in restored.log("n1")
+    assert not any("step: Found" in restored.log(name) for name in restored.processes)
 
 
 @pytest.mark.parametrize("name", ["etcd", "etcd.old", "etcd.new", "etcd.next"])

@@ -220,7 +220,7 @@ async def test_after_trust_of_an_old_disk_a_deposed_leader_s_write_reuses_no_pos
     await nodes.serving(leader, old)
     async with nodes.store() as store:
         (entry,) = (await patiently(lambda: store.read(Span(b"unsaved")))).spans[0]
-    assert jumped((await nodes.agreement()).jumps, entry.revision) not in nodes.saved.values()
+    assert jumped((await nodes.agreement()).jumps, entry.revision) > max(nodes.saved.values())
 
 
 async def test_a_node_that_was_away_returns_after_trust_of_a_sound_disk(cluster):
