@@ -15,12 +15,15 @@ from dataclasses import dataclass
 from itertools import product
 
 from fabricsearch.client import Saved
+from fabricsearch.fabric.needs import failure_error_in
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.overview import benchmark_sections
 from fabricsearch.report.pick import pick_section
 from fabricsearch.report.shortlist import shortlist
 from fabricsearch.simulate.result import Result
+
+FIRSTS = "recommended", "knee", "likely best value"
 
 
 @dataclass(frozen=True)
@@ -46,10 +49,29 @@ def better(ours, theirs):
     return ours != theirs and all(a <= b for a, b in zip(ours, theirs, strict=True))
 
 
+def unbeaten(wirings, measure):
+    kept = []
+    for wiring in sorted(wirings, key=measure):
+        if not any(better(measure(other), measure(wiring)) for other in kept):
+            kept.append(wiring)
+    return kept
+
+
 def tie(ours, theirs):
     errors = ((w.step_time_error_s or 0) / w.step_time_s for w in (ours, theirs))
     noise = max(2 * math.hypot(*errors), 0.001)
     return math.isclose(ours.step_time_s, theirs.step_time_s, rel_tol=noise)
+
+
+def surely_more_resilient(ours, theirs):
+    noise = 0
+    if min(ours.resilience, theirs.resilience) >= 0:
+        errors = (
+            w.resilience * (failure_error_in(w.needs) or (w.step_time_error_s or 0) / w.step_time_s)
+            for w in (ours, theirs)
+        )
+        noise = max(2 * math.hypot(*errors), 0.001 * ours.resilience)
+    return ours.resilience - theirs.resilience > noise
 
 
 def shows(words, value):
@@ -155,10 +177,7 @@ class Claims:
             "recommended": roles["recommended"] is pick,
             "cheapest": roles["cheapest"].cost == min(w.cost for w in listed),
             "fastest": roles["fastest"].step_time_s == min(w.step_time_s for w in self.passing),
-            "most resilient": all(
-                w.resilience - roles["most resilient"].resilience <= 0.001 * abs(w.resilience)
-                for w in listed
-            ),
+            "most resilient": self.is_most_resilient(roles, listed),
             "cheapest that survives any switch": (
                 survivor.survives and survivor.cost == min(survivors) if survivor else not survivors
             ),
@@ -176,6 +195,22 @@ class Claims:
                 least = min(self.training(w, price) for w in listed)
                 if not math.isclose(self.training(wiring, price), least):
                     yield f"{wiring.key} does not win at a GPU price of {price}"
+
+    def is_most_resilient(self, roles, listed):
+        """No finalist or rival surely outdoes it, as one does each cheaper one on the front."""
+        firsts = [w for role, w in roles.items() if role in FIRSTS]
+        most_s = max(1.25 * roles["fastest"].step_time_s, *(w.step_time_s for w in firsts))
+        usable = [w for w in self.passing if w.step_time_s <= most_s]
+        front = unbeaten(usable, lambda w: w.scores)
+        worthwhile = unbeaten(self.passing, lambda w: w.counts)
+        rivals = front + [w for w in worthwhile if w.step_time_s <= most_s]
+        named = roles["most resilient"]
+        cheaper = [w for w in front if w.cost < named.cost]
+        return (
+            named in front
+            and not any(surely_more_resilient(w, named) for w in listed + rivals)
+            and all(any(surely_more_resilient(rival, w) for rival in rivals) for w in cheaper)
+        )
 
     def false_verdicts(self):
         """What is said to beat the textbook designs and the users' own."""

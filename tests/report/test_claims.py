@@ -4,13 +4,14 @@ import json
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.client import Saved
 from fabricsearch.search.front import front_of
 from tests.cli.support import service_in
 from tests.report import samples
-from tests.report.test_pick import homed
+from tests.report.test_pick import homed, rough
 from tests.report.test_verdicts import folder_of
 from validation.claims import false_claims
 
@@ -57,5 +58,17 @@ def test_random_results(tmp_path, seed):
     results = [drawn(draw, number) for number in range(draw.choice([3, 20, 80]))]
     rates = Failures(**OFTEN, port_failover=bool(seed % 2))
     campaign = samples.campaign().model_copy(update={"failures": rates})
+    folder_of(tmp_path, "done", results, [], campaign, front_of)
+    assert list(false_claims(Saved(tmp_path), gpu_prices=(0, 1, 30))) == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_resiliences_that_are_close_and_unequally_rough(tmp_path, seed):
+    draw, results = random.Random(seed), []
+    for number in range(20):
+        scores = draw.randrange(100, 200), draw.uniform(1, 1.02), draw.uniform(0.75, 0.78)
+        result = rough(number, *scores, 0, draw.choice([0.0001, 0.003, 0.01]))
+        results.append(replace(result, position=number + 1, failure_slowdown=draw.uniform(1, 2)))
+    campaign = samples.campaign().model_copy(update={"failures": Failures(**OFTEN)})
     folder_of(tmp_path, "done", results, [], campaign, front_of)
     assert list(false_claims(Saved(tmp_path), gpu_prices=(0, 1, 30))) == []

@@ -194,6 +194,28 @@ def test_the_knee_pays_for_no_lead_that_is_within_the_error(step_s, resilience, 
     assert pick or all(roles[role] == members[0] for role in roles if role.startswith("leans"))
 
 
+@pytest.mark.parametrize(("error", "winner"), [(0.001, 1), (0.005, 0)])
+def test_the_most_resilient_pays_for_no_lead_that_is_within_the_error(error, winner):
+    members = [rough(1, 100, 1.0, 0.765, 0, error), rough(2, 150, 1.0, 0.771, 0, error)]
+    roles = {role: f.result for f in shortlist(overview(members).ranking) for role in f.roles}
+    assert roles["most resilient"] == members[winner]
+
+
+def test_a_rough_best_does_not_excuse_what_an_exact_one_is_surely_more_resilient_than():
+    scores = [(0.760, 0.0001), (0.768, 0.0001), (0.771, 0.01)]
+    members = [rough(n, 100 + n, 1.0, score, 0, error) for n, (score, error) in enumerate(scores)]
+    roles = {role: f.result for f in shortlist(overview(members).ranking) for role in f.roles}
+    assert roles["most resilient"] == members[1]
+
+
+def test_no_finalist_off_the_front_is_surely_more_resilient_than_the_most_resilient():
+    members = [rough(1, 100, 1.0, 0.760, 0, 0.0001), rough(2, 101, 1.0, 0.771, 0, 0.01)]
+    steady = msgspec.structs.replace(rough(3, 102, 1.0, 0.768, 0, 0.0001), failure_slowdown=1.0)
+    seen = overview(members, [steady], RATES, gpu_price=10**6)
+    roles = {role: f.result for f in shortlist(seen.ranking) for role in f.roles}
+    assert (roles["recommended"], roles["most resilient"]) == (steady, members[1])
+
+
 def test_the_knee_does_not_slide_down_a_chain_of_ties():
     members = [rough(n, 100 + n, 1 - 0.007 * n, 0.8, error=0.003) for n in range(4)]
     assert pick_rows(overview(members))[0].point.result == members[2]

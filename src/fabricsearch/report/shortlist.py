@@ -8,7 +8,7 @@ from msgspec import Struct
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
-from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, evenly_spaced, points
+from fabricsearch.report.point import COLUMNS, Point, evenly_spaced, points
 from fabricsearch.report.ranking import Place, Ranking, Scale, unbeaten, usable
 from fabricsearch.simulate.result import Result
 
@@ -50,8 +50,10 @@ def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]
     if ranking.gpu_price is None:
         firsts[BEST_VALUE] = ranking.by_training_cost(passing, ranking.guessed_price)[0]
     front = unbeaten(passing)
+    candidates = usable(front, firsts.values())
+    rivals = usable(front + ranking.worthwhile(passing), firsts.values())
     roles: dict[str, list[str]] = {}
-    for role, point in (firsts | _extremes(ranking, usable(front, firsts.values()))).items():
+    for role, point in (firsts | _extremes(ranking, candidates, rivals)).items():
         roles.setdefault(point.key, []).append(role)
     pool = ranking.worthwhile(usable(passing))
     _add_leanings(roles, ranking, ranking.serious(pool))
@@ -131,14 +133,13 @@ def tie_note(point: Point, ties: list[Point]) -> str:
     return f"{note}; {cheapest.name} costs {text.money(point.cost - cheapest.cost)} less."
 
 
-def _extremes(ranking: Ranking, pool: list[Point]) -> dict[str, Point]:
+def _extremes(ranking: Ranking, pool: list[Point], rivals: list[Point]) -> dict[str, Point]:
     # The pool is in order of cost, so `min` and `next` give the cheapest of equals.
     fastest = min(pool, key=lambda p: p.step_time_s)
-    best, tolerance = max(p.resilience for p in pool), RESOLUTION[fastest.result.stage]
     winners = {
         "cheapest": pool[0],
         "fastest": fastest,
-        "most resilient": next(p for p in pool if best - p.resilience <= tolerance * abs(best)),
+        "most resilient": _most_resilient(pool, rivals),
     }
     if survivor := next(filter(ranking.job_survives, pool), None):
         winners["cheapest that survives any switch"] = survivor
@@ -146,6 +147,16 @@ def _extremes(ranking: Ranking, pool: list[Point]) -> dict[str, Point]:
     if bargain.cost < fastest.cost * (1 - ALIKE_COST):
         winners["as fast, for less"] = bargain
     return winners
+
+
+def _most_resilient(pool: list[Point], rivals: list[Point]) -> Point:
+    """The first than which no rival is more resilient by more than the error."""
+    rivals = sorted(rivals, key=lambda rival: -rival.resilience)
+    return next(
+        point
+        for point in pool
+        if all(point.resilience >= r.resilience or point.as_resilient_as(r) for r in rivals)
+    )
 
 
 def _add_leanings(roles: dict[str, list[str]], ranking: Ranking, pool: list[Point]) -> None:
