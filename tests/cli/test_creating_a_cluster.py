@@ -97,7 +97,22 @@ def test_a_host_that_cannot_exist_is_refused(command, tmp_path, host):
     assert not (tmp_path / "prod").exists()
 
 
-@pytest.mark.parametrize("text", ["[::]:1", "[2001:db8::1]:2", "10.0.0.1:3", "1a.b-2.example:4"])
+@pytest.mark.parametrize("host", ["xn--a.example", "a.xn--", "xn--ls8h.example", "-"])
+def test_a_name_that_cannot_be_looked_up_is_refused(command, tmp_path, host):
+    refusal = init(command, tmp_path / "prod", host)
+    assert refusal.status == 2 and "is not an address" in refusal.err
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "[::]", "[0::0]", "[0:0:0:0:0:0:0:0]"])
+def test_no_spelling_of_every_address_is_a_node_s(command, tmp_path, host):
+    refusal = init(command, tmp_path / "prod", host)
+    assert refusal.status == 2 and "at which other machines reach" in refusal.err
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["[::]:1", "[2001:db8::1]:2", "10.0.0.1:3", "1a.b-2.example:4", "xn--strae-oqa.example:5"],
+)
 def test_every_kind_of_host_is_read(text):
     assert str(Address.parse(text)) == text
 

@@ -198,9 +198,10 @@ def _refusal(response: httpx.Response) -> Exception:
 def _checked_url(server: str) -> str:
     try:
         url = httpx.URL(server.strip())
-    except httpx.InvalidURL:
-        url = httpx.URL()
-    if url.scheme not in ("http", "https") or not url.host:
+        has_host = url.host and url.raw_host.decode().encode("idna")  # As a look-up will.
+    except (httpx.InvalidURL, UnicodeError):
+        url, has_host = httpx.URL(), b""
+    if url.scheme not in ("http", "https") or not has_host:
         raise InputError(f"{server!r} is not a server's URL, such as https://host:7400.")
     return str(url.copy_with(query=None, fragment=None)).rstrip("/")  # A page's address has them.
 

@@ -185,7 +185,7 @@ def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> N
     for index, address in enumerate(addresses):
         if not tls and not address.is_loopback:
             raise InputError(f"{address} is not a loopback address, so the cluster needs TLS")
-        if address.host in ("0.0.0.0", "::"):
+        if address.is_wildcard:
             raise InputError(f"{address}: give the address at which other machines reach the node")
         for other in addresses[:index]:
             if address.overlaps(other, servers):

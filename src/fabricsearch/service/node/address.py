@@ -43,6 +43,14 @@ class Address(msgspec.Struct, frozen=True):
         except ValueError:
             return self.host == "localhost"
 
+    @property
+    def is_wildcard(self) -> bool:
+        """Whether it stands for all of a machine's addresses."""
+        try:
+            return ipaddress.ip_address(self.host).is_unspecified
+        except ValueError:
+            return False
+
     def overlaps(self, other: "Address", servers: int) -> bool:
         """Whether two nodes would want the same port."""
         return self.host == other.host and abs(self.port - other.port) < port_count(servers)
@@ -63,9 +71,19 @@ def _can_exist(host: str, *, is_ipv6: bool) -> bool:
             ipaddress.IPv4Address(host)
         else:
             host.encode("idna")
+            if "xn--" in host:
+                _decode(host)
     except ValueError:
         return False
-    return True
+    return not host.startswith("-")
+
+
+def _decode(name: str) -> tuple[str, str | None]:
+    """As the clients and the nodes will, which differ in what they refuse."""
+    import httpx
+    import yarl
+
+    return httpx.URL(f"//{name}").host, yarl.URL(f"//{name}").host
 
 
 def server_offsets(servers: int) -> list[int]:
