@@ -319,11 +319,11 @@ not looked into. It gave 4.5 and 4.6 s afterwards.
 | A planted bug must break its promise on one of 99 seeds | Stricter. Any exception on one of those seeds used to do. |
 | A deletion in a full store may leave `r/` | It allowed any number. Now exactly the deleted campaign's request. |
 | Stored keys under `~` are passed over | **No.** Now only `~spare/` and `~retired/` are. |
-| `complete`, `baselines` and `nothing_left_out` | As the new promises say, but the simulation used the full tolerances near the fastest, and took a failed re-check for a match. Both are mended. It still lets a tie count as beaten. |
+| `complete`, `baselines` and `nothing_left_out` | As the new promises say, but the simulation used the full tolerances near the fastest, and took a failed re-check for a match. Both are mended. It let a tie count as beaten until 0.5.0. |
 | The front of 700 members | **No.** It had moved to the screen. Its members are now too far apart to match, so the fine front has 700 again. |
 | The storm drops to 125 callers a server once the node votes | Yes, that is the stated load. All 875 call until then. |
 | Paces within 1e-10, where they had the same bits | **No.** Of 2,000 cases 1,988 have the same bits, and the worst differs by 3e-13. The bound is now a last bit, or 1e-12 with weights that nearly tie. |
-| The pool may report two interruptions after its template dies, and not one | Slightly looser. It must still end with an answer, and blame no task. |
+| The pool may report two interruptions after its template dies, and not one | Slightly looser. It must still end with an answer, and blame no task. Since [mended](bugs/one-death-interrupts-two-steps.md), and the test allows one. |
 | The simulation pre-empts a holder's steps at a twentieth of the rate | Milder for each step, of which a holder has many. Holders' deaths have tests of their own. |
 | A wiring that hangs may hold its campaign for 380 s, where it was 78 s | **Looser, because the service is slower here.** It makes three tries of 60 s, and twice that for a piece. Since [mended](pieces.md#one-limit), and the bound is back. |
 

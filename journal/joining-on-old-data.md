@@ -1,5 +1,7 @@
 # Joining on a node's own data
 
+This tells of 0.4.0 and earlier, and of their tests. [keeping-a-member-s-identity.md](keeping-a-member-s-identity.md) has what replaced joining as a new member.
+
 ## The problem
 
 After [the first rebuild of joining](rejoining-under-load.md), a node at peak load with 1 GiB stored voted 26 to 102 s after it started,

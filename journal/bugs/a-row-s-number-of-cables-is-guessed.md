@@ -13,7 +13,8 @@ Found by the developer of the readers, and shown through `export` by their teste
 Fixed so far: A DOT file's edges that are pasted twice are seen by their order in its text. The usual words for small numbers in the major European languages count, and so does a title
 such as `All uplinks are bonded`. Above leaves that are short of uplinks, a port's name must be a known one or like the hosts' ports, even if those rows have none.
 
-Test: `test_a_row_that_may_be_no_single_cable_is_asked_about` in `tests/fabric/test_two_readings.py`. The last test there is expected to fail.
+Test: `test_a_row_that_may_be_no_single_cable_is_asked_about` in `tests/fabric/test_two_readings.py`.
+What is left is in `test_a_row_that_only_its_order_or_language_counts_is_asked_about`, expected to fail.
 
 Cost: A DOT file that gives its parallel edges in two rounds must sort them, or give a `count`.
 

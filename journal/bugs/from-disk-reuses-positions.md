@@ -11,7 +11,7 @@ One restored from another node's disk matched result for result.
 
 `_Replay` in `service/deploy/salvage.py` applies the whole log, and the restore's jump begins only after the last of it.
 
-The test is in `tests/service/node/test_backups_of_disks.py`.
+The test is `test_a_deposed_leader_s_backup_reuses_no_position` in `tests/service/node/test_backups_of_disks.py`. It is expected to fail for a leader that died at once.
 
 It is mended for a leader that lives long enough to step down, which takes about 2 s. Its node then notes how far it had committed
 (`service/node/deposed.py`), and a restore keeps the later writes but gives them new positions. That costs four status calls a second.

@@ -13,4 +13,4 @@ The key itself still works in these cases:
 
 Only the first of those has a fix left: restarting the members in turn after each removal. It has not been tried, and gains little while the same folder holds an admin token.
 
-The test is in `tests/cli/test_node_keys.py`.
+The test is `test_a_nodes_folder_holds_no_token_that_outlasts_its_removal` in `tests/cli/test_node_keys.py`, expected to fail.

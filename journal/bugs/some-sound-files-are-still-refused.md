@@ -23,6 +23,7 @@ A later tester wrote 150 sound files aimed at these rules, most of them with one
 Wrong guesses: That a code such as `P02` is never a status. Under a title such as `Phase` it is one.
 That spines may count from 2 where leaves have as many links up as down. Leaves with 24 hosts and 32 uplinks look like that once the first of four spines is lost.
 
-Test: `test_a_sound_file_that_looks_like_a_slip_needs_no_mapping` in `tests/fabric/test_misjudged_files.py`. The last test there is expected to fail.
+Test: `test_a_sound_file_that_looks_like_a_slip_needs_no_mapping` in `tests/fabric/test_misjudged_files.py`.
+What is left is in `test_a_sound_file_that_is_formed_as_a_slip_is_needs_no_mapping`, expected to fail.
 
 Until then, add the line that the refusal gives to the file's mapping.
