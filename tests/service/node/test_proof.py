@@ -3,11 +3,13 @@
 import contextlib
 import dataclasses
 import errno
+import json
 import os
 import re
 import shutil
 from functools import partial
-from itertools import product
+from itertools import count, product
+from pathlib import Path
 
 import google_crc32c
 import pytest
@@ -203,19 +205,63 @@ def test_a_rollback_that_the_mark_cannot_show_voids_the_proof(disk, tmp_path, me
     assert not disk_in(tmp_path).proven
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stamp changes before the mark")
-def test_a_kill_between_a_new_stamp_and_its_mark_leaves_the_disk_proven(tmp_path, monkeypatch):
+END = LogEnd(2, 7)
+
+
+@pytest.fixture(params=["stopped", "killed", "of 0.4.0"])
+def opened(request, tmp_path, monkeypatch):
+    """Reads the proof of a disk whose member has run."""
     monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "marks"))
-    opened, end = partial(proof.Proof, tmp_path, tmp_path / "etcd", "n1"), LogEnd(2, 7)
-    (first := opened()).renew(end.position)
-    first.seal(end)
-    if not opened().holds_for(end):
-        pytest.fail("the disk was not proven to begin with")
+    opened = partial(proof.Proof, tmp_path, tmp_path / "etcd", "n1")
+    (first := opened()).renew(END.position)
+    if request.param == "stopped":
+        first.seal(END)
+    elif request.param == "of 0.4.0":
+        (tmp_path / "stamp").write_bytes(b"")
+        mark = {"boot": proof._boot(), "stamp": first.stamp(), "segment": None, "position": 7}
+        (tmp_path / "marks/n1").write_text(json.dumps(mark))
+    assert opened().holds_for(END)
+    return opened
 
-    def killed(*_):
-        raise SystemExit
 
-    with monkeypatch.context() as patch, pytest.raises(SystemExit):
-        patch.setattr(proof.Proof, "advance", killed)
-        opened().renew(end.position)
-    assert opened().holds_for(end)
+def renew_until_killed(opened, renames):
+    """The stamp and the mark change only by renames."""
+    rename, calls = Path.replace, count()
+
+    def rename_unless_killed(*paths):
+        if next(calls) == renames:
+            raise SystemExit
+        return rename(*paths)
+
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(SystemExit):
+        patch.setattr(Path, "replace", rename_unless_killed)
+        opened().renew(END.position)
+
+
+@pytest.mark.parametrize("kills", list(product(range(4), repeat=2)), ids=str)
+def test_a_kill_between_a_new_stamp_and_its_mark_leaves_the_disk_proven(opened, kills):
+    for renames in kills:
+        renew_until_killed(opened, renames)
+        assert opened().holds_for(END)
+        assert not opened().holds_for(LogEnd(2, END.position - 1))
+
+
+@pytest.mark.parametrize("renames", range(3))
+def test_no_stamp_from_around_a_kill_passes_once_the_member_has_started(opened, tmp_path, renames):
+    stamp = tmp_path / "stamp"
+    texts = [stamp.read_text()]
+    renew_until_killed(opened, renames)
+    texts.append(stamp.read_text())
+    (started := opened()).renew(END.position)
+    started.seal(END)
+    for text in texts:
+        while not opened().is_touched() or stamp.read_text() != text:  # Change times are coarse.
+            stamp.write_text(text)
+        assert not opened().holds_for(END)
+
+
+@pytest.mark.parametrize("renames", range(3))
+def test_a_proof_that_is_voided_after_such_a_kill_stays_void(opened, renames):
+    renew_until_killed(opened, renames)
+    opened().void()
+    assert not opened().holds_for(END)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_log import LogEnd, segments
-from fabricsearch.service.system.files import write_private
+from fabricsearch.service.system.files import atomic_path, write_private
 
 MARKS_VARIABLE = "FABRICSEARCH_MARKS"
 """Names another memory-backed folder for marks. Emptying it has the effect of a reboot."""
@@ -29,6 +29,8 @@ class _Mark(msgspec.Struct, frozen=True):
     """Unlike `position`, this is in the log before etcd tells of it."""
     sealed: str | None = None
     """The stamp's text, if the member has stopped and `position` is just where its log ends."""
+    coming: "_Mark | None" = None
+    """While the stamp is being replaced, the mark that holds once it has been."""
 
 
 class Proof:
@@ -40,7 +42,7 @@ class Proof:
         self._mark: _Mark | None = None
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             found = msgspec.json.decode(self._path.read_bytes(), type=_Mark)
-            self._mark = found if found.boot == _boot() else None
+            self._mark = self._in_force(found) if found.boot == _boot() else None
 
     @property
     def reached(self) -> int:
@@ -72,20 +74,27 @@ class Proof:
             return True
 
     def renew(self, position: int) -> None:
-        """Take the disk as current from now on. Copies made before this can never pass for it."""
-        with contextlib.suppress(OSError):  # A full disk keeps the old stamp, which stays true.
-            write_private(self._stamp, secrets.token_hex(8).encode())
-        self._mark = _Mark(_boot(), identity(self._stamp), None, 0, min(self.reached, position))
-        self.advance(position, 0)
+        """Take the disk as current from now on. Copies made before this can never pass for it.
+
+        The member is stopped, and does not start until the mark names one stamp alone.
+        """
+        text, applied = secrets.token_hex(8), min(self.reached, position)
+        mark = _Mark(_boot(), (0, 0), self._newest_segment(), position, applied)
+        # A full disk keeps the old stamp, which stays true.
+        with contextlib.suppress(OSError), atomic_path(self._stamp, private=True) as new:
+            new.write_text(text)
+            if self._mark:  # The rename sets the change time, so the text has to stand for that.
+                coming = replace(mark, stamp=identity(new), sealed=text)
+                self._write(replace(self._mark, coming=coming))
+        self._save(replace(mark, stamp=identity(self._stamp)))
 
     def advance(self, position: int, applied: int) -> None:
         """Note how far the running member has come."""
         assert self._mark
-        newest = [(str(path), path.stat().st_ino) for path in segments(self._etcd)[-1:]]
         self._save(
             replace(
                 self._mark,
-                segment=newest[0] if newest else self._mark.segment,
+                segment=self._newest_segment() or self._mark.segment,
                 position=max(position, self._mark.position),
                 applied=max(applied, self._mark.applied),
             )
@@ -114,9 +123,22 @@ class Proof:
         self._mark = None
         self._path.unlink(missing_ok=True)
 
+    def _in_force(self, found: _Mark) -> _Mark:
+        """After a kill in `renew`, the stamp on disk says how far that came."""
+        with contextlib.suppress(OSError):
+            if found.coming and found.coming.sealed == self._stamp.read_text(errors="replace"):
+                return found.coming
+        return replace(found, coming=None)
+
+    def _newest_segment(self) -> tuple[str, int] | None:
+        return next(((str(path), path.stat().st_ino) for path in segments(self._etcd)[-1:]), None)
+
     def _save(self, mark: _Mark) -> None:
-        """A mark that cannot be kept up must not be left behind, as it would prove an old disk."""
         self._mark = mark
+        self._write(mark)
+
+    def _write(self, mark: _Mark) -> None:
+        """A mark that cannot be kept up must not be left behind, as it would prove an old disk."""
         try:
             write_private(self._path, msgspec.json.encode(mark))
         except OSError:
