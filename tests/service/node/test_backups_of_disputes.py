@@ -1,5 +1,7 @@
 """A node that takes neither side of a dispute advises a backup, so that must work then."""
 
+import pytest
+
 from fabricsearch.service.deploy.history import Copy, KeyValue, Spool, agree, name_of
 from fabricsearch.service.log.records import encode
 
@@ -26,3 +28,27 @@ def test_an_entry_with_another_key_on_each_of_two_nodes_is_kept_under_both(tmp_p
         (b"n/later", 3),
     }
     assert agreed.doubts == [f"the nodes differ on the record {key!r}" for key in (b"n/a", b"n/b")]
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+@pytest.mark.parametrize("changed_key", [b"n/c", b"n/b"])
+def test_a_changed_key_leaves_each_record_its_last_value(tmp_path, damaged, changed_key):
+    """The second value of `n/a` has gone to a key of its own, or over the value of `n/b`."""
+    with (tmp_path / "spool").open("w+b") as file:
+        spool = Spool(file)
+
+        def copy(node, key):
+            entries = (2, b"n/a", 2, 1), (3, b"n/b", 3, 1), (4, key, 2, 2), (5, b"n/later", 5, 1)
+            changes = []
+            for at, name, created, version in entries:
+                stored = KeyValue(key=name, value=encode(at), version=version)
+                stored.create_revision, stored.mod_revision = created, at
+                changes.append(spool.add(name_of(at), stored.SerializeToString()))
+            return Copy(node, changes, {})
+
+        copies = [copy("sound", b"n/a")]
+        copies.insert(damaged, copy("damaged", changed_key))
+        agreed = agree(copies)
+    last = {change.key: change.revision for change in agreed.changes}
+    assert (last[b"n/a"], last[b"n/b"]) == (4, 3)
+    assert agreed.doubts == [f"the nodes differ on the record {x!r}" for x in (b"n/a", changed_key)]

@@ -45,6 +45,8 @@ class Change(NamedTuple):
     """Empty if the entry cannot be read."""
     digest: bytes = b""
     is_sound: bool = False
+    created: int = 0
+    """The revision at which its key was made."""
 
     @property
     def revision(self) -> int:
@@ -85,7 +87,7 @@ def _change_in(name: bytes, data: bytes) -> Change:
     if not change.deletes and stored.mod_revision != change.revision:
         return change
     sound = change.deletes or is_whole(stored.key, stored.value)
-    return Change(name, stored.key, hashlib.sha256(data).digest(), sound)
+    return Change(name, stored.key, hashlib.sha256(data).digest(), sound, stored.create_revision)
 
 
 class Copy(NamedTuple):
@@ -179,8 +181,23 @@ def _best(held: Sequence[Change | None], spotless: Sequence[bool]) -> tuple[Chan
         sound = each.is_sound if each else votes[each] == max(votes.values())
         return sound, votes[each], backing[each]
 
-    best, *others = sorted(votes, key=lambda each: (rank(each), bool(each)), reverse=True)
+    def order(each: Change | None) -> tuple[object, ...]:
+        return rank(each), bool(each), bool(each and _is_its_last(each, filter(None, votes)))
+
+    best, *others = sorted(votes, key=order, reverse=True)
     return best, not others or rank(others[0]) < rank(best)
+
+
+def _is_its_last(change: Change, rivals: Iterable[Change]) -> bool:
+    """Of two values of one key, the later holds only if it goes on from the earlier.
+
+    Otherwise it is another key's, since both copies would have a deletion between the two.
+    """
+    return all(
+        (change.name > other.name) == (change.created == other.created)
+        for other in rivals
+        if other.name != change.name
+    )
 
 
 def history_in(tree: Tree) -> Iterator[Pair]:
