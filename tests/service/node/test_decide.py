@@ -285,6 +285,14 @@ def test_a_node_that_the_majority_needs_takes_entries_and_no_unchecked_copy():
     assert steps_of(me, leader, empty("c"), **stuck)[0] == Hold()
 
 
+def test_a_node_takes_no_entries_from_an_era_before_that_of_the_leader_that_outran_it():
+    """No node in sight has the era on record, so none can tell that b's log has forked."""
+    me, earlier = paused("a", 5, FIVE, term=TERMS + 1), paused("b", 20, FIVE)
+    assert steps_of(me, earlier, outrun=True)[0] == Start()
+    later = paused("c", 15, FIVE, log=LogEnd(TERMS + 1, 15), term=TERMS + 1)
+    assert steps_of(me, earlier, later, outrun=True)[0] == Extend(member("c").address)
+
+
 def test_a_node_that_has_filled_its_gap_lets_the_leader_step_down_before_it_starts():
     me, leader = paused("a", 5), running("b", committed=5)
     assert "step down" in steps_of(me, leader, outrun=True, waited_s=1.6)[0].reason

@@ -15,7 +15,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from fabricsearch.service.node.address import Address, Member
-from fabricsearch.service.node.eras import has_forked, next_era_term
+from fabricsearch.service.node.eras import era_of, has_forked, next_era_term
 from fabricsearch.service.node.etcd_log import LogEnd
 from fabricsearch.service.node.outage import Sight
 from fabricsearch.service.node.report import Report, Roster
@@ -349,7 +349,9 @@ def _when_outrun(view: View, sight: Sight) -> Step:
     """The others need it for a majority. On a copy, it would confirm any damage of the leader's."""
     me = view.me
     peers = [each for each in view.peers if not sight.has_forked(each)]
-    ahead = [each for each in peers if me.log and each.committed > me.log.position]
+    # It has heard the leader's term. A log of an earlier era may have forked, unknown to all.
+    recent = [each for each in peers if each.log and era_of(each.log.term) >= era_of(me.term)]
+    ahead = [each for each in recent if me.log and each.committed > me.log.position]
     for each in sorted(ahead, key=lambda each: -each.committed):
         if each.address and each.address not in view.short_logs:
             return Extend(each.address)
