@@ -181,6 +181,7 @@ def test_a_lone_node_begins_an_era_unless_it_can_know_better():
     ("nodes", "words"),
     [
         ([empty("a"), paused("b")], "no data to trust"),
+        ([held("a", whole=False), running("b")], "name another node"),
         ([held("a", reached=11), paused("b", 12)], "is old"),
         ([held("a"), empty("b", reached=11)], "the disk of b is old"),
         ([held("a")], "start b, c first"),
@@ -188,6 +189,15 @@ def test_a_lone_node_begins_an_era_unless_it_can_know_better():
 )
 def test_trust_is_refused_where_it_is_known_to_be_wrong(nodes, words):
     assert words in refusal_of_trust(View(me=nodes[0], peers=nodes[1:]))
+
+
+def test_trust_of_its_peer_lets_a_node_finish_its_fetch():
+    fetching, peer = held("a", whole=False), running("b", 12, trusted=True)
+    assert refusal_of_trust(View(me=peer, peers=[fetching])) is None
+    assert steps_of(fetching, peer)[1] == Pause()
+    assert steps_of(fetching, paused("b", 12, trusted=True))[1] == Fence(TERMS)
+    fenced = paused("b", 12, trusted=True, term=TERMS)
+    assert steps_of(fetching, fenced)[0] == Fetch(member("b").address)
 
 
 def test_trust_takes_the_newest_log_in_sight_into_a_new_era():

@@ -223,7 +223,7 @@ def refusal_of_trust(view: View) -> str | None:
     if not me.stopped or view.agreed:
         return _FORKED.reason if me.stopped and decide(view) == _FORKED else None
     if me.log is None or not me.whole:
-        return f"{me.name} has no data to trust"
+        return f"{me.name} has no data to trust: name another node, if one has its data"
     if sight.has_forked(me):
         return _FORKED.reason
     if me.is_old or (sight.ahead and not sight.running):
