@@ -1,6 +1,11 @@
 """What a node takes from one peer alone never outvotes another node's store."""
 
+import contextlib
+
+import pytest
+
 from fabricsearch.service.node.bolt import tree_in
+from fabricsearch.service.node.copy_gate import CopyGate
 from fabricsearch.service.node.tables import ROLES
 from tests.service.node.test_audit import BLAME, own_copy
 from tests.service.node.test_damage_in_outages import change_a_bit
@@ -37,6 +42,27 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd):
     await eventually(is_decided)
     assert BLAME not in nodes.log(witness)
     assert await own_copy(nodes, witness, KEY) == sound
+
+
+@pytest.mark.xfail(strict=True, reason="copies of one store confirm each other")
+async def test_three_copies_of_one_store_never_outvote_the_fifth_node(cluster):
+    """n2, n3 and n4 are as they would be, had they fetched from n1 alone."""
+    nodes, copies = await cluster(5), ("n2", "n3", "n4")
+    await with_a_header(nodes)
+    nodes.kill()
+    for name in ("n1", *copies):
+        change_the_key(nodes, name)
+    for name in copies:
+        CopyGate(nodes.data(name) / "etcd").mark()
+    nodes.start("n1", *copies)
+    await nodes.serving("n1", *copies)
+    with contextlib.suppress(TimeoutError):
+        await eventually(lambda: any(COMPARED in nodes.log(name) for name in copies))
+    nodes.start("n5")
+    await eventually(lambda: nodes.report("n5"))
+    with contextlib.suppress(TimeoutError):
+        await eventually(lambda: BLAME in nodes.log("n5"))
+    assert BLAME not in nodes.log("n5")
 
 
 async def test_a_store_that_is_fetched_under_trust(cluster):
