@@ -4,6 +4,7 @@ import importlib
 import threading
 import time
 from pathlib import Path
+from secrets import token_hex
 
 from msgspec.structs import replace
 from pydantic import ValidationError
@@ -11,7 +12,7 @@ from pydantic import ValidationError
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
-from fabricsearch.cli.client.remote import Client, Remote
+from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.client.saved import STATUS, STORE, Saved, write_records
 from fabricsearch.cli.local.folder import (
     FRONT_CSV,
@@ -67,7 +68,7 @@ def run_in(
             LiveProgress() as progress,
             local_service(folder / STORE, folder / LOG, workers) as service,
         ):
-            running = _start(service.client, campaign, folder, earlier)
+            running = _start(service, campaign, folder, earlier)
             _finish_reusing(running, service, progress)
             _follow(running, service, folder, progress)
             progress.begin("writing the files and the report")
@@ -153,8 +154,9 @@ def _write_files(campaign: Remote, folder: Path, workers: int) -> tuple[Status, 
     return overview.status, firmness
 
 
-def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | None) -> Remote:
+def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Path | None) -> Remote:
     """The store's own campaign, which is newer than any copy of an earlier run's."""
+    client = service.client
     stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
     copy = None
     if earlier and not (folder / STATUS).exists():
@@ -168,7 +170,8 @@ def _start(client: Client, campaign: Campaign, folder: Path, earlier: Path | Non
         _check_is_no_copy(ours, campaign, folder)
         _check_simulators(_simulators_of(ours), folder)
     else:
-        ours = client.submit(campaign.model_dump(mode="json"), reuse=copy.id if copy else None)
+        text, reuse, once = campaign.model_dump(mode="json"), copy.id if copy else None, token_hex()
+        ours = service.persist(lambda: client.submit(text, reuse=reuse, idempotency_key=once))
     status, wanted = ours.status(), campaign.search.evaluations
     if wanted > status.budget or status.state == "failed":
         ours.extend(max(wanted, status.budget))
