@@ -136,7 +136,9 @@ class Node(Program):
     def fake_clock(self) -> None:
         """From its next start, its Python processes follow `set_clock`. etcd does not."""
         self.set_clock(0)
+        paths = str(Path(__file__).with_name("faked")), self.environment.get("PYTHONPATH")
         self.environment |= {
+            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
             "LD_PRELOAD": str(FAKETIME),
             "FAKETIME_TIMESTAMP_FILE": str(self._clock),
             "FAKETIME_CACHE_DURATION": "1",

@@ -28,12 +28,20 @@ and demands a loss in the complete logs of the others.
 **No node gave its store up** (`tests/service/node/test_unchecked_fetches.py`). The witness voted before the emptied node had fetched, so its store stood against the damaged one, and the emptied node stayed out.
 That is as documented, but the test waited only for the other order. It now accepts either, and still demands that the witness is not blamed and holds the sound key.
 
+**A node on a false clock ended as it started,** with `[Errno 22] Invalid argument` (`test_promises_are_kept[clocks]`). The harness was at fault.
+Under libfaketime 0.9.10 with a true monotonic clock, every `time.sleep` fails. A node runs `etcd --version` with a timeout, and Python sleeps if that child has closed its pipes but has yet to end.
+On a busy machine 88 of 300 such calls failed. The harness now gives those processes a `time.sleep` that waits in `select`, and 0 of 300 did. `tests/faults/test_clocks.py` shows it.
+
+**`fabricsearch run` gave up on its own server** (`tests/cli/test_typed_amounts.py`). That was [a bug](bugs/run-gives-up-on-a-slow-start.md).
+
+**Eight of the ten fault runs stalled at once,** on a machine that other clusters kept at a load of over 200. Linux shared the processors by session (`sched_autogroup_enabled`), and the whole suite had under 6 of the 32.
+Run the suite on a machine of its own. After a stall in "the final log", the checker also reports losses, in the logs that it never got.
+
 ## Found by reading
 
-None of these is known to have failed a run.
-
 - **A settled leader.** Several tests asked once who leads, and a busy machine may be holding an election. They now wait until all members follow the same one.
-- **A present worker.** An evaluation gets 503 until the agent has passed its proof. `tests/service/api/test_api.py` wanted 422 for bad designs, and relied on an earlier test to have waited. `service_in` now waits.
+- **A present worker.** An evaluation gets 503 until the agent has passed its proof. `tests/service/api/test_api.py` wanted 422 for bad designs, and relied on an earlier test to have waited.
+  `test_unfinished_fronts.py` then did fail for want of one. `service_in` now waits.
 - **A single child.** A supervisor has other children besides its member, so `tests/service/node/test_disks.py` picks the member by its command.
 - **Two tests that are expected to fail could pass,** which fails the run too. One looked for the founding of a cluster only in n1's log, though n1 may join the other two.
   The other asked whether a position was among the acknowledged ones, and a repeated write leaves a gap in those. It now asks whether it lies beyond them all.
