@@ -5,7 +5,7 @@ import contextlib
 import hashlib
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from fabricsearch.campaign.errors import InputError
@@ -115,15 +115,16 @@ class Campaigns(Readers):
         campaign, digest = decode(entries[0], tuple[str, bytes])
         if digest != _digest(sent):
             raise Conflict("this Idempotency-Key was used for a different campaign")
-        await _submission(campaign, team, idempotency_key, earlier).is_done(self._store)
-        await self._copy_names_in_an_upgrade(team, campaign, earlier)
-        try:
-            return await self.status(team, campaign)
+        once = _submission(campaign, team, idempotency_key, earlier)
+        try:  # Together, since on a slow store a repeat must take less time than the first try.
+            _, status = await asyncio.gather(once.is_done(self._store), self.status(team, campaign))
         except NotFound:
             raise Conflict(
                 f"this Idempotency-Key created campaign {campaign}, which has been deleted:"
                 " send a new key to run it again"
             ) from None
+        await self._copy_names_in_an_upgrade(team, campaign, earlier)
+        return status
 
     async def store_design(self, team: str | None, campaign: str, design: Design) -> Design:
         """The design as a result holds it: a long cable list is stored, and named by its hash."""
@@ -184,9 +185,8 @@ class Campaigns(Readers):
         if budget > MAX_EVALUATIONS:
             raise InputError(f"a campaign's budget is at most {MAX_EVALUATIONS:,} evaluations")
         simulators = (await self.header(team, campaign)).simulators
-        spent = (await self.status(team, campaign)).spent
 
-        def extended(control: Control) -> Control | None:
+        async def extended(control: Control) -> Control | None:
             if budget == control.budget and control.state in ("running", "done"):
                 return None
             if control.archived:
@@ -195,8 +195,10 @@ class Campaigns(Readers):
                 raise Conflict(self._context.versions.refusal(campaign, simulators))
             if budget < control.budget and control.state in ("running", "done"):
                 raise Conflict(f"campaign {campaign} already has a budget of {control.budget:,}")
-            if budget < min(spent, control.budget):
-                raise Conflict(f"campaign {campaign} has already spent {spent:,} evaluations")
+            if budget < control.budget:
+                spent = (await self.status(team, campaign)).spent
+                if budget < spent:
+                    raise Conflict(f"campaign {campaign} has already spent {spent:,} evaluations")
             now = time.time()
             return Control(
                 version=control.version + 1,
@@ -217,7 +219,7 @@ class Campaigns(Readers):
     ) -> Status:
         """Stop the search and keep its results. A finished campaign stays as it is."""
 
-        def cancelled(control: Control) -> Control | None:
+        async def cancelled(control: Control) -> Control | None:
             if control.state != "running":
                 return None
             return changed(control, state="cancelled", finished_at=time.time())
@@ -286,7 +288,7 @@ class Campaigns(Readers):
                 await copy_all_names(self._store, campaign, earlier)
 
     async def _change(
-        self, team: str | None, once: Once, change: Callable[[Control], Control | None]
+        self, team: str | None, once: Once, change: Callable[[Control], Awaitable[Control | None]]
     ) -> Status:
         """Change the control record, and see that the campaign then has an assignment."""
         campaign = once.campaign
@@ -299,7 +301,7 @@ class Campaigns(Readers):
                 break
             guards = [unchanged(key, controls), header.exists(campaign)]
             try:
-                control = change(decode(found[0], Control))
+                control = await change(decode(found[0], Control))
             except Conflict as refusal:
                 if await self._note_no_change(once, guards, str(refusal)):
                     raise
