@@ -1,18 +1,28 @@
-# After a loss of power on a busy machine, some clients made no progress for two minutes
+# On slow disks, a change takes longer than its caller waits
 
 Kind: hang. Status: open.
 
-Found by `test_promises_are_kept[power]`, which failed in one full run and passed in the four before it. After `power_while_rejoining`, the test waited 120 s for a result in each partition in use.
-Only `resumes` broke. Fifteen of the sixteen partitions saved results in that time.
+Found by `test_promises_are_kept[power]`, which broke `resumes` in one full run on a busy machine. After `power_while_rejoining`, fifteen partitions saved results and one had no work for 120 s,
+because its teams did not get to their next campaigns. Reads of results often got 503, "This server holds as much as it can". Relayed requests timed out, and an archive took 59 s.
 
-What the record shows:
+That record is lost, but the same signs come with no loss of power. Two runs held each of etcd's syncs for 0.2 and 0.3 s, with `--budget=30` on shared cores, and called `Rig.saving` again and again. Both stalled.
+In the one that was traced, the two partitions that saved nothing had only finished campaigns. The fault `power_on_slow_disks` holds syncs for 0.2 s too, so it can fail in this way.
 
-- Partition 0 saved nothing, and had no work. Its last two campaigns had ended before the wait, and were deleted. The test counts a team's campaign as in use until the team has submitted its next.
-- From 4 s to the end of the wait, reads of results often got 503, "This server holds as much as it can", at every server (`service/api/allowance.py`).
-- Archiving one of those campaigns took 59 s. Servers logged timeouts of requests that they had relayed.
+Cause: With syncs of 0.3 s a read of the store takes 3.7 s, as it goes through Raft's log and needs [two copies](../two-copies.md). A change makes many such calls in a row. A submission makes seven reads
+and two commits, and even its repeat made five reads. The harness's teams wait 15 s for an answer. So they got none, though the server went on and made the change. By its code, the Python client would give up as well,
+with `Unreachable`, once each try takes over 10 s.
 
-Cause: Not traced. The teams seem to have been held up before their next submission. A server's allowance for answers may have stayed taken by reads whose peers lost power.
+Tried: A repeated submission now reads its receipt and the status together. An extension reads what was spent only if it lowers the budget. That takes a repeat of the first from five reads to four, and saves
+the second one or two. It was not enough:
 
-Fix: None has been tried.
+| Each sync | Submissions answered within 15 s, before | After |
+| --- | --- | --- |
+| 0.2 s | 5 of 56 | 5 of 21 |
+| 0.3 s | 0 of 34 | 7 of 104 |
 
-Test: Only that one, which shows it now and then. There is none that is expected to fail.
+Other work on the machine differed between those runs. Not tried: a 102 every second during any change, as evaluations have, so that a client waits while its server works.
+
+Wrong guesses were that the allowance for answers leaks, or stays taken by reads whose peers lost power. Its 503s are a sign of the slow store: it lets a team read 14 logs at once on a server,
+and the harness starts over three a second there.
+
+Test: `tests/service/core/test_slow_store.py`. That of a first submission is expected to fail.

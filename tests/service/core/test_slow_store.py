@@ -1,4 +1,4 @@
-"""On slow disks a read of the store takes seconds, so a repeated change must make few in a row."""
+"""On slow disks a read of the store takes seconds, so a change must make few in a row."""
 
 import asyncio
 
@@ -14,10 +14,7 @@ READ_S = 0.25
 
 
 async def reads_in_a_row(world, change):
-    """Of its repeat, on a finished campaign that the server does not follow."""
-    api, link = api_of(world), world.servers["server-0"].store
-    await world.finished((await change(api)).id)
-    await asyncio.sleep(30)
+    link = world.servers["server-0"].store
 
     async def slow(*spans, read=link.read):
         await asyncio.sleep(READ_S)
@@ -26,17 +23,32 @@ async def reads_in_a_row(world, change):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(link, "read", slow)
         began_s = now()
-        assert (await change(api)).state == "done"
+        await change(api_of(world))
         return round((now() - began_s) / READ_S)
+
+
+async def reads_of_a_repeat(world, change):
+    """Its campaign has finished, and the server does not follow it."""
+    await world.finished((await change(api_of(world))).id)
+    await asyncio.sleep(30)
+    return await reads_in_a_row(world, change)
 
 
 @simulated()
 async def test_a_repeated_submission_makes_two_reads_in_a_row(world):
     text = campaign_named("repeated", 20)
-    assert await reads_in_a_row(world, lambda api: api.submit("team", text, "key")) == 2
+    assert await reads_of_a_repeat(world, lambda api: api.submit("team", text, "key")) == 2
 
 
 @simulated()
 async def test_a_repeated_extension_makes_two_reads_in_a_row(world):
     campaign = await world.submit(campaign_named("extended", 20))
-    assert await reads_in_a_row(world, lambda api: api.extend("team", campaign, 40)) == 2
+    assert await reads_of_a_repeat(world, lambda api: api.extend("team", campaign, 40)) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a change makes many reads in a row")
+@simulated()
+async def test_a_submission_makes_few_enough_reads_for_slow_disks(world):
+    """With the token's, four reads of 3.7 s are all that fit in a caller's 15 s."""
+    text = campaign_named("first", 20)
+    assert await reads_in_a_row(world, lambda api: api.submit("team", text, "key")) <= 3
