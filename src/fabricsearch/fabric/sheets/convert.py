@@ -192,7 +192,7 @@ def _converted(
     dropped = {name(end) for cable in found for end in (cable.a, cable.b)} - devices
     like = sorted(each for each in dropped if known.has_like(each) and not known.has(each))
     stated += [Row(0, each, NOTHING, "") for each in like if not GPU.fullmatch(each)]
-    given = speeds.of_all(cables, left_out.repeats)
+    given = speeds.of_all(cables, left_out.repeats, ends)
     rows = list(_rows(cables, given, hosts))
 
     doubts = Uplinks(cables, given, ends, upper).doubts(found) | odd_ports(cables, given, ends)

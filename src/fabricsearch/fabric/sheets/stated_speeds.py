@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Iterator
 from fractions import Fraction
 from functools import cache
+from itertools import chain
+from statistics import median_high
 
 from fabricsearch.campaign.harmless import inert
 from fabricsearch.campaign.model import Campaign
@@ -26,8 +28,13 @@ from fabricsearch.fabric.sheets.tables import Cable, Table
 _PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
 _PORT_SPEEDS |= {"eighthundredgig": 800}
 _FAST_PORT = re.compile("|".join([*_PORT_SPEEDS, "([1248]00)g(?:b?e|ig)"]), re.I)
-_TWIN = re.compile(r"twin(?!ax)|break-?out|split|\b2 ?x ?[a-z]|\b2[dfls]r4", re.I)
-_LANE = re.compile(r"(.*[0-9])(?:\D+[0-2]|[ab])", re.I)
+_TWIN = re.compile(
+    r"twin(?!ax)|break-?out|fan-?out|split|\by[- ]?[ck]ab|\b2 ?x ?[a-z]|\b2[dfls]r4|\bto 2 [oq]sfp",
+    re.I,
+)
+_LANE = re.compile(r"(.*[0-9])(?:\D+[0-2]|s3|[ab])", re.I)
+_TWO_TO_A_CAGE = re.compile(r"\b[nx]dr\b", re.I)
+"""These generations name a link's speed, and have two such links in a cage."""
 _PER_LANE = re.compile(r"[^0-9]{0,40}(?:\b(?:per|pro|par|por|je|each) |/ ?)lane\W*", re.I)
 
 
@@ -57,7 +64,9 @@ class StatedSpeeds:
         """Whether the row states a speed at which the catalogue has a cable."""
         return self.roughly(cable) in self._offered
 
-    def of_all(self, cables: list[Cable], repeats: list[tuple[Cable, Cable]]) -> list[int | None]:
+    def of_all(
+        self, cables: list[Cable], repeats: list[tuple[Cable, Cable]], hosts: set[str]
+    ) -> list[int | None]:
         """Each cable's. One that is listed twice may have it on either row."""
         again = {}
         for first, second in repeats:
@@ -65,24 +74,43 @@ class StatedSpeeds:
             if gbps and self._of(first) not in (gbps, None):
                 raise refusal(f"lines {first.line} and {second.line} give one cable two speeds")
         speeds = [self._of(cable) or again.get(id(cable.row)) for cable in cables]
-        self._check_twins(cables, speeds)
+        self._check_twins(cables, speeds, hosts)
         return speeds
 
-    def _check_twins(self, cables: list[Cable], speeds: list[int | None]) -> None:
-        """A part's speed is its cage's, if the fastest rows have only that and two lanes a cage."""
-        if len(stated := set(filter(None, speeds))) < 2:
+    def _check_twins(self, cables: list[Cable], speeds: list[int | None], hosts: set[str]) -> None:
+        """A part's speed may be its cage's, if the fastest rows have only that and share cages."""
+        if not (stated := set(filter(None, speeds))):
             return
         fastest = max(stated)
-        rows = [cable for cable, gbps in zip(cables, speeds, strict=True) if gbps == fastest]
-        if any(self.roughly(cable) for cable in rows) or not (said := [*self._mentions(rows[0])]):
-            return
-        lanes = Counter(
-            (device, lane[1] if (lane := _LANE.fullmatch(port[:200])) else None)
+        downlinks: list[Cable] = []
+        uplinks: list[Cable] = []
+        for cable, gbps in zip(cables, speeds, strict=True):
+            if gbps == fastest:
+                is_down = self._name(cable.a) in hosts or self._name(cable.b) in hosts
+                (downlinks if is_down else uplinks).append(cable)
+        for rows in filter(None, (downlinks, uplinks)):
+            if any(map(self.roughly, rows)) or not (said := [*self._mentions(rows[0])]):
+                continue
+            column, lanes = said[0][0], self._lanes_to_a_cage(rows, hosts)
+            is_usual = lanes == 2 and _TWO_TO_A_CAGE.search(rows[0].row.cell(column))
+            can_be_shared = Fraction(fastest, lanes) in self._offered and not is_usual
+            if lanes in (2, 4) and (len(stated) > 1 or can_be_shared):
+                raise self._ask(rows[0], column, f"so the link may be part of one {fastest}G port")
+
+    def _lanes_to_a_cage(self, rows: list[Cable], hosts: set[str]) -> int:
+        """The usual number of rows in a switch's cage, or 1 unless each row names a lane."""
+        cages = [
+            [
+                (device, lane[1])
+                for device, port in cable.ends
+                if self._name(device) not in hosts and (lane := _LANE.fullmatch(port[:200]))
+            ]
             for cable in rows
-            for device, port in cable.ends
-        )
-        if all(cage and count == 2 for (_, cage), count in lanes.items()):
-            raise self._ask(rows[0], said[0][0], f"so the link may be half of a {fastest}G port")
+        ]
+        if not all(cages):
+            return 1
+        lanes = Counter(chain.from_iterable(cages))
+        return median_high(max(lanes[cage] for cage in own) for own in cages)
 
     def _with_units(self, cable: Cable) -> list[tuple[int, Fraction | None]]:
         """The columns of speeds. A unit is in the title, or alone in the next cell."""
