@@ -19,6 +19,8 @@ The ten now range from 0.764 to 0.772, with errors of 0.003 to 0.005, and all 45
 
 A wrong guess: that saving the error is enough. Seven of the 45 pairs still differed, as a few seeds can all miss the rare collisions. One run was 0.015 low, with an error of 0.003.
 
+A third failure is not run again, even if it then looks worse than those two. In 252 re-checks of hashed rings on 1,152 and 4,608 GPUs, 9 ran a second one, and further rounds changed no score.
+
 Test: `tests/attack/test_worst_failure.py`, and those of errors and of the knee in `tests/report/test_pick.py`.
 
 Cost: none under spraying, or where a switch cuts GPUs off. Under ECMP, six re-checks on 64 GPUs took 1.6 times as long. Two of `examples/16k.yaml` took no longer that we could measure.
