@@ -23,6 +23,7 @@ from fabricsearch.fabric.sheets.marks import (
     unknown_words,
 )
 from fabricsearch.fabric.sheets.places import PLACES
+from fabricsearch.fabric.sheets.ports import SWITCH_PORT
 from fabricsearch.fabric.sheets.tables import Cable, Line, Table, by_table
 
 _MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
@@ -34,6 +35,8 @@ _COUNT = re.compile(
     re.I,
 )
 _PORTS = re.compile(r"[0-9] ?[-\u2013,;+&] ?[a-z]*[0-9]", re.I)
+_A_PORT = re.compile(rf"(?<![a-z])(?:{SWITCH_PORT.pattern})", re.I)
+_FURTHER_NUMBER = re.compile(r"[0-9](?: ?[-\u2013~,;+&] ?|\s+(?:[a-z]+ )?|\.\.)[a-z]*[0-9]", re.I)
 _LAST_NUMBER = re.compile(r"([^0-9]*|.*[^0-9])([0-9]{1,9})")
 _LINES = re.compile(r"[#\w]+(:[#\w]+)+")
 """DOT draws an edge with such a colour as several side by side."""
@@ -159,6 +162,20 @@ class OtherColumns:
                     cell, "unknown" if title.endswith("label") and len(cells) < len(among) else role
                 ):
                     raise ask_count(cable, column, self._mapping)
+        self._check_unread_ports(table, uncounted)
+
+    def _check_unread_ports(self, table: Table, uncounted: list[Cable]) -> None:
+        """One cable has two ports, each in a cell of its own."""
+        header, count = table.header, cache(_ports_in)
+        columns = {
+            column: header.roles[column] in ("unknown", "status")
+            and not words_of(header.name(column)).isdisjoint({"port", "ports"})
+            for column in header.having(*_FREE)
+        }
+        for cable in uncounted if columns else ():
+            ports = {at: count(cable.row.cell(at), is_titled) for at, is_titled in columns.items()}
+            if max(ports.values()) > 1 or sum(ports.values()) > 2:
+                raise ask_count(cable, max(ports, key=ports.__getitem__), self._mapping)
 
     def _check_steps(self, table: Table, cables: list[Cable]) -> None:
         """Ports 1, 5, 9 beside a 4, or beside 4, 8, 12, are the first of each row's four."""
@@ -353,6 +370,15 @@ def _may_count(cell: str, role: Role) -> bool:
         if role in ("part", "note", "status")
         else role in ("odd quantity", "of a port") and has_number(cell)
     )
+
+
+def _ports_in(cell: str, is_titled: bool) -> int:
+    """0, 1, or 2 for several. Under a title that speaks of ports, any number may be one."""
+    cell = cell[:200]
+    named = len(_A_PORT.findall(cell))
+    if is_titled and has_number(cell):
+        return 2 if named > 1 or _FURTHER_NUMBER.search(cell) else 1
+    return min(named, 2)
 
 
 def _quantity_shown_once(cables: list[Cable]) -> Cable | None:
