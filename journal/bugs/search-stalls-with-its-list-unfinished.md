@@ -11,4 +11,5 @@ Fix: After such a hunt the rest of the list is proposed, and only then has the s
 Test: `tests/search/test_stalled.py`.
 
 Cost: A stalling search tries the rest of its list. With `evaluations: 1` and nothing buildable it still takes minutes to stall, since only one task may be out at a time.
+On 64 GPUs and a busy machine that was 12 minutes. More tasks at once could pass the budget.
 The status names the broken limit after the first 100.

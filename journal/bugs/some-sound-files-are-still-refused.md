@@ -12,6 +12,7 @@ Found by the testers of the readers, and by their developer with 237 sound files
 | Half of the spines on each of two sheets with unknown words, such as `L2S-1` and `L2S-2` | A later set of spines | `sheets` |
 | A bill with two vendors' spines in one table | That rows were lost | `skip_remarks` |
 | Uplinks from ports of an unusual name, one to each spine, above hosts' rows that name no switch port | A bond | `switches` |
+| A speed only in a part's name, such as `400G DR4`, with two rows to each cage and a catalogue that has half that speed | That it is [the cage's speed](cage-speed-taken-for-each-lane.md) | `skip_columns`, `gbps` |
 | A foreign sentence, a name such as `Tres Cantos` or an unknown note, with rows that have no ports and leaves that are short of uplinks | A quantity | `skip_remarks`, `skip_columns` |
 
 Cause: The rules against [further spines and foreign counts](copies-and-further-spines-were-bought.md) and against lost rows cannot tell these files from slips.
