@@ -180,11 +180,13 @@ def test_a_lone_node_begins_an_era_unless_it_can_know_better():
 @pytest.mark.parametrize(
     ("nodes", "words"),
     [
-        ([empty("a"), paused("b")], "no data to trust"),
+        ([empty("a"), paused("b")], "no whole data to trust"),
         ([held("a", whole=False), running("b")], "name another node"),
         ([held("a", reached=11), paused("b", 12)], "is old"),
         ([held("a"), empty("b", reached=11)], "the disk of b is old"),
         ([held("a")], "start b, c first"),
+        ([running("a")], "start b, c first"),
+        ([running("a", members=FIVE), held("b", members=FIVE)], "start c, d, e first"),
     ],
 )
 def test_trust_is_refused_where_it_is_known_to_be_wrong(nodes, words):

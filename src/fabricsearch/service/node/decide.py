@@ -220,14 +220,15 @@ def decide(view: View) -> Step:
 def refusal_of_trust(view: View) -> str | None:
     """Why going on without the nodes out of sight would certainly lose data, or cannot work."""
     me, sight = view.me, Sight([*view.peers, view.me])
-    if not me.stopped or view.agreed:
+    if view.agreed:
         return _FORKED.reason if me.stopped and decide(view) == _FORKED else None
-    if me.log is None or not me.whole:
-        return f"{me.name} has no data to trust: name another node, if one has its data"
-    if sight.has_forked(me):
-        return _FORKED.reason
-    if me.is_old or (sight.ahead and not sight.running):
-        return _lacking(sight, [me.name] if me.is_old else sight.ahead)
+    if me.stopped:
+        if me.log is None or not me.whole:
+            return f"{me.name} has no whole data to trust: name another node, if one has its data"
+        if sight.has_forked(me):
+            return _FORKED.reason
+        if me.is_old or (sight.ahead and not sight.running):
+            return _lacking(sight, [me.name] if me.is_old else sight.ahead)
     if not sight.has_majority:
         return f"fewer than a majority of the nodes answer: start {', '.join(sight.unseen)} first"
     return None
