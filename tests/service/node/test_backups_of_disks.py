@@ -1,13 +1,17 @@
 """What a disk's log holds besides committed writes must not spoil its backup."""
 
 import contextlib
+import shutil
 
 import pytest
 
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node import deposed
+from fabricsearch.service.node.disk import Disk
 from fabricsearch.service.node.etcd_log import segments
 from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.report import Roster
+from fabricsearch.service.node.site import Site
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.nodes import Nodes
@@ -43,6 +47,24 @@ async def test_the_log_says_whose_disk_it_is(priced, back_up, tmp_path):
     record.write_bytes(bytes(record.stat().st_size))
     status, err = await back_up(nodes, "--from-disk", nodes.data("n1"))
     assert status == 0, err
+    assert await held_by(tmp_path / "latest.zip") == saved
+
+
+@pytest.mark.parametrize("has_its_log", [True, False])
+async def test_a_disk_that_was_in_a_fetch_is_backed_up_with_a_doubt(
+    priced, back_up, tmp_path, has_its_log
+):
+    nodes = await priced(1)
+    saved = await everything_in(nodes)
+    nodes.kill()
+    disk = Disk(Site.load(nodes.folder / "n1"), Roster(0, ()))
+    disk.examine()
+    draft = disk.draft(in_place=True)
+    if not has_its_log:  # As between the two renames that end a fetch.
+        shutil.move(segments(disk.etcd)[0].parent, draft / "member" / "wal")
+        disk.etcd.rename(disk.etcd.with_suffix(".old"))
+    status, err = await back_up(nodes, "--from-disk", nodes.data("n1"))
+    assert status == 1 and "was written" in err and "was fetching" in err
     assert await held_by(tmp_path / "latest.zip") == saved
 
 

@@ -21,6 +21,7 @@ from fabricsearch.service.node import etcd_log
 from fabricsearch.service.node.bolt import tree_in
 from fabricsearch.service.node.bundle import Plan
 from fabricsearch.service.node.deposed import last_acknowledged
+from fabricsearch.service.node.disk import member_folders
 from fabricsearch.service.node.log_entries import MESSAGES, covers, entries_after, request_in
 from fabricsearch.service.node.raft_log import RaftLog, read_log
 from fabricsearch.service.node.tables import tables_in
@@ -36,12 +37,14 @@ class _Owner(msgspec.Struct):
 
 def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
     """Nothing on the disk is changed."""
-    folder = data / "etcd"
-    if not etcd_log.store_file(folder).is_file():
+    own, draft, _ = member_folders(data)
+    folder = own if own.exists() else draft
+    stores = map(etcd_log.store_file, (own, draft))  # A fetch moves the store before the log.
+    if not (store := next(filter(Path.is_file, stores), None)):
         raise InputError(f"{data} is not a node's data folder, or is empty")
     if (folder / "unchecked").exists():
         raise InputError(f"{data} is of a node that had yet to catch up: use another node's")
-    with etcd_log.store_file(folder).open("rb") as file:
+    with store.open("rb") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # etcd holds this lock as it runs.
         except BlockingIOError:
@@ -58,6 +61,8 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             raise InputError(f"{data} is damaged: {error}. Use another node's") from error
     if not (doubts or (log and log.tail)):
         doubts.append("the node's log is garbled, so its last writes may be missing")
+    if store.is_relative_to(draft):
+        doubts.append("the node was fetching from the others, so any record may be missing or old")
     if (folder / "damaged").exists():
         doubts.append("the node had found that its store is damaged")
     agreed = history.agree([copy])

@@ -62,7 +62,7 @@ class Disk:
     def __init__(self, site: Site, roster: Roster) -> None:
         """Raises InputError if the folder holds what is not this node's."""
         self.folder = folder = site.data
-        self.etcd, self._draft, self._aside = (folder / f"etcd{x}" for x in ("", ".next", ".old"))
+        self.etcd, self._draft, self._aside = member_folders(folder)
         self._damaged = self.etcd / "damaged"
         self.gate = CopyGate(self.etcd)
         self._ballast = folder / "ballast"
@@ -336,6 +336,11 @@ class Disk:
     def _save(self, record: _Record) -> None:
         write_private(self._record_path, pretty_json(record.sealed()))
         self._record = record
+
+
+def member_folders(data: Path) -> tuple[Path, Path, Path]:
+    """The member's own, the draft that is fetched into, and the one that a draft has replaced."""
+    return data / "etcd", data / "etcd.next", data / "etcd.old"
 
 
 def _make_folders(etcd_folder: Path) -> None:
