@@ -2,12 +2,13 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-465 are fixed, and 28 are open.
+476 are fixed, and 29 are open.
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
+| Loss | [Of five nodes, three copies of one damaged store can outvote the whole one](bugs/copies-confirm-each-other.md) |
 | Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
 | Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
 | Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
@@ -25,12 +26,12 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
 | Wrong answer | [Spines whose withdrawal is formed as a sound file is can still be bought](bugs/withdrawn-spines-are-bought.md) |
+| Security | [A first token that is revoked while a node of 0.4.0 is down works on that node again](bugs/first-token-outlives-revoking-on-an-absent-old-node.md) |
 | Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
 | Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
-| Hang | [After a loss of power on a busy machine, some clients made no progress for two minutes](bugs/clients-stall-after-a-loss-of-power.md) |
+| Hang | [On slow disks, a change takes longer than its caller waits](bugs/clients-stall-after-a-loss-of-power.md) |
 | Hang | [With one of three nodes gone, another that is behind all logs waits for it or for `cluster trust`](bugs/far-behind-node-waits-for-the-third.md) |
-| Hang | [A node that is killed just as its member starts waits as after a reboot](bugs/kill-at-a-start-unproves-the-disk.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
 | Broken promise | [Some sound files that 0.4.0 read need a mapping](bugs/some-sound-files-are-still-refused.md) |
 | Broken promise | [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md) |
@@ -50,6 +51,8 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A node with one changed bit acknowledges results that no other has](bugs/damaged-assignment-loses-results.md)
 - [A damaged key on one node gets results overwritten on all](bugs/damaged-key-overwrites-results.md)
 - [Deleting a campaign from a full store takes a cancelled quote's names with it](bugs/deleting-in-a-full-store-loses-names.md)
+- [`backup --from-disk` calls a disk empty if its node was fetching](bugs/disk-in-a-fetch-is-called-empty.md)
+- [The backup of a dispute can give a record its older value, or another record's](bugs/disputed-key-restores-an-older-value.md)
 - [Damage that no checksum covers wins if a second node fetches it first](bugs/fetched-damage-outvotes-the-whole-copy.md)
 - [A node that took a peer's log could be elected by the members of long ago](bugs/filled-log-elects-by-old-members.md)
 - [An old disk could have forgotten a vote, so two leaders could share a term](bugs/forgotten-vote.md)
@@ -82,6 +85,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A restored cluster's seed started it afresh, and the nodes that held the results gave them up](bugs/seed-starts-cluster-afresh.md)
 - [With etcd 3.5 or 3.6, a sound store's place is set back too far](bugs/sound-place-is-set-back-too-far.md)
 - [A node that had stalled gives up the only whole store for a leader's damage and its copy](bugs/stalled-node-gives-up-the-only-whole-store.md)
+- [`cluster trust` of a node that is alone is accepted, and later lets an old disk in](bugs/trust-of-a-running-node-needs-no-majority.md)
 - [`cluster trust` started a disk that the node could know was old](bugs/trust-starts-a-disk-known-to-be-old.md)
 - [In a cluster of five, two nodes alone acknowledged results](bugs/two-of-five-acknowledge.md)
 - [What a node fetched from one peer alone could outvote the whole store](bugs/unchecked-fetch-outvotes-the-whole-store.md)
@@ -98,6 +102,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A cable listed from both ends counts twice if its ports are spelt in two ways](bugs/both-ends-count-twice.md)
 - [The mapping that is offered puts PCI addresses out of order](bugs/bus-addresses-offered-out-of-order.md)
 - [A sheet's first cable is taken for its header](bugs/cable-row-taken-as-header.md)
+- [A cage's speed was still taken for each of its lanes](bugs/cage-speed-taken-for-each-lane.md)
 - [A cancel brings back a reuse that was over](bugs/cancel-brings-back-a-reuse-that-is-over.md)
 - [A cancel can make a new quote say that a user's wiring is left out](bugs/cancel-says-a-seed-is-left-out.md)
 - [A cancelled campaign is said to be reading its results, or trying tasks again](bugs/cancelled-campaign-said-to-be-at-work.md)
@@ -181,6 +186,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Further parallel cables are bought, though the file sets them apart](bugs/marked-parallel-cables-are-bought.md)
 - [A bundle's quantity is applied to each of its rows](bugs/merged-quantity-multiplies.md)
 - [The mapping that is offered for a missing tray shifts the racks](bugs/missing-tray-shifts-racks.md)
+- [The most resilient finalist is paid for a lead that is only noise](bugs/most-resilient-ignores-the-error.md)
 - [Spines that had one name in two planes were read as one](bugs/name-in-two-planes-is-one-switch.md)
 - [Rows under a name that is shown once are dropped](bugs/name-shown-once-drops-rows.md)
 - [A campaign that is being deleted lists no proposals, with status 200](bugs/names-read-beside-a-delete-are-missing.md)
@@ -323,6 +329,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One garbled role is copied, and stops the cluster for good](bugs/garbled-role-stops-the-cluster.md)
 - [A returning node spends 20 s on a leader that hangs, while the cluster is down without it](bugs/handing-over-holds-up-a-needed-member.md)
 - [A voter that hangs just after a slow spell holds a server up for a minute](bugs/hung-voter-is-waited-for-after-a-slow-spell.md)
+- [A node that is killed just as its member starts waits as after a reboot](bugs/kill-at-a-start-unproves-the-disk.md)
 - [An evaluator that is killed again and again hangs the campaign](bugs/killed-for-memory-hangs-campaign.md)
 - [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md)
 - [A commit that has landed is not acknowledged while the machines stay starved](bugs/landed-commit-unconfirmed-on-starved-machines.md)
@@ -330,6 +337,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A node that falls back on the leader's copy can make the leader's file grow until campaigns stop](bugs/leader-s-copy-fills-the-store.md)
 - [A node that has filled the gap in its log refuses the leader's copy for ever](bugs/leader-sends-its-copy-for-ever.md)
 - [`node --listen HOST` with a host's name never started](bugs/listen-on-a-name-never-starts.md)
+- [A node that is far behind can fill its log from a forked peer](bugs/log-is-filled-from-a-fork.md)
 - [A lone node waits for nodes that were removed in a full store](bugs/lone-node-waits-for-removed-nodes.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
 - [A node whose list of withdrawn keys is lost refuses every new caller](bugs/lost-list-of-keys-shuts-everybody-out.md)
@@ -365,6 +373,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [An evaluator that a debugger or a disk holds hangs the campaign](bugs/stuck-evaluator-hangs-campaign.md)
 - [A learner that could not start kept every other node from rejoining](bugs/stuck-learner-blocks-all-joins.md)
 - [A task that takes its whole worker down is tried for ever, and the status says nothing](bugs/task-that-ends-its-worker-is-tried-for-ever.md)
+- [`cluster trust` names no way out for a node whose fetch was cut short](bugs/trust-names-no-way-out-of-a-fetch.md)
 - [Campaigns stall while no worker reaches both their breeder and every partition](bugs/two-cut-workers-stall-every-campaign.md)
 - [Two members that keep ending are restarted for ever beside a sound third](bugs/two-failing-members-restart-for-ever.md)
 - [In an upgrade, a lost node's partitions can get no owner](bugs/two-releases-plan-partitions-differently.md)
@@ -383,9 +392,11 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A switch speed that has no cable crashed the textbook](bugs/hpn-without-a-cable.md)
 - [A mistyped host stops clients, workers and new nodes](bugs/impossible-host-spoils-every-folder.md)
 - [`run --from` ends in a traceback if either folder's disk is full](bugs/new-quote-crashes-on-a-full-disk.md)
+- [Some hosts that cannot work pass the checks](bugs/odd-hosts-pass-the-check.md)
 - [Two mistakes in YAML end in a traceback, or a 500](bugs/odd-yaml-crashes-the-reader.md)
 - [No worker starts where no kernel cache can be written](bugs/read-only-cache-stops-workers.md)
 - [The pages' exports of a stored cable list hold memory without limit](bugs/readers-of-a-cable-list-exhaust-memory.md)
+- [`run` gave up on its own server on a busy machine](bugs/run-gives-up-on-a-slow-start.md)
 - [A small DOT file exhausts a node's memory](bugs/small-upload-exhausts-node-memory.md)
 - [`check` crashed if a switch had a speed for which there was no cable](bugs/speed-without-a-cable-crashes-check.md)
 - [A workbook with prefixed XML passes the limit on cells](bugs/workbook-passes-the-cell-limit.md)
@@ -498,6 +509,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A campaign says nothing while its breeders keep dying with their servers](bugs/silent-while-breeders-die-with-their-servers.md)
 - [A small budget ended `done` without the textbook builds](bugs/small-budget-drops-textbook.md)
 - [Four small faults of the commands and the client](bugs/small-faults-of-the-clients.md)
+- [Five small faults that were first only suspected](bugs/small-faults-that-were-leads.md)
 - [Some sound files that 0.4.0 read were refused until a mapping answered a question](bugs/sound-files-need-a-mapping.md)
 - [Sound files that 0.4.0 read were asked about](bugs/sound-files-taken-for-slips.md)
 - [Spines called backbone1 are refused](bugs/spines-by-another-name-refused.md)

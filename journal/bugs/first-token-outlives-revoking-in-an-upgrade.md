@@ -6,7 +6,7 @@ Found by the tester of upgrades, in unreleased code. The upgraded node of three 
 
 Cause: 0.4.0 reads the first tokens from its configuration, and knows no record of their revocation.
 
-Fix: revoking one gets 409 while a server of another release is live. An old node that is down just then, and is started again without being upgraded,
-still takes the token until it is.
+Fix: revoking one gets 409 while a server of another release is live. An old node that is down just then
+[still takes the token](first-token-outlives-revoking-on-an-absent-old-node.md).
 
 Test: `tests/service/api/test_revoking.py`.

@@ -7,6 +7,7 @@ import signal
 import subprocess
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
 
 from fabricsearch.campaign.errors import InputError
@@ -263,13 +264,37 @@ async def test_a_member_that_is_killed_again_and_again_keeps_its_store(cluster):
     assert "step: Fetch" not in nodes.log("n1")
 
 
-async def test_positions_do_not_jump_while_an_absent_node_may_be_of_an_older_release(cluster):
+async def with_n1_down_and_not_upgraded(cluster):
     nodes = await cluster()
     nodes.kill("n1")
     role = {"role": f"~knows-eras/{nodes.plan.cluster}/n1"}
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
         via = (await nodes.agreement()).via
         await remote.etcd(via, "auth/role/delete", role, Reply, 60)
+    return nodes
+
+
+@pytest.mark.xfail(strict=True, reason="a server knows the releases of live servers only")
+async def test_no_first_token_is_revoked_while_an_absent_node_may_be_of_an_older_release(cluster):
+    nodes = await with_n1_down_and_not_upgraded(cluster)
+    nodes.kill("n2")
+    nodes.module = "tests.service.node.whole_node"
+    nodes.start("n2")
+    url, token = nodes.plan.nodes["n2"].url(0, tls=False), nodes.plan.admin_token
+    async with aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {token}"}) as session:
+
+        async def status_of_revoking():
+            with contextlib.suppress(aiohttp.ClientError):
+                tokens = await (await session.get("/v1/tokens", raise_for_status=True)).json()
+                [first] = (each["id"] for each in tokens if each["role"] == "worker")
+                status = (await session.delete(f"/v1/tokens/{first}")).status
+                return status != 503 and status
+
+        assert await eventually(status_of_revoking) == 409
+
+
+async def test_positions_do_not_jump_while_an_absent_node_may_be_of_an_older_release(cluster):
+    nodes = await with_n1_down_and_not_upgraded(cluster)
     nodes.cut_power("n2")
     nodes.start("n2")
     await nodes.trust("n2")
