@@ -45,3 +45,6 @@ Run the suite on a machine of its own. After a stall in "the final log", the che
 - **A single child.** A supervisor has other children besides its member, so `tests/service/node/test_disks.py` picks the member by its command.
 - **Two tests that are expected to fail could pass,** which fails the run too. One looked for the founding of a cluster only in n1's log, though n1 may join the other two.
   The other asked whether a position was among the acknowledged ones, and a repeated write leaves a gap in those. It now asks whether it lies beyond them all.
+
+One test was left as it is. `test_a_copy_that_the_majority_needs_is_taken_and_counts_once_it_is_compared` waits 120 s for a node's own pass to reach a changed key behind 5,200 others, and a pass takes only a tenth of the node's time.
+The test has taken up to 107 s, though it has not been seen to fail. In three later runs on a busy machine it took 40 s at most, and the pass took 8 and 17 s in the two that were timed.
