@@ -3,8 +3,8 @@
 The client repeated every request that got no answer, and the servers judged each copy by the state that it found. A token was looked up once, when the headers came.
 
 **Receipts.** A request with an `Idempotency-Key` writes `d/ID/q/HASH` in the commit that makes its change, guarded on that key's absence (`service/receipts.py`).
-A request that changes nothing, or is refused for the campaign's state, writes one too, or its late copy could find another state. In a full store that one is left out,
-so that cancelling an ended campaign still works there. Receipts take about 100 bytes each and go with their campaign. Earlier servers ignore the header, so the
+A request that changes nothing, or is refused for the campaign's state, writes one too, or its late copy could find another state. In a store that is 85% full it uses the room that is kept,
+and while all writes are stopped the request gets 507. Receipts take about 100 bytes each and go with their campaign. Earlier servers ignore the header, so the
 promise holds once every node is upgraded. Sending the control record's version was the other choice. It needs no storage, but turns a repeat into a conflict whenever someone else acted.
 
 A client without keys gets less: a server does not begin a change whose caller has already hung up, which covers a server that was paused.

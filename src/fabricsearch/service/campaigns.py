@@ -45,7 +45,7 @@ from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no
 from fabricsearch.service.reuse.own import copy_all_names
 from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import Stage
-from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
+from fabricsearch.store.base import Guard, Span, Transaction, Unavailable, prefix
 
 _REPACK_WAIT_S = 20
 _CREATION_TRIES = 8
@@ -320,11 +320,9 @@ class Campaigns(Readers):
 
     async def _note_no_change(self, once: Once, guards: list[Guard], refusal: str = "") -> bool:
         """Or a late copy of the request would find another state, and change that."""
-        if once.key is not None:
-            with contextlib.suppress(StoreFull):
-                self.check_room()
-                return await landed(self._store, once.with_receipt(Transaction(guards), refusal))
-        return True
+        if once.key is None:
+            return True
+        return await landed(self._store, once.with_receipt(Transaction(guards), refusal))
 
 
 def _submission(campaign: str, team: str, idempotency_key: str | None, earlier: str) -> Once:

@@ -88,6 +88,29 @@ async def test_results_stop_while_there_is_still_room_to_cancel_and_archive(worl
 
 
 @simulated()
+async def test_a_cancel_that_found_nothing_to_do_in_a_crowded_store_stays_done(world):
+    api, campaign = api_of(world), await put_away(world)
+    world.store.room = CROWDED
+    await asyncio.sleep(1)
+    assert (await api.cancel(None, campaign, "key")).state == "done"
+    await refused_at_once(api.extend(None, campaign, 100_000, "another"))
+    world.store.room = EMPTY
+    await api.extend(None, campaign, 100_000, "another")
+    assert (await api.cancel(None, campaign, "key")).active
+
+
+@simulated()
+async def test_a_cancel_whose_receipt_cannot_be_written_is_refused(world):
+    api, campaign = api_of(world), await put_away(world)
+    await api.cancel(None, campaign, "earlier")
+    world.store.is_full = True
+    await asyncio.sleep(2)
+    await refused_at_once(api.cancel(None, campaign, "key"))
+    for key in ("earlier", None):
+        assert (await api.cancel(None, campaign, key)).state == "done"
+
+
+@simulated()
 async def test_a_finished_campaign_is_archived_without_any_write(world):
     api, campaign = api_of(world), await put_away(world)
     copied_to = checks.newest_position(world, campaign)
