@@ -1,9 +1,11 @@
 """On slow disks a read of the store takes seconds, so a change must make few in a row."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
+from fabricsearch.service.reader import view
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.loop import now
@@ -13,8 +15,13 @@ READ_S = 0.25
 """Far more than anything else takes here, and too little for a lease to lapse."""
 
 
-async def reads_in_a_row(world, change):
-    link = world.servers["server-0"].store
+@pytest.fixture(autouse=True)
+def views_age_in_virtual_time(monkeypatch):
+    monkeypatch.setattr(view, "time", SimpleNamespace(monotonic=now))
+
+
+async def reads_in_a_row(world, change, server="server-0"):
+    link = world.servers[server].store
 
     async def slow(*spans, read=link.read):
         await asyncio.sleep(READ_S)
@@ -23,7 +30,7 @@ async def reads_in_a_row(world, change):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(link, "read", slow)
         began_s = now()
-        await change(api_of(world))
+        await change(api_of(world, server))
         return round((now() - began_s) / READ_S)
 
 
@@ -44,6 +51,15 @@ async def test_a_repeated_submission_makes_two_reads_in_a_row(world):
 async def test_a_repeated_extension_makes_two_reads_in_a_row(world):
     campaign = await world.submit(campaign_named("extended", 20))
     assert await reads_of_a_repeat(world, lambda api: api.extend("team", campaign, 40)) == 2
+
+
+@simulated(screen_s=0.2)
+async def test_a_running_campaign_s_status_makes_one_read_on_every_server(world):
+    campaign = await world.submit(campaign_named("running", 100_000))
+    for name in world.servers:
+        await api_of(world, name).status("team", campaign)
+        await asyncio.sleep(5)
+        assert await reads_in_a_row(world, lambda api: api.status("team", campaign), name) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="a change makes many reads in a row")

@@ -202,7 +202,8 @@ class Readers:
             raise
 
     async def _exact_status(self, campaign: str, header: Header) -> Status:
-        if not self.is_following(campaign):  # Opening a view means reading its fronts.
+        is_open = self.is_following(campaign) or self._views.was_running_lately(campaign)
+        if not is_open:  # Opening a view means reading its fronts.
             keys = (layout.named(kind, campaign) for kind in _RECORDS)
             controls, notes, added_to = (await self._store.read(*map(Span, keys))).spans
             for entry in controls:

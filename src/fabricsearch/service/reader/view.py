@@ -24,6 +24,7 @@ from fabricsearch.store.base import Entry, Guard, Span, Store
 _PLAIN_VIEWS = 64
 _INDEXED_VIEWS = 16
 _RECENT_S = 1.0
+_LATELY_S = 30.0
 _CROWD_S = 0.1
 """Two reads so close together are worth following a log for. One who polls is not."""
 
@@ -153,6 +154,13 @@ class Views:
         """Whether a refresh would have little to read."""
         view = self.held(campaign)
         return view is not None and time.monotonic() < view.current_at_s + _RECENT_S
+
+    def was_running_lately(self, campaign: str) -> bool:
+        """On a slow store a refresh takes so long that no view counts as following."""
+        view = self.held(campaign)
+        if view is None or time.monotonic() > view.current_at_s + _LATELY_S:
+            return False
+        return view.control.state == "running"
 
     def note_a_reader(self, campaign: str, header: Header) -> None:
         """Another server answered it. If they come often, catch up, to answer the next ones."""
