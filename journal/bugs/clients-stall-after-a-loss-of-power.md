@@ -12,15 +12,19 @@ Cause: With syncs of 0.3 s a read of the store takes 3.7 s, as it goes through R
 and two commits, and even its repeat made five reads. The harness's teams wait 15 s for an answer. So they got none, though the server went on and made the change. By its code, the Python client would give up as well,
 with `Unreachable`, once each try takes over 10 s.
 
-Tried: A repeated submission now reads its receipt and the status together. An extension reads what was spent only if it lowers the budget. That takes a repeat of the first from five reads to four, and saves
-the second one or two. It was not enough:
+Of those 3.7 s, about 0.7 s is a wait for one of the server's five readers. The rest is two or three calls to etcd in a row. A change goes on when its caller leaves, so a repeat does not start from nothing.
 
-| Each sync | Submissions answered within 15 s, before | After |
+Tried: A repeated submission now reads its receipt and the status together. An extension reads what was spent only if it lowers the budget. The status of a campaign that a server has seen running
+in the last 30 s takes one read, and not two. So a repeat of either takes three reads. These were answered within 15 s, with syncs of 0.2 s. Other work on the machine differed between the two runs.
+
+| Request | Before | After |
 | --- | --- | --- |
-| 0.2 s | 5 of 56 | 5 of 21 |
-| 0.3 s | 0 of 34 | 7 of 104 |
+| Submissions and their repeats | 5 of 56 | 27 of 64 |
+| Extensions | 3 of 15 | 4 of 6 |
+| Archives | 3 of 13 | 4 of 24 |
 
-Other work on the machine differed between those runs. Not tried: a 102 every second during any change, as evaluations have, so that a client waits while its server works.
+It was not enough. That run stalled in its second wait, with three teams trying to archive throughout. An archive is refused if a user's result is saved between the download and its last commit,
+and the harness's readers keep evaluating. Not tried: fewer calls in an archive, and a 102 every second during any change, as evaluations have, so that a client waits while its server works.
 
 Wrong guesses were that the allowance for answers leaks, or stays taken by reads whose peers lost power. Its 503s are a sign of the slow store: it lets a team read 14 logs at once on a server,
 and the harness starts over three a second there.
