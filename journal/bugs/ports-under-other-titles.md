@@ -9,6 +9,9 @@ Cause: Those columns are not read as ports, so each row was one cable. The check
 
 Fix: A row without ports or a quantity is asked about if its unread cells name over two ports in all, or one cell names two. A port is a name like a switch's, such as `swp17`, or any number under a title with the word port.
 
+The tester then found that `Uplink 1` and `Uplink 2` were read as one cable's ends, though `Uplink 3` followed. Such a third column is now asked about.
+[Two forms](a-row-s-number-of-cables-is-guessed.md) are still read as one cable.
+
 Test: `tests/fabric/test_unread_ports.py`.
 
 Cost: A sound row without ports that has both of its ports in one note, as in `swp17 to swp1`, needs `skip_columns`.

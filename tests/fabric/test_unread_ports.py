@@ -5,6 +5,7 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from tests.fabric.hall import DOWN, HEADER, QUESTION, UP
 from tests.fabric.readings import built, design_of, sheet
+from tests.fabric.workbooks import as_workbook
 
 BUNDLES = [(low, high) for low in range(8) for high in range(2)]
 
@@ -51,3 +52,37 @@ def test_a_switch_s_ports_are_known_under_any_title(titles, cells):
 def test_one_port_at_each_end_is_one_cable(title):
     data = sheet([*DOWN, [], ["Leaf", title, "Spine", title], *UP])
     assert built(design_of(data), QUESTION) == built(design_of(sheet(DOWN + UP, HEADER)), QUESTION)
+
+
+def side_by_side(title, count):
+    """Each cable of a row has a column, with both its ports."""
+    rows = [
+        [f"lf{low}", f"sp{high}"]
+        + [f"swp{10 + 3 * high + n} -> swp{1 + 3 * low + n}" for n in range(count)]
+        for low, high in BUNDLES
+    ]
+    titles = [f"{title} {n + 1}" for n in range(count)]
+    return as_workbook({"Hosts": [HEADER, *DOWN], "Up": [["Leaf", "Spine", *titles], *rows]})
+
+
+@pytest.mark.parametrize("title", ["Uplink", "Port"])
+def test_a_third_column_of_ports_is_asked_about(title):
+    with pytest.raises(InputError, match=f"'{title} 3', which may be the row's quantity or its"):
+        design_of(side_by_side(title, 3))
+
+
+LABELLED = [
+    [f"lf{low}", f"sp{high}", f"C{3 * n + 101}-C{3 * n + 103}"]
+    for n, (low, high) in enumerate(BUNDLES)
+]
+UNSEEN = {
+    "a range of labels": sheet([*DOWN, [], ["Leaf", "Spine", "Cable IDs"], *LABELLED]),
+    "two numbered columns": side_by_side("Uplink", 2),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-row-s-number-of-cables-is-guessed.md")
+@pytest.mark.parametrize("case", UNSEEN)
+def test_a_row_that_only_its_labels_or_two_columns_count_is_asked_about(case):
+    with pytest.raises(InputError):
+        design_of(UNSEEN[case])

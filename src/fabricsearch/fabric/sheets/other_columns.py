@@ -79,6 +79,7 @@ class OtherColumns:
         for table, cables in self._tables.items():
             self._check_counts(table, cables)
             self._check_steps(table, cables)
+            self._check_third_port(table, cables)
             for column in table.header.having(*_FREE):
                 self._check_marks(cables, column)
             commented = [cable for cable in cables if cable.row.cell(0).startswith(("#", "//"))]
@@ -176,6 +177,17 @@ class OtherColumns:
             ports = {at: count(cable.row.cell(at), is_titled) for at, is_titled in columns.items()}
             if max(ports.values()) > 1 or sum(ports.values()) > 2:
                 raise ask_count(cable, max(ports, key=ports.__getitem__), self._mapping)
+
+    def _check_third_port(self, table: Table, cables: list[Cable]) -> None:
+        """`Port 1` and `Port 2` are not a cable's two ends if there is a `Port 3`."""
+        header = table.header
+        read = {_last_number(header.name(at)) for at in header.ends[1::2] if at >= 0}
+        for column in header.having(*_FREE, "of a port"):
+            title = _last_number(header.name(column))
+            is_third = title and read == {(title[0], 1), (title[0], 2)}
+            for cable in cables if is_third else ():
+                if has_number(cable.row.cell(column)):
+                    raise ask_count(cable, column, self._mapping)
 
     def _check_steps(self, table: Table, cables: list[Cable]) -> None:
         """Ports 1, 5, 9 beside a 4, or beside 4, 8, 12, are the first of each row's four."""
