@@ -12,6 +12,6 @@ that share of it. `Y-cable`, `fan-out` and `to 2 QSFP` count as words for a spli
 
 In a file of one speed, a part that says NDR or XDR is still read with two rows to a cage. Those words name a link's speed, and their cages hold two such links.
 
-Test: `tests/fabric/test_cages.py`.
+Test: `tests/fabric/test_cage_speeds.py`.
 
 Cost: A sound file of the same form is refused, such as one with `400G DR4` on both lanes of each cage, if the catalogue also has 200G. It needs a column of speeds, or a mapping with `skip_columns` and `gbps`.

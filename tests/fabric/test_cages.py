@@ -1,95 +1,111 @@
-"""A part may be named for its cage's speed, while each row is one lane of that cage."""
+import re
+from collections import Counter, defaultdict
+from decimal import Decimal
+from functools import cache
 
-import json
-
+import numpy as np
 import pytest
 
-from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.load import parse_campaign
-from tests.cli.support import small
-from tests.fabric.readings import built, design_of, sheet
+from fabricsearch.campaign.hardware import Switch
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.catalogue import free_ports, ports_fit
+from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Dimension, Genome
+from fabricsearch.fabric.installation import install
+from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.report.exports.options import ExportOptions
+from fabricsearch.report.exports.plan import Plan
+from tests.fabric.campaigns import CABLES, cable_list, campaign, random_genome, renamed
+from validation.attack.first_principles import check_installation
 
-HEADER = ["Host", "Port", "Switch", "Port"]
+ROOM = {"gpus_per_server": 3, "servers_per_rack": 1, "racks_per_row": 6, "switch_space_u": 4}
+LIMITS = {"max_tiers": 4, "max_nics_per_gpu": 4, "gpu_forwarding": True, "lossless_classes": 0}
 
 
-def offering(*speeds):
-    hardware = {
-        "switches": [{"name": "s", "price": 9, "ports": {each: 51200 // each for each in speeds}}],
-        "nics": [{"name": f"n{each}", "ports": 1, "gbps": each, "price": 2} for each in speeds],
-        "cables": [{"name": f"c{each}", "gbps": each, "max_m": 500, "price": 1} for each in speeds],
+def switch(cages, price):
+    ports = {800: cages, 400: 2 * cages, 200: 4 * cages}
+    return {"name": f"{cages} cages", "price": price, "ports": ports}
+
+
+def quote(rng, active_m=5):
+    """Every size of switch, so that most switches of any wiring are full."""
+    active = {
+        "name": "active",
+        "gbps": 200,
+        "max_m": active_m,
+        "price": int(rng.integers(100, 600)),
     }
-    cluster = {"gpus": 64, "gpu": "b300"}
-    return parse_campaign(json.dumps(small(hardware=hardware, cluster=cluster)))
+    switches = [switch(cages, 1000 * cages + int(rng.integers(1100))) for cages in range(1, 17)]
+    hardware = {"switches": switches, "cables": [*CABLES, active]}
+    return campaign(48, cluster=ROOM, hardware=hardware, **LIMITS)
 
 
-def whole(n):
-    return f"Ethernet{n + 1}/1"
-
-
-def numbered(n):
-    return f"Ethernet1/{n + 1}"
-
-
-def halves(n):
-    return f"swp{n // 2 + 1}s{n % 2}"
-
-
-def quarters(n):
-    return f"swp{n // 4 + 1}s{n % 4}"
-
-
-def with_a_lone_half(n):
-    return halves(n + 1)
-
-
-def listed(title, down, up, ports):
-    """Eight hosts under four leaves and two spines. Each host's cards have two ports."""
-    to_host, to_spine, to_leaf = ports
-    rows = [
-        [f"dgx{h + 1}", f"ens{g // 2}f{g % 2}", f"leaf{g // 2 + 1}", to_host(h * 2 + g % 2), down]
-        for h in range(8)
-        for g in range(8)
-    ]
-    rows += [
-        [f"leaf{leaf + 1}", to_spine(32 + u), f"spine{u // 8 + 1}", to_leaf(leaf * 8 + u % 8), up]
-        for leaf in range(4)
-        for u in range(16)
-    ]
-    return sheet(rows, [*HEADER, title])
+@cache
+def samples():
+    rng, found = np.random.default_rng(1), []
+    while len(found) < 40:
+        try:
+            found.append((assemble(random_genome(rng), question := quote(rng)), question))
+        except Unbuildable:
+            continue
+    return found
 
 
 @pytest.mark.parametrize(
-    ("down", "up", "ports"),
-    [
-        ("800G OSFP DR8", "800G OSFP DR8", (halves, halves, halves)),
-        ("800G OSFP DR8", "800G OSFP DR8", (halves, whole, whole)),
-        ("800G OSFP DR8", "800G OSFP DR8", (with_a_lone_half, whole, whole)),
-        ("800G OSFP DR8", "800G OSFP DR8", (quarters, quarters, quarters)),
-        ("400G QSFP-DD SR8", "400G QSFP-DD SR8", (halves, halves, halves)),
-        ("800G AOC", "400G AOC", (halves, whole, whole)),
-        ("400G AOC", "800G AOC", (whole, whole, halves)),
-        ("800G Y-cable", "400G AOC", (numbered, whole, whole)),
-        ("800G fan-out", "400G AOC", (numbered, whole, whole)),
-        ("800G OSFP to 2 QSFP112", "400G AOC", (numbered, whole, whole)),
-    ],
+    ("used", "gbps", "free"),
+    [((), 100, 320), (((200, 2),), 400, 126), (((200, 2),), 200, 254), (((100, 1),), 800, 63)],
 )
-def test_a_speed_that_may_be_the_cage_s_is_asked_about(down, up, ports):
-    with pytest.raises(InputError, match=r"the link may be .* port\. Give each link's own speed"):
-        design_of(listed("Cable Type", down, up, ports), "", offering(200, 400, 800))
+def test_speeds_do_not_share_a_cage(used, gbps, free):
+    model = Switch(name="51.2T", price=1, ports={800: 64, 400: 128, 200: 256, 100: 320})
+    assert free_ports(model, used, gbps) == free
+    for more in free, free + 1:
+        ports = tuple(sorted((Counter(dict(used)) + Counter({gbps: more})).items()))
+        assert ports_fit(model, ports) == (more == free)
 
 
-@pytest.mark.parametrize(
-    ("down", "up", "ports", "speeds"),
-    [
-        ("800G OSFP DR8", "800G OSFP DR8", (whole, whole, whole), (400, 800)),
-        ("800G OSFP DR8", "800G OSFP DR8", (numbered, numbered, numbered), (400, 800)),
-        ("400G DR4", "400G DR4", (halves, halves, halves), (400, 800)),
-        ("400G DR4", "800G DR8", (halves, whole, whole), (200, 400, 800)),
-        ("400G NDR OSFP", "400G NDR OSFP", (halves, halves, halves), (200, 400)),
-    ],
-)
-def test_a_speed_that_can_only_be_the_link_s_is_read(down, up, ports, speeds):
-    campaign = offering(*speeds)
-    parts = design_of(listed("Cable Type", down, up, ports), "", campaign)
-    stated = design_of(listed("Speed", down[:4], up[:4], ports), "", campaign)
-    assert built(parts, campaign) == built(stated, campaign)
+@pytest.mark.parametrize(("cages", "optics"), [(4, 9), (5, 7)])
+def test_only_a_full_switch_gives_up_copper(cages, optics):
+    # Two leaves have 9 GPUs each within reach of copper, and 7 longer links between them.
+    # Four cages hold only 8 copper links, so each leaf gives one up.
+    room = {"gpus_per_server": 9, "servers_per_rack": 1, "rack_pitch_m": 5}
+    question = campaign(18, cluster=room, hardware={"switches": [switch(cages, 1000)]})
+    genome = Genome((Attached(200, 9, dimensions=(Dimension("mesh", 200, 2, links=7),)),))
+    cables = Counter(link.cable for link in install(assemble(genome, question), question).cables)
+    assert cables == {"optic-200": optics, "dac-200": 25 - optics}
+
+
+def test_each_named_cage_exists_and_holds_one_cable_and_the_bill_adds_up():
+    for candidate, question in samples():
+        installed = install(candidate, question)
+        check_installation(installed, question)
+        held = defaultdict(set)
+        for link, *ends in Plan(question, candidate, installed, ExportOptions()).cables:
+            for node, end in zip((link.a, link.b), ends, strict=True):
+                if node >= 48:
+                    held[node, int(re.match(r"swp(\d+)", end.port)[1])].add(link.cable)
+        for (node, cage), cables in held.items():
+            assert len(cables) == 1 and cage <= int(installed.devices[node].parts[0].split()[0])
+        ordered = Counter()
+        for line in installed.lines:
+            ordered[line.name] += line.quantity * (line.kind == "cable")
+        assert ordered == Counter(link.cable for link in installed.cables)
+        assert sum(line.total for line in installed.lines) == Decimal(candidate.bill.cost)
+
+
+def test_upgrades_do_not_depend_on_the_names_of_switches():
+    rng = np.random.default_rng(2)
+    for candidate, question in samples():
+        again = assemble(CableList(cable_list(renamed(candidate.wiring.graph, rng))), question)
+        assert again.bill == candidate.bill
+
+
+def test_a_new_quote_is_priced_as_afresh_or_not_at_all():
+    rng, told = np.random.default_rng(3), Counter()
+    for candidate, old in samples():
+        for active_m in 3, 5, 7:
+            new = quote(rng, active_m)
+            bill = Repricer(old, new).price(candidate.bill.needs)
+            assert bill is None or bill[:4] == assemble(candidate.design, new).bill[:4]
+            told[bill is not None] += 1
+    assert min(told[True], told[False]) > 20

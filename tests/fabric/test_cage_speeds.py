@@ -1,0 +1,95 @@
+"""A part may be named for its cage's speed, while each row is one lane of that cage."""
+
+import json
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import parse_campaign
+from tests.cli.support import small
+from tests.fabric.readings import built, design_of, sheet
+
+HEADER = ["Host", "Port", "Switch", "Port"]
+
+
+def offering(*speeds):
+    hardware = {
+        "switches": [{"name": "s", "price": 9, "ports": {each: 51200 // each for each in speeds}}],
+        "nics": [{"name": f"n{each}", "ports": 1, "gbps": each, "price": 2} for each in speeds],
+        "cables": [{"name": f"c{each}", "gbps": each, "max_m": 500, "price": 1} for each in speeds],
+    }
+    cluster = {"gpus": 64, "gpu": "b300"}
+    return parse_campaign(json.dumps(small(hardware=hardware, cluster=cluster)))
+
+
+def whole(n):
+    return f"Ethernet{n + 1}/1"
+
+
+def numbered(n):
+    return f"Ethernet1/{n + 1}"
+
+
+def halves(n):
+    return f"swp{n // 2 + 1}s{n % 2}"
+
+
+def quarters(n):
+    return f"swp{n // 4 + 1}s{n % 4}"
+
+
+def with_a_lone_half(n):
+    return halves(n + 1)
+
+
+def listed(title, down, up, ports):
+    """Eight hosts under four leaves and two spines. Each host's cards have two ports."""
+    to_host, to_spine, to_leaf = ports
+    rows = [
+        [f"dgx{h + 1}", f"ens{g // 2}f{g % 2}", f"leaf{g // 2 + 1}", to_host(h * 2 + g % 2), down]
+        for h in range(8)
+        for g in range(8)
+    ]
+    rows += [
+        [f"leaf{leaf + 1}", to_spine(32 + u), f"spine{u // 8 + 1}", to_leaf(leaf * 8 + u % 8), up]
+        for leaf in range(4)
+        for u in range(16)
+    ]
+    return sheet(rows, [*HEADER, title])
+
+
+@pytest.mark.parametrize(
+    ("down", "up", "ports"),
+    [
+        ("800G OSFP DR8", "800G OSFP DR8", (halves, halves, halves)),
+        ("800G OSFP DR8", "800G OSFP DR8", (halves, whole, whole)),
+        ("800G OSFP DR8", "800G OSFP DR8", (with_a_lone_half, whole, whole)),
+        ("800G OSFP DR8", "800G OSFP DR8", (quarters, quarters, quarters)),
+        ("400G QSFP-DD SR8", "400G QSFP-DD SR8", (halves, halves, halves)),
+        ("800G AOC", "400G AOC", (halves, whole, whole)),
+        ("400G AOC", "800G AOC", (whole, whole, halves)),
+        ("800G Y-cable", "400G AOC", (numbered, whole, whole)),
+        ("800G fan-out", "400G AOC", (numbered, whole, whole)),
+        ("800G OSFP to 2 QSFP112", "400G AOC", (numbered, whole, whole)),
+    ],
+)
+def test_a_speed_that_may_be_the_cage_s_is_asked_about(down, up, ports):
+    with pytest.raises(InputError, match=r"the link may be .* port\. Give each link's own speed"):
+        design_of(listed("Cable Type", down, up, ports), "", offering(200, 400, 800))
+
+
+@pytest.mark.parametrize(
+    ("down", "up", "ports", "speeds"),
+    [
+        ("800G OSFP DR8", "800G OSFP DR8", (whole, whole, whole), (400, 800)),
+        ("800G OSFP DR8", "800G OSFP DR8", (numbered, numbered, numbered), (400, 800)),
+        ("400G DR4", "400G DR4", (halves, halves, halves), (400, 800)),
+        ("400G DR4", "800G DR8", (halves, whole, whole), (200, 400, 800)),
+        ("400G NDR OSFP", "400G NDR OSFP", (halves, halves, halves), (200, 400)),
+    ],
+)
+def test_a_speed_that_can_only_be_the_link_s_is_read(down, up, ports, speeds):
+    campaign = offering(*speeds)
+    parts = design_of(listed("Cable Type", down, up, ports), "", campaign)
+    stated = design_of(listed("Speed", down[:4], up[:4], ports), "", campaign)
+    assert built(parts, campaign) == built(stated, campaign)
