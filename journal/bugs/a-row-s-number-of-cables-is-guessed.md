@@ -10,6 +10,7 @@ Found by the developer of the readers, and shown through `export` by their teste
 | A quantity in words that the reader does not know, in a part's name or in a title that is short or has only English letters | Telling `Kaksi kaapelia` from `Leaf uplinks shown below` takes a dictionary of every language. Asking about both was tried, and refused ordinary titles. |
 | A bond whose name is like no bond's, if the leaves have a row for each host | The rows already give the leaves all the uplinks that they can fill, so nothing hints at more. |
 | A range of labels such as `C101-C104` on a row with no ports | One cable's label has that form too, as in `R101-R104` for its racks. No fix was tried. |
+| Several rows for one pair, each with a range such as `swp10 to swp11` under a title that is not read | Asking was tried, and refused labels that name one cable's two ports. |
 | Two cables under `Uplink 1` and `Uplink 2`, with no third column | Those titles also name one cable's two ends. No fix was tried. |
 
 Fixed so far: A DOT file's edges that are pasted twice are seen by their order in its text. The usual words for small numbers in the major European languages count, and so does a title

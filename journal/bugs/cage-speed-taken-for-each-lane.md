@@ -10,7 +10,8 @@ Cause: The [check for twin ports](twin-ports-misread.md) ran only in a file of t
 Fix: Hosts' links and uplinks are judged apart, and a lane at one switch's end is enough. Most of the rows must share a cage with one or three others. In a file of one speed, the catalogue must offer
 that share of it. `Y-cable`, `fan-out` and `to 2 QSFP` count as words for a split.
 
-In a file of one speed, a part that says NDR or XDR is still read with two rows to a cage. Those words name a link's speed, and their cages hold two such links.
+In a file of one speed, a row that names a cable of the catalogue is still read. So is one that says NDR at 400G or XDR at 800G, with two rows to a cage, since their cages hold two such links.
+The tester of this change found that a first version refused the former, let `800G NDR` pass, and missed lanes such as `Ethernet1/1` and `Ethernet1/5`.
 
 Test: `tests/fabric/test_cage_speeds.py`.
 

@@ -38,6 +38,10 @@ def quarters(n):
     return f"swp{n // 4 + 1}s{n % 4}"
 
 
+def first_lanes(n):
+    return f"Ethernet{n // 2 + 1}/{n % 2 * 4 + 1}"
+
+
 def with_a_lone_half(n):
     return halves(n + 1)
 
@@ -66,6 +70,8 @@ def listed(title, down, up, ports):
         ("800G OSFP DR8", "800G OSFP DR8", (with_a_lone_half, whole, whole)),
         ("800G OSFP DR8", "800G OSFP DR8", (quarters, quarters, quarters)),
         ("400G QSFP-DD SR8", "400G QSFP-DD SR8", (halves, halves, halves)),
+        ("800G OSFP DR8", "800G OSFP DR8", (first_lanes, first_lanes, first_lanes)),
+        ("800G NDR OSFP", "800G NDR OSFP", (halves, halves, halves)),
         ("800G AOC", "400G AOC", (halves, whole, whole)),
         ("400G AOC", "800G AOC", (whole, whole, halves)),
         ("800G Y-cable", "400G AOC", (numbered, whole, whole)),
@@ -93,3 +99,14 @@ def test_a_speed_that_can_only_be_the_link_s_is_read(down, up, ports, speeds):
     parts = design_of(listed("Cable Type", down, up, ports), "", campaign)
     stated = design_of(listed("Speed", down[:4], up[:4], ports), "", campaign)
     assert built(parts, campaign) == built(stated, campaign)
+
+
+@pytest.mark.parametrize(
+    "cells", [("c400", "400G DR4 optic"), ("NDR400 MPO", "fibre"), ("400G OSFP", "NDR")]
+)
+def test_a_catalogue_s_cable_or_a_generation_gives_the_link_s_speed(cells):
+    campaign, ports = offering(200, 400), (halves, halves, halves)
+    parts = listed("Cable;Description", ";".join(cells), ";".join(cells), ports)
+    stated = design_of(listed("Speed", "400G", "400G", ports), "", campaign)
+    design = design_of(parts.replace(b";", b","), "", campaign)
+    assert built(design, campaign) == built(stated, campaign)

@@ -54,6 +54,35 @@ def test_one_port_at_each_end_is_one_cable(title):
     assert built(design_of(data), QUESTION) == built(design_of(sheet(DOWN + UP, HEADER)), QUESTION)
 
 
+ONE_A_PAIR = UP[0::6] + UP[1::6]
+
+
+def reading(uplinks):
+    return built(design_of(sheet(DOWN + uplinks, HEADER)), QUESTION)
+
+
+@pytest.mark.parametrize(
+    ("uplinks", "titles", "cell"),
+    [
+        (UP, ["Notes"], "{} to {}"),
+        (ONE_A_PAIR, ["Port Type"], "QSFP112 400G"),
+        (ONE_A_PAIR, ["Port Description"], "to sp1 {}"),
+        (ONE_A_PAIR, ["Rack", "Row", "Location"], "E1/4"),
+    ],
+)
+def test_words_about_one_cable_are_no_ports_of_several(uplinks, titles, cell):
+    rows = [[a, b, *[cell.format(at, other)] * len(titles)] for a, at, b, other in uplinks]
+    data = as_workbook({"Hosts": [HEADER, *DOWN], "Up": [["Leaf", "Spine", *titles], *rows]})
+    assert built(design_of(data), QUESTION) == reading(uplinks)
+
+
+def test_a_plain_list_s_labels_may_name_both_ports():
+    rows = [[f"gpu{gpu}", row[2], 400, ""] for gpu, row in enumerate(DOWN)]
+    rows += [[a, b, 400, f"{at} to {other}"] for a, at, b, other in ONE_A_PAIR]
+    data = sheet(rows, ["a", "b", "gbps", "label"])
+    assert built(design_of(data), QUESTION) == reading(ONE_A_PAIR)
+
+
 def side_by_side(title, count):
     """Each cable of a row has a column, with both its ports."""
     rows = [
@@ -75,7 +104,13 @@ LABELLED = [
     [f"lf{low}", f"sp{high}", f"C{3 * n + 101}-C{3 * n + 103}"]
     for n, (low, high) in enumerate(BUNDLES)
 ]
+RANGES = [
+    [f"lf{low}", f"sp{high}", f"swp{first + 4 * high} to swp{first + 4 * high + 1}"]
+    for low, high in BUNDLES
+    for first in (10, 12)
+]
 UNSEEN = {
+    "two ranges for a pair": sheet([*DOWN, [], ["Leaf", "Spine", "Port Range"], *RANGES]),
     "a range of labels": sheet([*DOWN, [], ["Leaf", "Spine", "Cable IDs"], *LABELLED]),
     "two numbered columns": side_by_side("Uplink", 2),
 }

@@ -158,7 +158,7 @@ def _converted(
     other_rows = OtherRows(contents, cables, known, mapping)
     other_columns = OtherColumns(cables, known, mapping)
     notes[:0] = other_rows.check()
-    other_columns.check(contents.tables)
+    other_columns.check(contents.tables, is_plain)
 
     cables = cables if mapping.hosts or mapping.nics else with_gpus(cables)
     check_labels(cables, campaign.cluster.gpus_per_server)

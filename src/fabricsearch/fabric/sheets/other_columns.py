@@ -71,7 +71,7 @@ class OtherColumns:
         self._tables, self._known, self._mapping = by_table(cables), known, mapping
         self._name = cache(plain_name)
 
-    def check(self, tables: list[Table]) -> None:
+    def check(self, tables: list[Table], is_plain: bool) -> None:
         """`tables` includes those of which no cable is kept."""
         for table in tables:
             for column in table.header.having(*_FREE, "of a port"):
@@ -79,7 +79,9 @@ class OtherColumns:
         for table, cables in self._tables.items():
             self._check_counts(table, cables)
             self._check_steps(table, cables)
-            self._check_third_port(table, cables)
+            if not is_plain:
+                self._check_unread_ports(table, cables)
+                self._check_third_port(table, cables)
             for column in table.header.having(*_FREE):
                 self._check_marks(cables, column)
             commented = [cable for cable in cables if cable.row.cell(0).startswith(("#", "//"))]
@@ -139,7 +141,7 @@ class OtherColumns:
     def _check_counts(self, table: Table, cables: list[Cable]) -> None:
         """A row without ports may stand for several cables."""
         header = table.header
-        uncounted = [each for each in cables if not (each.a_port or each.b_port or each.quantity)]
+        uncounted = _uncounted(cables)
         if uncounted and (first := _quantity_shown_once(cables)):
             raise refusal(
                 f"line {first.line} has no quantity, and the row above has one, as if their cells "
@@ -163,17 +165,18 @@ class OtherColumns:
                     cell, "unknown" if title.endswith("label") and len(cells) < len(among) else role
                 ):
                     raise ask_count(cable, column, self._mapping)
-        self._check_unread_ports(table, uncounted)
 
-    def _check_unread_ports(self, table: Table, uncounted: list[Cable]) -> None:
-        """One cable has two ports, each in a cell of its own."""
+    def _check_unread_ports(self, table: Table, cables: list[Cable]) -> None:
+        """One cable has two ports, each in a cell of its own. A pair's several rows are cables."""
         header, count = table.header, cache(_ports_in)
         columns = {
-            column: header.roles[column] in ("unknown", "status")
-            and not words_of(header.name(column)).isdisjoint({"port", "ports"})
+            column: header.roles[column] in ("unknown", "status") and _is_of_ports(words)
             for column in header.having(*_FREE)
+            if PLACES.isdisjoint(words := words_of(header.name(column)))
         }
-        for cable in uncounted if columns else ():
+        uncounted = _uncounted(cables) if columns else []
+        rows = Counter((cable.a, cable.b) for cable in uncounted)
+        for cable in (each for each in uncounted if rows[each.a, each.b] == 1):
             ports = {at: count(cable.row.cell(at), is_titled) for at, is_titled in columns.items()}
             if max(ports.values()) > 1 or sum(ports.values()) > 2:
                 raise ask_count(cable, max(ports, key=ports.__getitem__), self._mapping)
@@ -382,6 +385,14 @@ def _may_count(cell: str, role: Role) -> bool:
         if role in ("part", "note", "status")
         else role in ("odd quantity", "of a port") and has_number(cell)
     )
+
+
+def _uncounted(cables: list[Cable]) -> list[Cable]:
+    return [each for each in cables if not (each.a_port or each.b_port or each.quantity)]
+
+
+def _is_of_ports(title: frozenset[str]) -> bool:
+    return bool(title & {"port", "ports"}) and not title & {"type", "description", "panel"}
 
 
 def _ports_in(cell: str, is_titled: bool) -> int:

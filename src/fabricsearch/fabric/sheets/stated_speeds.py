@@ -32,8 +32,8 @@ _TWIN = re.compile(
     r"twin(?!ax)|break-?out|fan-?out|split|\by[- ]?[ck]ab|\b2 ?x ?[a-z]|\b2[dfls]r4|\bto 2 [oq]sfp",
     re.I,
 )
-_LANE = re.compile(r"(.*[0-9])(?:\D+[0-2]|s3|[ab])", re.I)
-_TWO_TO_A_CAGE = re.compile(r"\b[nx]dr\b", re.I)
+_LANE = re.compile(r"(.*[0-9])(?:\D+[0-2]|/5|s3|[ab])", re.I)
+_TWO_TO_A_CAGE = {400: re.compile(r"\bndr(400)?\b", re.I), 800: re.compile(r"\bxdr(800)?\b", re.I)}
 """These generations name a link's speed, and have two such links in a cage."""
 _PER_LANE = re.compile(r"[^0-9]{0,40}(?:\b(?:per|pro|par|por|je|each) |/ ?)lane\W*", re.I)
 
@@ -92,10 +92,16 @@ class StatedSpeeds:
             if any(map(self.roughly, rows)) or not (said := [*self._mentions(rows[0])]):
                 continue
             column, lanes = said[0][0], self._lanes_to_a_cage(rows, hosts)
-            is_usual = lanes == 2 and _TWO_TO_A_CAGE.search(rows[0].row.cell(column))
-            can_be_shared = Fraction(fastest, lanes) in self._offered and not is_usual
+            is_settled = self._names_its_link(rows[0], fastest, lanes)
+            can_be_shared = Fraction(fastest, lanes) in self._offered and not is_settled
             if lanes in (2, 4) and (len(stated) > 1 or can_be_shared):
                 raise self._ask(rows[0], column, f"so the link may be part of one {fastest}G port")
+
+    def _names_its_link(self, cable: Cable, gbps: int, lanes: int) -> bool:
+        """Whether the row names a cable of the catalogue, or a generation that has such cages."""
+        cells = [cable.row.cell(at) for at in self._other_columns(cable.table)[0]]
+        usual = _TWO_TO_A_CAGE.get(gbps) if lanes == 2 else None
+        return any(self._name(c) in self._parts or (usual and usual.search(c)) for c in cells)
 
     def _lanes_to_a_cage(self, rows: list[Cable], hosts: set[str]) -> int:
         """The usual number of rows in a switch's cage, or 1 unless each row names a lane."""
