@@ -186,6 +186,8 @@ def test_a_lone_node_begins_an_era_unless_it_can_know_better():
         ([held("a"), empty("b", reached=11)], "the disk of b is old"),
         ([held("a")], "start b, c first"),
         ([running("a")], "start b, c first"),
+        ([running("a"), held("b", reached=11)], "the disk of b is old"),
+        ([held("a"), running("b"), empty("c", reached=11)], "the disk of c is old"),
         ([running("a", members=FIVE), held("b", members=FIVE)], "start c, d, e first"),
     ],
 )
@@ -228,7 +230,19 @@ def test_beside_a_majority_a_held_node_fetches_up_to_a_new_commit(me):
     "agreed", [THREE, roster("b", 99), roster("abc", 99, eras=(Era(1, 9),))], ids=str
 )
 def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
-    assert "keeps that and stays out" in beside(agreed, node("a", 10)).reason
+    me = node("a", 10)
+    if beside(agreed, me) == Hold():
+        me = held("a", 10)
+    assert "keeps that and stays out" in beside(agreed, me).reason
+
+
+@pytest.mark.parametrize("peer", [serving, running, held])
+def test_a_node_that_sees_its_fork_gives_up_its_proof_so_that_it_never_votes_again(peer):
+    later = peer("b", members=roster("abc", 99, eras=(Era(1, 9),)))
+    steps = [decide(View(me=node("a", 10), peers=[later])) for node in (running, paused, held)]
+    assert steps[:2] == [Pause(), Hold()] and isinstance(steps[2], Wait)
+    assert isinstance(steps_of(held("a", 10))[0], Wait)
+    assert "stays out" in refusal_of_trust(View(me=running("a", 10), peers=[later]))
 
 
 def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits():

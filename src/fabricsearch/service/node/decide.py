@@ -209,6 +209,9 @@ def decide(view: View) -> Step:
             f"this process does not answer at {me.address}, so another may be {me.name}: check "
             "that this is the right folder for this machine"
         )
+    if not me.held and _sees_own_fork(view):
+        # With its proof it would start once no peer shows the era, and count toward a majority.
+        return Hold() if me.paused else Pause()
     if view.agreed:
         return _with_majority(view, view.agreed)
     if any(each.serving or each.led for each in (me, *view.peers)):
@@ -220,15 +223,16 @@ def decide(view: View) -> Step:
 def refusal_of_trust(view: View) -> str | None:
     """Why going on without the nodes out of sight would certainly lose data, or cannot work."""
     me, sight = view.me, Sight([*view.peers, view.me])
+    if _sees_own_fork(view):
+        return _FORKED.reason
     if view.agreed:
         return _FORKED.reason if me.stopped and decide(view) == _FORKED else None
-    if me.stopped:
-        if me.log is None or not me.whole:
-            return f"{me.name} has no whole data to trust: name another node, if one has its data"
-        if sight.has_forked(me):
-            return _FORKED.reason
-        if me.is_old or (sight.ahead and not sight.running):
-            return _lacking(sight, [me.name] if me.is_old else sight.ahead)
+    if me.stopped and (me.log is None or not me.whole):
+        return f"{me.name} has no whole data to trust: name another node, if one has its data"
+    if me.stopped and me.is_old:
+        return _lacking(sight, [me.name])
+    if ahead := [name for name in sight.ahead if name not in sight.running]:
+        return _lacking(sight, ahead)
     if not sight.has_majority:
         return f"fewer than a majority of the nodes answer: start {', '.join(sight.unseen)} first"
     return None
@@ -241,6 +245,13 @@ def is_offshoot(agreed: Roster, peer: Report) -> bool:
     theirs = peer.rosters[0]
     shared = sum(theirs.find(voter.name) in theirs.voters for voter in agreed.voters)
     return theirs.find(peer.name) in theirs.voters and shared < theirs.majority
+
+
+def _sees_own_fork(view: View) -> bool:
+    me = view.me
+    rosters = view.agreed, me.roster, *(each.roster for each in view.peers)
+    eras = [era for roster in rosters if roster for era in roster.eras]
+    return me.log is not None and has_forked(me.log.term, me.committed, eras)
 
 
 def _with_majority(view: View, agreed: Roster) -> Step:
@@ -291,8 +302,7 @@ def _is_denied(me: Report, own: Roster, agreed: Roster) -> bool:
 
 def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     me = view.me
-    is_fork = me.log is not None and has_forked(me.log.term, me.committed, agreed.eras)
-    if member is None or member.peer_url != me.peer_url or is_fork:
+    if member is None or member.peer_url != me.peer_url:
         return Pause()
     if member.learner and view.caught_up:
         return Promote(member)
