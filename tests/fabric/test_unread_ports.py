@@ -54,6 +54,13 @@ def test_one_port_at_each_end_is_one_cable(title):
     assert built(design_of(data), QUESTION) == built(design_of(sheet(DOWN + UP, HEADER)), QUESTION)
 
 
+def test_a_pair_s_several_rows_may_each_have_two_cables():
+    titles = ["Primary Port", "Secondary Port"]
+    rows = [[a, at, f"{at}0", b, other, f"{other}00"] for a, at, b, other in UP if at < "swp14"]
+    with pytest.raises(InputError, match="may be the row's quantity or its ports"):
+        design_of(sheet([*DOWN, [], ["Leaf", *titles, "Spine", *titles], *rows]))
+
+
 ONE_A_PAIR = UP[0::6] + UP[1::6]
 
 

@@ -167,7 +167,7 @@ class OtherColumns:
                     raise ask_count(cable, column, self._mapping)
 
     def _check_unread_ports(self, table: Table, cables: list[Cable]) -> None:
-        """One cable has two ports, each in a cell of its own. A pair's several rows are cables."""
+        """One cable has two ports. If its pair has other rows, both in a cell are its label."""
         header, count = table.header, cache(_ports_in)
         columns = {
             column: header.roles[column] in ("unknown", "status") and _is_of_ports(words)
@@ -176,9 +176,10 @@ class OtherColumns:
         }
         uncounted = _uncounted(cables) if columns else []
         rows = Counter((cable.a, cable.b) for cable in uncounted)
-        for cable in (each for each in uncounted if rows[each.a, each.b] == 1):
+        for cable in uncounted:
             ports = {at: count(cable.row.cell(at), is_titled) for at, is_titled in columns.items()}
-            if max(ports.values()) > 1 or sum(ports.values()) > 2:
+            is_a_range = max(ports.values()) > 1 and rows[cable.a, cable.b] == 1
+            if is_a_range or [*ports.values()].count(1) > 2:
                 raise ask_count(cable, max(ports, key=ports.__getitem__), self._mapping)
 
     def _check_third_port(self, table: Table, cables: list[Cable]) -> None:
