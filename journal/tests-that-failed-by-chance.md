@@ -37,6 +37,10 @@ On a busy machine 88 of 300 such calls failed. The harness now gives those proce
 **Eight of the ten fault runs stalled at once,** on a machine that other clusters kept at a load of over 200. Linux shared the processors by session (`sched_autogroup_enabled`), and the whole suite had under 6 of the 32.
 Run the suite on a machine of its own. After a stall in "the final log", the checker also reports losses, in the logs that it never got.
 
+**A lone node with a garbled role gave no backup** (`tests/service/node/test_damaged_tables.py`). A node lists the roles once, within about 0.1 s of serving, to look for a node that it replaces. etcd ends if it meets a garbled one.
+On a quick machine the test could garble the role before that. It passed 60 times of 60 alone, but with that look delayed by a second it failed 6 times of 6.
+Both tests that garble a role now wait for that look first, and with the same delay they passed 6 times of 6.
+
 ## Found by reading
 
 - **A settled leader.** Several tests asked once who leads, and a busy machine may be holding an election. They now wait until all members follow the same one.

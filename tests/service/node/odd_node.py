@@ -9,7 +9,7 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node import decide, lone_keys, member, withdrawn_keys
+from fabricsearch.service.node import decide, lone_keys, member, removal, withdrawn_keys
 from fabricsearch.service.node.address import Address
 from fabricsearch.service.node.audit import Audit
 from fabricsearch.service.node.copy_gate import CopyGate
@@ -101,6 +101,17 @@ def late_to_compare():
 def watchful():
     """If it is alone, it goes over its keys all the time."""
     lone_keys.CHECK_S, lone_keys.CHECK_SHARE = 0, 1
+
+
+def telling():
+    """It makes the file `looked` in its folder, once it has looked for a node that it replaces."""
+    look = removal._remove_predecessors
+
+    async def look_and_tell(*arguments):
+        await look(*arguments)
+        (Path(sys.argv[1]) / "looked").touch()
+
+    removal._remove_predecessors = look_and_tell
 
 
 def asking_n1():

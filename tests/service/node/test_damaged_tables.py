@@ -15,12 +15,18 @@ from tests.service.node.test_damage_in_outages import change_a_bit
 from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.service.node.test_uncompacted import marks
+from tests.waiting import eventually
 
 ROLE = b"~retired/cluster/n2"
 
 
-def garble_a_role(nodes, name):
-    """In the length of its name. The pause keeps the page where it is."""
+async def garble_a_role(nodes, name):
+    """In the length of its name. The pause keeps the page where it is.
+
+    A node lists the roles just after it begins to serve, and a garbled one would end its member.
+    """
+    await eventually((nodes.folder / name / "looked").exists)
+    await flush(nodes, name)
     nodes.pause(name)
     with store_file(nodes, name).open("r+b", buffering=0) as file:
         role = next(each for leaf in tree_in(file).nodes(ROLES) for each in leaf.entries)
@@ -47,9 +53,9 @@ def test_a_compaction_is_begun_before_it_is_finished(scheduled, finished):
 
 async def test_a_rebooted_node_takes_no_garbled_role(cluster, odd):
     """Both members would end at the same entry of the log, at every start."""
+    odd("telling")
     nodes = await cluster()
-    await flush(nodes, "n1")
-    garble_a_role(nodes, "n1")
+    await garble_a_role(nodes, "n1")
     nodes.cut_power("n3")
     odd("asking_n1")
     nodes.start("n3")
@@ -119,10 +125,10 @@ async def test_a_lagging_node_takes_no_store_whose_revisions_would_jump(cluster,
     assert "cannot be used as it is" in nodes.log(leader)
 
 
-async def test_a_backup_with_a_garbled_role_can_be_restored(priced, back_up, tmp_path):
+async def test_a_backup_with_a_garbled_role_can_be_restored(priced, back_up, odd, tmp_path):
+    odd("telling")
     nodes = await priced(1)
-    await flush(nodes, "n1")
-    garble_a_role(nodes, "n1")
+    await garble_a_role(nodes, "n1")
     assert await back_up(nodes) == (0, "")
     with restored(tmp_path / "latest.zip") as again:
         await again.serving()
