@@ -8,6 +8,7 @@ With its file moved back by hand, it gave all 94 results. An operator who believ
 Cause: A fetch after a reboot renames the store into the draft's folder, and the backup looked only in the member's own.
 
 Fix: Where the member's folder has no store, the draft is read. A fetch drops old values before their successors arrive, so a draft may lack any record. The backup says so, replaces no file, and exits with 1.
+A node that is still fetching holds no lock, so it is not refused as in use, and gets the same doubt.
 The refusal of `cluster trust` now says that the node has no *whole* data.
 
 Cost: None.

@@ -9,9 +9,12 @@ The tester of that fix then found its other half. With n2 in sight, on a disk th
 
 Cause: The refusals were looked at only for a stopped member. One on a proven disk runs, even with no leader.
 
-Fix: The need for a majority holds for a running member too, and so does the refusal if a stopped node has seen commits that no log in sight has. My first fix moved only the former. The same run now refuses the command, waits for n3, and ends with all 95.
+Fix: The need for a majority holds for a running member too, and so does the refusal if a stopped node has seen commits that no log in sight has. My first fix moved only the former.
+The second refused a right `trust` beside an emptied node, as the same tester showed: a founder that has never stopped does not report its store as whole, so its log was left out. Running members' logs now count.
+The first run now refuses the command, waits for n3, and ends with all 95.
 The word still covers whichever nodes are in sight when they compare logs, so a node that is swapped for another within those seconds would pass.
+For about 3 s after a node has lost its majority it still takes itself to serve, and `trust` exits with 0 and does nothing.
 
 Cost: The other nodes must be started before `trust`.
 
-Test: `test_trust_is_refused_where_it_is_known_to_be_wrong` in `tests/service/node/test_decide.py`.
+Test: `test_trust_is_refused_where_it_is_known_to_be_wrong` and `test_a_founder_that_never_stopped_is_trusted_beside_an_emptied_node` in `tests/service/node/test_decide.py`.

@@ -204,6 +204,12 @@ def test_trust_of_its_peer_lets_a_node_finish_its_fetch():
     assert steps_of(fetching, fenced)[0] == Fetch(member("b").address)
 
 
+def test_a_founder_that_never_stopped_is_trusted_beside_an_emptied_node():
+    founder = running("b", 12, whole=False)
+    assert refusal_of_trust(View(me=founder, peers=[empty("a", reached=12)])) is None
+    assert "a is old" in refusal_of_trust(View(me=founder, peers=[empty("a", reached=13)]))
+
+
 def test_trust_takes_the_newest_log_in_sight_into_a_new_era():
     nodes = held("a", trusted=True), paused("b", 12)
     assert refusal_of_trust(View(me=nodes[0], peers=nodes[1:])) is None
@@ -243,6 +249,12 @@ def test_a_node_that_sees_its_fork_gives_up_its_proof_so_that_it_never_votes_aga
     assert steps[:2] == [Pause(), Hold()] and isinstance(steps[2], Wait)
     assert isinstance(steps_of(held("a", 10))[0], Wait)
     assert "stays out" in refusal_of_trust(View(me=running("a", 10), peers=[later]))
+
+
+@pytest.mark.parametrize("node", [running, paused])
+def test_the_era_of_a_first_node_that_started_alone_costs_no_later_node_its_proof(node):
+    alone = serving("a", members=roster("a", 5, eras=(Era(1, 4),)))
+    assert isinstance(decide(View(me=node("b"), peers=[alone, node("c")])), Wait | Start)
 
 
 def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits():

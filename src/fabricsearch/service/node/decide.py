@@ -229,10 +229,12 @@ def refusal_of_trust(view: View) -> str | None:
         return _FORKED.reason if me.stopped and decide(view) == _FORKED else None
     if me.stopped and (me.log is None or not me.whole):
         return f"{me.name} has no whole data to trust: name another node, if one has its data"
+    if me.stopped and sight.has_forked(me):
+        return _FORKED.reason
     if me.stopped and me.is_old:
         return _lacking(sight, [me.name])
-    if ahead := [name for name in sight.ahead if name not in sight.running]:
-        return _lacking(sight, ahead)
+    if sight.surely_ahead:
+        return _lacking(sight, sight.surely_ahead)
     if not sight.has_majority:
         return f"fewer than a majority of the nodes answer: start {', '.join(sight.unseen)} first"
     return None
@@ -250,7 +252,8 @@ def is_offshoot(agreed: Roster, peer: Report) -> bool:
 def _sees_own_fork(view: View) -> bool:
     me = view.me
     rosters = view.agreed, me.roster, *(each.roster for each in view.peers)
-    eras = [era for roster in rosters if roster for era in roster.eras]
+    # A first node that starts alone on an early disk begins an era that is not the cluster's.
+    eras = [era for roster in rosters if roster and roster.find(me.name) for era in roster.eras]
     return me.log is not None and has_forked(me.log.term, me.committed, eras)
 
 

@@ -76,6 +76,14 @@ class Sight:
         return [each.name for each in nodes if each.reached > self.floor.position]
 
     @property
+    def surely_ahead(self) -> list[str]:
+        """The stopped ones that are ahead of running members too, whose stores are unexamined."""
+        logs = [log for name in self.running if (log := self.nodes[name].log)]
+        ended = max((log.position for log in logs), default=0)
+        nodes = (self.nodes[name] for name in self.ahead)
+        return [each.name for each in nodes if each.stopped and each.reached > ended]
+
+    @property
     def is_conclusive(self) -> bool:
         """Whether the newest log has every saved write. A lone node has only its own word."""
         return all(
