@@ -45,7 +45,7 @@ from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no
 from fabricsearch.service.reuse.own import copy_all_names
 from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import Stage
-from fabricsearch.store.base import Guard, Span, Transaction, Unavailable, prefix
+from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
 
 _REPACK_WAIT_S = 20
 _CREATION_TRIES = 8
@@ -211,7 +211,11 @@ class Campaigns(Readers):
 
         once = Once(campaign, team or "", idempotency_key, f"extend to {budget}")
         if not await once.is_done(self._store):
-            await self._context.room.check_for_new_work()
+            try:
+                await self._context.room.check_for_new_work()
+            except StoreFull:
+                await self.status(team, campaign)  # Making room would not bring back a deleted one.
+                raise
         return await self._change(team, once, extended)
 
     async def cancel(

@@ -7,7 +7,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.progress import progress_line
-from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cursor import Archived
@@ -108,6 +108,16 @@ async def test_a_cancel_whose_receipt_cannot_be_written_is_refused(world):
     await refused_at_once(api.cancel(None, campaign, "key"))
     for key in ("earlier", None):
         assert (await api.cancel(None, campaign, key)).state == "done"
+
+
+@simulated()
+async def test_extending_a_campaign_that_another_server_deleted_is_not_blamed_on_room(world):
+    api, campaign = api_of(world), await put_away(world)
+    await api.status(None, campaign)
+    await (await fresh_api(world)).delete(None, campaign)
+    world.store.room = CROWDED
+    with pytest.raises(NotFound):
+        await api.extend(None, campaign, 5000)
 
 
 @simulated()
