@@ -2,7 +2,7 @@
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-476 are fixed, and 29 are open.
+480 are fixed, and 30 are open.
 
 ## Open bugs
 
@@ -22,6 +22,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 | Wrong answer | [A list that has lost rows is priced too low](bugs/lost-rows-are-not-missed.md) |
 | Wrong answer | [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
+| Wrong answer | [Under a power filter, the pick can miss a better wiring that was only screened](bugs/power-filter-misses-screened-wirings.md) |
 | Wrong answer | [Fine steps miss their tolerance of 0.5%](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
 | Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
@@ -215,6 +216,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Panels, power strips and management switches are bought](bugs/patch-panel-bought-as-a-switch.md)
 - [A range of ports is one cable](bugs/port-range-read-as-one-cable.md)
 - [Of the port keys `400` and `400.00`, the last wins](bugs/port-speed-given-twice.md)
+- [A row whose ports stand under other titles was bought as one cable](bugs/ports-under-other-titles.md)
 - [A cheaper, hotter part on offer removed wirings that can keep `max_watts`](bugs/power-limit-refuses-buildable-wirings.md)
 - [A small `price_per_watt` is rounded without a word](bugs/price-of-power-is-rounded.md)
 - [Prices that are quoted in millions print as 1 and 0](bugs/prices-in-millions-lose-their-figures.md)
@@ -323,6 +325,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A server that cannot run a breeder keeps its campaigns for ever](bugs/failing-server-keeps-its-campaigns.md)
 - [A node that is far behind never returns if its disk cannot hold two stores](bugs/far-behind-node-needs-room-for-two-stores.md)
 - [A former leader that took a peer's log could pass for an old disk](bugs/filled-log-passes-for-an-old-disk.md)
+- [A node that should stay out after a wrong `cluster trust` starts its member, and stops the cluster](bugs/forked-node-votes-again.md)
 - [After a loss of power, four of five nodes waited for ever](bugs/four-of-five-not-enough.md)
 - [A full disk under a node's folder stops its first start after an upgrade](bugs/full-disk-stops-the-first-start-after-an-upgrade.md)
 - [A store at its quota whose campaign was not yet repacked could be freed only by deleting it](bugs/full-store-only-delete.md)
@@ -413,12 +416,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A paused worker takes a resumed campaign past its budget](bugs/budget-passed-after-a-cancel.md)
 - [A campaign that is cancelled and at once extended passes its new budget](bugs/budget-passed-when-an-extension-follows-a-cancel.md)
 - [A late copy of `cancel` or `extend` undoes a later command](bugs/cancel-and-extend-applied-twice.md)
+- [A cancel that was answered in a full store could act when it came again](bugs/cancel-in-a-full-store-leaves-no-receipt.md)
 - [A cancelled campaign cannot be finished on a smaller budget](bugs/cancelled-campaign-cannot-be-finished.md)
 - [A campaign that was cancelled in the queue cannot be archived](bugs/cancelled-in-the-queue-cannot-be-archived.md)
 - [A finalist's card does not say that some GPUs have no cable](bugs/card-hides-uncabled-gpus.md)
 - [Changing the nodes writes revoked tokens over the ones that replaced them](bugs/changing-nodes-writes-over-new-tokens.md)
 - [A finished campaign that is damaged on every node is listed as done](bugs/damaged-campaign-listed-as-done.md)
 - [Ports that became dates pass in CSV](bugs/date-ports-pass-in-csv.md)
+- [Extending a deleted campaign in a nearly full store gets 507](bugs/deleted-campaign-is-blamed-on-room.md)
 - [In a store that refuses all writes and has no spare key left, a deletion's space comes free only with the next deletion](bugs/deletion-frees-nothing-without-spare-keys.md)
 - [An open design vanishes when the stage is switched](bugs/design-vanishes-with-the-stage.md)
 - [The docs offer cable lists for links between GPUs and a choice of parts](bugs/docs-offer-what-lists-cannot-say.md)
