@@ -12,7 +12,7 @@ The others counted it as able to vote, so they never stopped to compare logs.
 Fix: A node that sees that its log has forked stops its member and gives up its proof, before any other step. It is then held as after a reboot, which lasts through a restart, and its data stays as it is.
 The tester proposed a note on disk, and a check in each place that starts or counts a member. The proof is already such a note.
 My first version went by any era in sight, and the tester of node fixes showed that it held sound nodes. A grown cluster's first node, started alone on an early snapshot, begins an era of its own, and the two others gave up their proofs to it.
-So only the eras of a roster that names the node count.
+The next tester showed the same for a snapshot that was taken while the second node was a learner. So only the eras of a roster in which the node votes count.
 A forked node that comes back and has yet to see any peer still starts. It stops at its first look at one.
 
 Cost: None. Such a node could only go on after a restore, or on an empty folder.

@@ -251,14 +251,16 @@ def test_a_node_that_sees_its_fork_gives_up_its_proof_so_that_it_never_votes_aga
     assert "stays out" in refusal_of_trust(View(me=running("a", 10), peers=[later]))
 
 
+@pytest.mark.parametrize("learner", ["", "b"])
 @pytest.mark.parametrize("node", [running, paused])
-def test_the_era_of_a_first_node_that_started_alone_costs_no_later_node_its_proof(node):
-    alone = serving("a", members=roster("a", 5, eras=(Era(1, 4),)))
+def test_the_era_of_a_first_node_that_started_alone_costs_no_later_node_its_proof(node, learner):
+    alone = serving("a", members=roster("a", 5, learner, eras=(Era(1, 4),)))
     assert isinstance(decide(View(me=node("b"), peers=[alone, node("c")])), Wait | Start)
 
 
 def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits():
     assert beside(roster("abc", 99, eras=(Era(1, 9),)), running("a", 10)) == Pause()
+    assert beside(roster("bc", 99, "a", eras=(Era(1, 9),)), running("a", 10)) == Pause()
 
 
 def test_what_was_never_committed_is_no_fork():

@@ -253,7 +253,8 @@ def _sees_own_fork(view: View) -> bool:
     me = view.me
     rosters = view.agreed, me.roster, *(each.roster for each in view.peers)
     # A first node that starts alone on an early disk begins an era that is not the cluster's.
-    eras = [era for roster in rosters if roster and roster.find(me.name) for era in roster.eras]
+    ours = [roster for roster in rosters if roster and roster.find(me.name) in roster.voters]
+    eras = [era for roster in ours for era in roster.eras]
     return me.log is not None and has_forked(me.log.term, me.committed, eras)
 
 
@@ -305,7 +306,8 @@ def _is_denied(me: Report, own: Roster, agreed: Roster) -> bool:
 
 def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     me = view.me
-    if member is None or member.peer_url != me.peer_url:
+    is_fork = me.log is not None and has_forked(me.log.term, me.committed, agreed.eras)
+    if member is None or member.peer_url != me.peer_url or is_fork:
         return Pause()
     if member.learner and view.caught_up:
         return Promote(member)
