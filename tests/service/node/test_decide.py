@@ -237,7 +237,8 @@ def test_beside_a_majority_a_held_node_fetches_up_to_a_new_commit(me):
 )
 def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
     me = node("a", 10)
-    if beside(agreed, me) == Hold():
+    if me.paused and agreed.eras:
+        assert beside(agreed, me) == Hold()
         me = held("a", 10)
     assert "keeps that and stays out" in beside(agreed, me).reason
 
