@@ -15,6 +15,7 @@ Four teams' clients and a worker noted all that they sent and got. The checker k
 | 5 | 2 | The same | 4,746 | 9,990 |
 
 These runs keep clear of the known losses in the README. They leave out backups, upgrades, changes of nodes, clock jumps and slow disks, and judge no times, since the machine was busy.
+Between 18% and 46% of their requests got no answer. One `faults run members` on the same commit covered a backup, its restore and changes of nodes, and kept every promise.
 
 **The scripts of the bugs that were known in 0.4.0.** Of 190, 182 find the product right. Four still show open bugs:
 [two old disks](bugs/two-old-disks-outvote-a-late-node.md), [a rolled-back machine](bugs/rolled-back-machine-passes-as-current.md),
