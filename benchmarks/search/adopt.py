@@ -12,7 +12,8 @@ import msgspec
 from benchmarks.search.record import Run
 from benchmarks.search.suite import SUITE
 from fabricsearch.search.front import point_of
-from fabricsearch.simulate.result import PROOF, Result
+from fabricsearch.simulate.digest import PROOF
+from fabricsearch.simulate.result import Result
 
 
 def main() -> None:

@@ -19,7 +19,7 @@ from benchmarks.search.scorer import Scorer
 from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.tuning import Tuning
-from fabricsearch.simulate.result import PROOF
+from fabricsearch.simulate.digest import PROOF
 
 
 def run_one(options: argparse.Namespace, job: tuple[str, str, int]) -> None:

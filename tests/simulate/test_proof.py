@@ -1,7 +1,7 @@
 import pytest
 
 from fabricsearch.simulate import proof
-from fabricsearch.simulate.result import PROOF
+from fabricsearch.simulate.digest import PROOF
 
 
 def test_the_known_wirings_get_the_pinned_bits():

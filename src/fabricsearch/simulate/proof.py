@@ -10,10 +10,11 @@ import msgspec
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.needs import failure_error_in
+from fabricsearch.simulate.digest import PROOF
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import Part
 from fabricsearch.simulate.pieces import Outcome, Spread, in_turn
-from fabricsearch.simulate.result import PROOF, STAGES
+from fabricsearch.simulate.result import STAGES
 
 _CAMPAIGN = {
     "name": "proof",

@@ -30,8 +30,6 @@ NO_FRONT = Rivals(most_s=10.0)
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
-PROOF = "77c2c3b05fced8efb71e581bca018866"
-"""What `proof_digest` gives under those versions. A worker that differs takes no work."""
 
 
 class WorkloadScore(Struct, frozen=True, gc=False):
