@@ -7,8 +7,8 @@ import time
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
-from fabricsearch.fabric.sheets.convert import as_cable_list
-from fabricsearch.fabric.sheets.files import Upload
+from fabricsearch.importing.convert import as_cable_list
+from fabricsearch.importing.files import Upload
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from tests.fabric.campaigns import campaign

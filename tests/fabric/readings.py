@@ -1,8 +1,8 @@
 """Write the hall's rows as a file, and read a file as the product does."""
 
 from fabricsearch.fabric.assemble import assemble
-from fabricsearch.fabric.sheets.convert import as_cable_list
-from fabricsearch.fabric.sheets.files import Upload
+from fabricsearch.importing.convert import as_cable_list
+from fabricsearch.importing.files import Upload
 from tests.fabric.hall import DOWN, HEADER, QUESTION, ROWS, UP, leaf
 from tests.fabric.workbooks import as_csv
 

@@ -8,7 +8,7 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.design import CableList
-from fabricsearch.fabric.sheets.convert import inferred
+from fabricsearch.importing.convert import inferred
 from tests.cli.support import small
 from tests.fabric.campaigns import CABLES, NICS, campaign
 from tests.fabric.hall import DOWN, HEADER, ROWS, TWO_SPEEDS, UP

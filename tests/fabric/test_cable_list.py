@@ -2,10 +2,11 @@ import msgspec
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.fabric import cable_list, resolve
+from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
-from fabricsearch.fabric.resolve import design_from_json, read_design
+from fabricsearch.importing import resolve
+from fabricsearch.importing.resolve import design_from_json, read_design
 from tests.fabric.campaigns import campaign
 
 CLEAN = """a,a_port,b,b_port,gbps,cable,length_m

@@ -10,7 +10,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.resolve import design_from_json
+from fabricsearch.importing.resolve import design_from_json
 from fabricsearch.report.as_saved import design_as_saved
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.point import points

@@ -7,7 +7,7 @@ import pytest
 import xlsxwriter
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.fabric.sheets.number_formats import formatted
+from fabricsearch.importing.number_formats import formatted
 from tests.fabric.hall import DOWN, HEADER, ROWS, TWO_SPEEDS, UP
 from tests.fabric.readings import built, design_of, plain, sheet
 from tests.fabric.test_asides import BARE, FOUR_EACH, GREY, MORE, refusal_of, styled

@@ -11,7 +11,7 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList
-from fabricsearch.fabric.resolve import design_from_json, read_design
+from fabricsearch.importing.resolve import design_from_json, read_design
 from tests.fabric.campaigns import campaign
 from tests.fabric.hall import AT_400, DOWN, HEADER, QUESTION, ROWS, TWO_SPEEDS, UP
 from tests.fabric.readings import built, design_of, dot, plain, renamed, sheet

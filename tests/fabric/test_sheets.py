@@ -8,9 +8,9 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.design import CableList
-from fabricsearch.fabric.resolve import read_design
-from fabricsearch.fabric.sheets import files
-from fabricsearch.fabric.sheets.convert import inferred
+from fabricsearch.importing import files
+from fabricsearch.importing.convert import inferred
+from fabricsearch.importing.resolve import read_design
 from tests.fabric.campaigns import campaign
 from tests.fabric.hall import (
     AT_400,

@@ -5,7 +5,7 @@ import pytest
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
-from fabricsearch.fabric.resolve import design_from_json
+from fabricsearch.importing.resolve import design_from_json
 from tests.cli.support import small
 
 

@@ -10,7 +10,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.fabric.resolve import read_design
+from fabricsearch.importing.resolve import read_design
 from fabricsearch.report.as_saved import as_saved, design_as_saved
 from fabricsearch.report.exports.formats import export
 from fabricsearch.simulate.evaluator import Evaluator

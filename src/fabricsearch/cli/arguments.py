@@ -159,8 +159,8 @@ def open_priced(
     A family's bare name is refused if it could mean one of the source's wirings that are `shown`.
     """
     from fabricsearch.fabric.baselines import family_named
-    from fabricsearch.fabric.resolve import read_design
-    from fabricsearch.fabric.sheets.convert import inferred
+    from fabricsearch.importing.convert import inferred
+    from fabricsearch.importing.resolve import read_design
 
     if saved := open_saved(argument, source):
         return priced_as_saved(campaign, *saved)

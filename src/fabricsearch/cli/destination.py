@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.local.folder import REPORT, belongs_to_run
-from fabricsearch.fabric.resolve import mappings_of
+from fabricsearch.importing.resolve import mappings_of
 from fabricsearch.service.system.files import atomic_path, nameless
 
 _WORKBOOKS = (".xlsx", ".xlsm", ".xls", ".ods")

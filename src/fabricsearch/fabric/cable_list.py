@@ -1,7 +1,7 @@
 """Read a plain cable list: to the wiring that it means, or to a refusal that names the rows.
 
 Stored lists are read here, so these rules must give each the wiring that it was scored with.
-What a new file must also show is asked in `sheets`.
+What a new file must also show is asked in `importing`.
 """
 
 import re

@@ -9,8 +9,8 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import Installation, Line, install
-from fabricsearch.fabric.sheets.convert import inferred
 from fabricsearch.fabric.site_names import node_names, site_names
+from fabricsearch.importing.convert import inferred
 from fabricsearch.report import findings, text
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe

@@ -12,7 +12,7 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
-from fabricsearch.fabric.resolve import design_from_json
+from fabricsearch.importing.resolve import design_from_json
 from fabricsearch.report.exports.formats import export
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.system.limits import Limits

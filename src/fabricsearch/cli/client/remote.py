@@ -215,7 +215,7 @@ class Remote(Source):
         self.status()  # Find a live server before trusting it for long.
         value: object = design
         if isinstance(design, Path):
-            from fabricsearch.fabric.resolve import design_argument
+            from fabricsearch.importing.resolve import design_argument
 
             value = design_argument(str(design.absolute()))
             name = name or default_name(design)

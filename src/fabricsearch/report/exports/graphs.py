@@ -6,7 +6,7 @@ from functools import cache
 from xml.sax.saxutils import escape, quoteattr
 
 from fabricsearch.fabric.installation import Link
-from fabricsearch.fabric.sheets.columns import EXPORTED_RANK
+from fabricsearch.importing.columns import EXPORTED_RANK
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import printable
 

@@ -6,7 +6,7 @@ from hashlib import sha256
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.hardware import Cable
 from fabricsearch.fabric.installation import Link
-from fabricsearch.fabric.sheets.exported import Facts
+from fabricsearch.importing.exported import Facts
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import csv_text, inert, listed

@@ -13,14 +13,14 @@ from fabricsearch.campaign.hardware import Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.cable_doubts import doubtful_switches
-from fabricsearch.fabric.cable_evidence import uneven_gpus, unproven_switches
 from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.catalogue import cages_of
 from fabricsearch.fabric.installation import Installation, Link
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.fabric.sheets.exported import UNNAMED_PORT
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
+from fabricsearch.importing.cable_evidence import uneven_gpus, unproven_switches
+from fabricsearch.importing.exported import UNNAMED_PORT
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.text import listed
 

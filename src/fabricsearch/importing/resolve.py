@@ -10,9 +10,9 @@ from fabricsearch.fabric.baselines import family_named, named_baseline
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.fabric.sheets.convert import as_cable_list
-from fabricsearch.fabric.sheets.files import ZIP_MARK, Upload, text_of
 from fabricsearch.fabric.textbook import FAMILIES
+from fabricsearch.importing.convert import as_cable_list
+from fabricsearch.importing.files import ZIP_MARK, Upload, text_of
 
 
 def read_design(argument: str, campaign: Campaign) -> Design:

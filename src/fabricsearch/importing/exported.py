@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import GPU, OTHER_GPUS, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.columns import EXPORTED_RANK
-from fabricsearch.fabric.sheets.tables import ROWS_BEFORE_HEADER, Cable, Contents
+from fabricsearch.importing.columns import EXPORTED_RANK
+from fabricsearch.importing.tables import ROWS_BEFORE_HEADER, Cable, Contents
 
 COMMENT_MARK = "fabricsearch:"
 UNNAMED_PORT = "unnamed"

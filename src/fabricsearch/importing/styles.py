@@ -8,8 +8,8 @@ from contextlib import suppress
 from typing import NamedTuple
 from xml.parsers import expat
 
-from fabricsearch.fabric.sheets.looks import BOLD, PLAIN, STRUCK, UNDERLINED, Look, together
-from fabricsearch.fabric.sheets.number_formats import has_words, how_shown
+from fabricsearch.importing.looks import BOLD, PLAIN, STRUCK, UNDERLINED, Look, together
+from fabricsearch.importing.number_formats import has_words, how_shown
 
 _LONGEST_COMMENT = 2000
 _LISTS = {"fonts": "font", "fills": "fill", "borders": "border", "dxfs": "dxf"}

@@ -7,11 +7,12 @@ from itertools import groupby
 from typing import NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.cable_evidence import HOST_WORD, family
 from fabricsearch.fabric.cable_list import GPU, NOTHING, plain_name, plain_port, some
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
-from fabricsearch.fabric.sheets.ranks import (
+from fabricsearch.fabric.textbook import host_sizes
+from fabricsearch.importing.cable_evidence import HOST_WORD, family
+from fabricsearch.importing.mapping import Mapping, mapping_line, pattern_of, question
+from fabricsearch.importing.ranks import (
     Plugs,
     briefly,
     groups,
@@ -21,10 +22,9 @@ from fabricsearch.fabric.sheets.ranks import (
     varying,
     with_gaps,
 )
-from fabricsearch.fabric.sheets.stated_ranks import Column, Port, columns_of, unusable
-from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
-from fabricsearch.fabric.sheets.tables import Cable
-from fabricsearch.fabric.textbook import host_sizes
+from fabricsearch.importing.stated_ranks import Column, Port, columns_of, unusable
+from fabricsearch.importing.stated_speeds import StatedSpeeds
+from fabricsearch.importing.tables import Cable
 
 _SWITCH_NAME = re.compile(r"spine|leaf|switch|(?<![a-z])(lf|sp|tor|sw)(?![a-z])")
 _SWITCH_PORT = re.compile(r"swp\d|sw\d+p\d|ethernet\d|et-\d")

@@ -7,10 +7,10 @@ import re
 from collections import Counter, defaultdict
 from functools import cache, lru_cache
 
-from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name
-from fabricsearch.fabric.sheets.columns import words_of
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.cable_evidence import family
+from fabricsearch.importing.columns import words_of
+from fabricsearch.importing.tables import Cable
 
 
 def _any_of(words: str) -> re.Pattern[str]:

@@ -5,15 +5,15 @@ from collections import Counter, defaultdict
 from functools import cache
 from itertools import pairwise
 
-from fabricsearch.fabric.cable_evidence import UPPER_WORD
 from fabricsearch.fabric.cable_list import GPU, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import speeds_in
-from fabricsearch.fabric.sheets.cells import NIC_STEMS, Merged, links_of, stem_of
-from fabricsearch.fabric.sheets.exported import UNNAMED_PORT
-from fabricsearch.fabric.sheets.leaving_out import LeftOut
-from fabricsearch.fabric.sheets.marks import unknown_words
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.cable_evidence import UPPER_WORD
+from fabricsearch.importing.cells import NIC_STEMS, Merged, links_of, stem_of
+from fabricsearch.importing.exported import UNNAMED_PORT
+from fabricsearch.importing.leaving_out import LeftOut
+from fabricsearch.importing.marks import unknown_words
+from fabricsearch.importing.tables import Cable
 
 _BOND = re.compile(
     r"(port-? ?channel|po|bond|lag|mlag|clag|ae|be|bundle(-ether)?|(eth-)?trunk|trk|bagg|"

@@ -5,14 +5,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from functools import cache
 
-from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name, plain_port, some
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import gives_ranks, is_inventory
-from fabricsearch.fabric.sheets.known import KnownDevices, has_number
-from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import (
+from fabricsearch.importing.cable_evidence import family
+from fabricsearch.importing.columns import gives_ranks, is_inventory
+from fabricsearch.importing.known import KnownDevices, has_number
+from fabricsearch.importing.mapping import Mapping, mapping_line, question
+from fabricsearch.importing.marks import (
     editions_in,
     is_a_way,
     is_gone,
@@ -20,8 +20,8 @@ from fabricsearch.fabric.sheets.marks import (
     set_apart,
     unknown_words,
 )
-from fabricsearch.fabric.sheets.places import PLACES
-from fabricsearch.fabric.sheets.tables import (
+from fabricsearch.importing.places import PLACES
+from fabricsearch.importing.tables import (
     Cable,
     Contents,
     Line,

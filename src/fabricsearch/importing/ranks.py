@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable
 from itertools import groupby, product
 
 from fabricsearch.fabric.cable_list import NOTHING
-from fabricsearch.fabric.sheets.mapping import question
+from fabricsearch.importing.mapping import question
 
 _NUMBER = re.compile(r"([0-9]{1,18})")
 

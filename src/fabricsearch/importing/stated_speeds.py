@@ -22,8 +22,8 @@ from fabricsearch.fabric.cable_speeds import (
     unit_in,
 )
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.mapping import Mapping, question
-from fabricsearch.fabric.sheets.tables import Cable, Table
+from fabricsearch.importing.mapping import Mapping, question
+from fabricsearch.importing.tables import Cable, Table
 
 _PORT_SPEEDS = {"hundredgig": 100, "twohundredgig": 200, "fourhundredgig": 400}
 _PORT_SPEEDS |= {"eighthundredgig": 800}

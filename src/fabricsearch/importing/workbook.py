@@ -13,11 +13,11 @@ from xml.parsers import expat
 from python_calamine import CalamineError, CalamineWorkbook, SheetTypeEnum, SheetVisibleEnum
 
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.cells import DATE_MARK, Merged
-from fabricsearch.fabric.sheets.looks import BY_A_RULE, HIDDEN, PLAIN, Look, Styled, together
-from fabricsearch.fabric.sheets.marks import is_gone
-from fabricsearch.fabric.sheets.number_formats import formatted
-from fabricsearch.fabric.sheets.styles import Rule, Styles, look_of_tag
+from fabricsearch.importing.cells import DATE_MARK, Merged
+from fabricsearch.importing.looks import BY_A_RULE, HIDDEN, PLAIN, Look, Styled, together
+from fabricsearch.importing.marks import is_gone
+from fabricsearch.importing.number_formats import formatted
+from fabricsearch.importing.styles import Rule, Styles, look_of_tag
 
 MAX_CELLS = 2**24
 """In the rectangles from A1 that hold the sheets' values. The library keeps every one of them."""

@@ -10,8 +10,8 @@ from typing import NamedTuple
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of
-from fabricsearch.fabric.sheets.columns import Header, headers_in
-from fabricsearch.fabric.sheets.mapping import Mapping
+from fabricsearch.importing.columns import Header, headers_in
+from fabricsearch.importing.mapping import Mapping
 
 ROWS_BEFORE_HEADER = 100
 

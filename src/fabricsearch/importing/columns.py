@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import COUNT_FILLERS, COUNT_WORDS
 from fabricsearch.fabric.cable_speeds import unit_in
-from fabricsearch.fabric.sheets.mapping import Mapping
+from fabricsearch.importing.mapping import Mapping
 
 Role = Literal[
     "speed",

@@ -17,13 +17,13 @@ from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import DELIMITERS, refusal, shown
 from fabricsearch.fabric.cable_speeds import speeds_in
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import headers_in
-from fabricsearch.fabric.sheets.exported import spread_comments
-from fabricsearch.fabric.sheets.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
-from fabricsearch.fabric.sheets.mapping import Mapping, question
-from fabricsearch.fabric.sheets.marks import is_gone
-from fabricsearch.fabric.sheets.number_formats import Formatted
-from fabricsearch.fabric.sheets.tables import (
+from fabricsearch.importing.columns import headers_in
+from fabricsearch.importing.exported import spread_comments
+from fabricsearch.importing.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
+from fabricsearch.importing.mapping import Mapping, question
+from fabricsearch.importing.marks import is_gone
+from fabricsearch.importing.number_formats import Formatted
+from fabricsearch.importing.tables import (
     ROWS_BEFORE_HEADER,
     Contents,
     Line,
@@ -142,7 +142,7 @@ def _csv_contents(text: str, mapping: Mapping) -> Contents:
 
 
 def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) -> Contents:
-    from fabricsearch.fabric.sheets.workbook import sheets_of
+    from fabricsearch.importing.workbook import sheets_of
 
     wanted, contents = set(map(plain_name, mapping.sheets)), Contents()
     missing, total = set(wanted), 0

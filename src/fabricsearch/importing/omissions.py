@@ -6,10 +6,10 @@ from functools import cache
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
-from fabricsearch.fabric.sheets.cells import links_of
-from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
-from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
-from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, Table
+from fabricsearch.importing.cells import links_of
+from fabricsearch.importing.known import KnownDevices, has_number, key_of
+from fabricsearch.importing.mapping import Mapping, pattern_of, question
+from fabricsearch.importing.tables import Cable, Contents, Line, Table
 
 _AND_SO_ON = re.compile(r"[.…⋮ ]*(\.\.\.|…|⋮|etc|usw|and so on)[.… ]*", re.I)
 _MANY = "([0-9]{1,7}|[0-9]{1,3},[0-9]{3})"

@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from functools import cache, lru_cache
 
 from fabricsearch.fabric.cable_doubts import parts_of
-from fabricsearch.fabric.cable_evidence import without_domain
 from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.importing.cable_evidence import without_domain
 
 _TOKEN = re.compile(r"[^\s,;:|\"'()<>=]+")
 _FIRST_OF_SEVERAL = re.compile(r"([^\d\[{]+)[\[{]?(\d+)[-/.]")

@@ -9,9 +9,9 @@ from typing import NamedTuple
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import set_apart, singled_out
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.mapping import Mapping, mapping_line, question
+from fabricsearch.importing.marks import set_apart, singled_out
+from fabricsearch.importing.tables import Cable
 
 STRUCK, HIDDEN = "struck out", "hidden"
 BY_A_RULE = "perhaps marked by a conditional format"

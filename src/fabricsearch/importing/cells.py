@@ -5,10 +5,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache, lru_cache
 
-from fabricsearch.fabric.cable_evidence import without_domain
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_LINKS, plain_name, plain_port, quantity_of
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.cable_evidence import without_domain
+from fabricsearch.importing.tables import Cable
 
 DATE_MARK = "#DATE!"
 NIC_STEMS = ("mlx", "ens", "enp", "ibp", "ibs", "hca", "bnxtre", "rocep", "rdma")

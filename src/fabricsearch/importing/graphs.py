@@ -10,13 +10,13 @@ from typing import Any
 from xml.etree import ElementTree
 
 from fabricsearch.fabric import cable_list
-from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.columns import header_of, role_of
-from fabricsearch.fabric.sheets.mapping import Mapping
-from fabricsearch.fabric.sheets.marks import is_gone
-from fabricsearch.fabric.sheets.tables import Contents, Line, Table
+from fabricsearch.importing.cable_evidence import family
+from fabricsearch.importing.columns import header_of, role_of
+from fabricsearch.importing.mapping import Mapping
+from fabricsearch.importing.marks import is_gone
+from fabricsearch.importing.tables import Contents, Line, Table
 
 GRAPHML = re.compile(r"<graphml\b")
 

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.sheets.columns import Role
-from fabricsearch.fabric.sheets.mapping import Mapping, question
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.columns import Role
+from fabricsearch.importing.mapping import Mapping, question
+from fabricsearch.importing.tables import Cable
 
 _NUMBER = re.compile(r"[^\W\d]{0,8}[ #-]?([0-9]{1,9})(\.0)?")
 _A_GPU = re.compile(r"(?<![a-z])gpu[ #_-]?([0-9]{1,9})(?!.*gpu[ #_-]?[0-9])", re.I)

@@ -6,12 +6,12 @@ import numpy as np
 
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.cable_evidence import UNNAMED, uneven_gpus, unproven_switches
 from fabricsearch.fabric.cable_list import NOTHING, CheckedLinks, Link, some, spare_gpus
 from fabricsearch.fabric.cable_rows import Row, shown
 from fabricsearch.fabric.graph import Graph, gpu_rows, graph_of_links
-from fabricsearch.fabric.sheets.hosts import Hosts
-from fabricsearch.fabric.sheets.speeds import UNSTATED
+from fabricsearch.importing.cable_evidence import UNNAMED, uneven_gpus, unproven_switches
+from fabricsearch.importing.hosts import Hosts
+from fabricsearch.importing.speeds import UNSTATED
 
 LACKING = "GPUs that lack a cable are scored without it"
 

@@ -7,9 +7,9 @@ from itertools import filterfalse
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal
-from fabricsearch.fabric.sheets.cells import links_of
-from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
-from fabricsearch.fabric.sheets.tables import Cable, by_table
+from fabricsearch.importing.cells import links_of
+from fabricsearch.importing.stated_speeds import StatedSpeeds
+from fabricsearch.importing.tables import Cable, by_table
 
 _LEAST_SWITCHES = 4
 

@@ -5,14 +5,14 @@ from collections import Counter, defaultdict
 from functools import cache
 from itertools import groupby, pairwise
 
-from fabricsearch.fabric.cable_evidence import family
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.sheets.columns import Role, words_of
-from fabricsearch.fabric.sheets.known import KnownDevices, has_number, key_of
-from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, question
-from fabricsearch.fabric.sheets.marks import (
+from fabricsearch.importing.cable_evidence import family
+from fabricsearch.importing.columns import Role, words_of
+from fabricsearch.importing.known import KnownDevices, has_number, key_of
+from fabricsearch.importing.mapping import Mapping, mapping_line, question
+from fabricsearch.importing.marks import (
     is_a_way,
     is_gone,
     is_other_network,
@@ -22,9 +22,9 @@ from fabricsearch.fabric.sheets.marks import (
     singled_out,
     unknown_words,
 )
-from fabricsearch.fabric.sheets.places import PLACES
-from fabricsearch.fabric.sheets.ports import SWITCH_PORT
-from fabricsearch.fabric.sheets.tables import Cable, Line, Table, by_table
+from fabricsearch.importing.places import PLACES
+from fabricsearch.importing.ports import SWITCH_PORT
+from fabricsearch.importing.tables import Cable, Line, Table, by_table
 
 _MARKS: tuple[Role, ...] = ("unknown", "note", "part", "network", "status")
 _FREE: tuple[Role, ...] = (*_MARKS, "harmless", "device")

@@ -10,9 +10,9 @@ from functools import cache
 
 from fabricsearch.fabric.cable_list import plain_name, plain_port
 from fabricsearch.fabric.cable_rows import shown
-from fabricsearch.fabric.sheets.columns import Header, words_of
-from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, question
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.columns import Header, words_of
+from fabricsearch.importing.mapping import Mapping, pattern_of, question
+from fabricsearch.importing.tables import Cable
 
 _PLANES = {"plane", "fabric"}
 PLACES = _PLANES | {"pod", "su", "rack", "cabinet", "row", "hall", "room", "site", "location"}

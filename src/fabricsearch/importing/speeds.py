@@ -12,7 +12,7 @@ from fabricsearch.fabric.cable_speeds import gbps_of
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph, node_tiers
-from fabricsearch.fabric.sheets.mapping import Mapping, question
+from fabricsearch.importing.mapping import Mapping, question
 
 UNSTATED = 999_999
 """A link's speed until it is known."""

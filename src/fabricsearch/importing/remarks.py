@@ -10,20 +10,20 @@ from math import inf
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, speeds_in
-from fabricsearch.fabric.sheets.bills import Count, billed, check_spines
-from fabricsearch.fabric.sheets.cells import links_of
-from fabricsearch.fabric.sheets.known import KnownDevices, has_number
-from fabricsearch.fabric.sheets.mapping import Mapping, question
-from fabricsearch.fabric.sheets.marks import (
+from fabricsearch.importing.bills import Count, billed, check_spines
+from fabricsearch.importing.cells import links_of
+from fabricsearch.importing.known import KnownDevices, has_number
+from fabricsearch.importing.mapping import Mapping, question
+from fabricsearch.importing.marks import (
     is_a_way,
     is_gone,
     is_other_network,
     is_undecided,
     unknown_words,
 )
-from fabricsearch.fabric.sheets.other_columns import ask_count
-from fabricsearch.fabric.sheets.places import PLACES
-from fabricsearch.fabric.sheets.tables import Cable, Contents, Line, by_table
+from fabricsearch.importing.other_columns import ask_count
+from fabricsearch.importing.places import PLACES
+from fabricsearch.importing.tables import Cable, Contents, Line, by_table
 
 _IN_WORDS = {"two": 2, "twice": 2, "double": 2, "doubled": 2, "dual": 2, "twin": 2, "pair": 2}
 _IN_WORDS |= {"pairs": 2, "three": 3, "triple": 3, "four": 4, "quad": 4, "six": 6, "eight": 8}

@@ -8,17 +8,17 @@ from itertools import groupby
 
 import numpy as np
 
-from fabricsearch.fabric.cable_evidence import HOST_WORD, without_domain
 from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import components
-from fabricsearch.fabric.sheets.cells import NIC_STEMS, stem_of
-from fabricsearch.fabric.sheets.looks import FORMAT, traits_of
-from fabricsearch.fabric.sheets.mapping import Mapping, mapping_line, pattern_of, question
-from fabricsearch.fabric.sheets.marks import MANAGEMENT, is_gone, is_other_network
-from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.cable_evidence import HOST_WORD, without_domain
+from fabricsearch.importing.cells import NIC_STEMS, stem_of
+from fabricsearch.importing.looks import FORMAT, traits_of
+from fabricsearch.importing.mapping import Mapping, mapping_line, pattern_of, question
+from fabricsearch.importing.marks import MANAGEMENT, is_gone, is_other_network
+from fabricsearch.importing.stated_speeds import StatedSpeeds
+from fabricsearch.importing.tables import Cable
 
 _NO_DEVICE = re.compile(
     r"[^\w#?]*(none|null|n/?[ac]|unused|spare|empty|reserved|free|open|not (used|connected|in use)|"

@@ -38,10 +38,11 @@ from fabricsearch.fabric.cable_rows import (
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.sheets.cells import check_values, single_ports, with_one_spelling
-from fabricsearch.fabric.sheets.copies import check_copies
-from fabricsearch.fabric.sheets.exported import check_labels, with_gpus
-from fabricsearch.fabric.sheets.files import (
+from fabricsearch.fabric.textbook import host_sizes
+from fabricsearch.importing.cells import check_values, single_ports, with_one_spelling
+from fabricsearch.importing.copies import check_copies
+from fabricsearch.importing.exported import check_labels, with_gpus
+from fabricsearch.importing.files import (
     ZIP_MARK,
     Upload,
     check_rows,
@@ -49,28 +50,27 @@ from fabricsearch.fabric.sheets.files import (
     contents_of_zip,
     text_of,
 )
-from fabricsearch.fabric.sheets.hosts import Hosts, find_hosts
-from fabricsearch.fabric.sheets.known import KnownDevices
-from fabricsearch.fabric.sheets.leaving_out import LeftOut
-from fabricsearch.fabric.sheets.links import LACKING, NewLinks
-from fabricsearch.fabric.sheets.looks import check_colours, check_struck_or_hidden
-from fabricsearch.fabric.sheets.mapping import Mapping, pattern_of, read_mapping
-from fabricsearch.fabric.sheets.omissions import (
+from fabricsearch.importing.hosts import Hosts, find_hosts
+from fabricsearch.importing.known import KnownDevices
+from fabricsearch.importing.leaving_out import LeftOut
+from fabricsearch.importing.links import LACKING, NewLinks
+from fabricsearch.importing.looks import check_colours, check_struck_or_hidden
+from fabricsearch.importing.mapping import Mapping, pattern_of, read_mapping
+from fabricsearch.importing.omissions import (
     check_listed_switches,
     check_no_ellipsis,
     check_numbering,
     check_totals,
 )
-from fabricsearch.fabric.sheets.other_columns import OtherColumns
-from fabricsearch.fabric.sheets.other_rows import OtherRows
-from fabricsearch.fabric.sheets.places import check_places
-from fabricsearch.fabric.sheets.ports import odd_ports, physical_cables
-from fabricsearch.fabric.sheets.remarks import Remarks
-from fabricsearch.fabric.sheets.speeds import UNSTATED, speeds_of
-from fabricsearch.fabric.sheets.stated_speeds import StatedSpeeds
-from fabricsearch.fabric.sheets.tables import Cable, Contents, cables_in
-from fabricsearch.fabric.sheets.uplinks import Uplinks
-from fabricsearch.fabric.textbook import host_sizes
+from fabricsearch.importing.other_columns import OtherColumns
+from fabricsearch.importing.other_rows import OtherRows
+from fabricsearch.importing.places import check_places
+from fabricsearch.importing.ports import odd_ports, physical_cables
+from fabricsearch.importing.remarks import Remarks
+from fabricsearch.importing.speeds import UNSTATED, speeds_of
+from fabricsearch.importing.stated_speeds import StatedSpeeds
+from fabricsearch.importing.tables import Cable, Contents, cables_in
+from fabricsearch.importing.uplinks import Uplinks
 
 _NOTE = "# Inferred: "
 _LIKE_A_GPU = re.compile(r"gpu[\W_]*[0-9]+")

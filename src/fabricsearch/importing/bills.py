@@ -6,11 +6,11 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from fabricsearch.fabric.cable_rows import shown
-from fabricsearch.fabric.sheets.columns import role_of
-from fabricsearch.fabric.sheets.known import KnownDevices, has_number
-from fabricsearch.fabric.sheets.mapping import question
-from fabricsearch.fabric.sheets.marks import is_other_network
-from fabricsearch.fabric.sheets.tables import Line
+from fabricsearch.importing.columns import role_of
+from fabricsearch.importing.known import KnownDevices, has_number
+from fabricsearch.importing.mapping import question
+from fabricsearch.importing.marks import is_other_network
+from fabricsearch.importing.tables import Line
 
 _QUANTITY = r"([0-9]{1,4})(?: (?:pcs|ea|units)\.?)?"
 _LINE = re.compile(

@@ -10,11 +10,11 @@ from typing import NamedTuple
 from fabricsearch.fabric.cable_doubts import SWITCH_WORD, parts_of
 from fabricsearch.fabric.cable_list import plain_name, plain_port, some
 from fabricsearch.fabric.cable_rows import shown
-from fabricsearch.fabric.sheets.cells import stem_of
-from fabricsearch.fabric.sheets.known import has_number
-from fabricsearch.fabric.sheets.ports import SWITCH_PORT
-from fabricsearch.fabric.sheets.ranks import natural, varying
-from fabricsearch.fabric.sheets.tables import Cable
+from fabricsearch.importing.cells import stem_of
+from fabricsearch.importing.known import has_number
+from fabricsearch.importing.ports import SWITCH_PORT
+from fabricsearch.importing.ranks import natural, varying
+from fabricsearch.importing.tables import Cable
 
 _COUNT = re.compile(r"[0-9]+ ")
 _OF_A_PORT = {"", "p", "u", "port", "uplink", "cage", "osfp", "qsfp", "up", "isl", "nni"}
