@@ -51,7 +51,7 @@ def test_a_persons_file_gets_todays_defaults_however_much_it_states(section):
     assert campaign.workloads[0].distributed_optimizer
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_a_stored_campaign_keeps_its_meaning_and_its_bills(release, tmp_path):
     shutil.unpack_archive(HERE / release / "embedded.zip", tmp_path)
     with local_service(tmp_path / "store.sqlite", tmp_path / "log", 0) as service:
@@ -59,8 +59,10 @@ def test_a_stored_campaign_keeps_its_meaning_and_its_bills(release, tmp_path):
         fronts = [(one.input(), one.front("screen").members) for one in stored]
     assert any(members for _, members in fronts)
     for campaign, members in fronts:
-        assert campaign.cluster.nic_failover == "server"
-        assert not any(w.align_groups or w.distributed_optimizer for w in campaign.workloads)
+        assert campaign.cluster.drained_share == 0
+        if release <= "0.3.0":
+            assert campaign.cluster.nic_failover == "server"
+            assert not any(w.align_groups or w.distributed_optimizer for w in campaign.workloads)
         for member in members:
             if not isinstance(member.design, CableList):
                 assert assemble(member.design, campaign).bill.cost == member.cost

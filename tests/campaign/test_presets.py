@@ -78,3 +78,24 @@ def test_naming_a_preset_changes_scores_only_through_its_values():
     assert not changes_to_scores(plain, loaded(in_cluster("gpu: h100"), (SIZES, "gpt3-175b")))
     faster = loaded(in_cluster("gpu: b200"), (SIZES, "gpt3-175b"))
     assert changes_to_scores(plain, faster) == ["cluster.scale_up_gbps", "cluster.gpu_tflops"]
+
+
+@pytest.mark.parametrize(
+    ("lines", "host", "drained"),
+    [
+        (["gpu: h100"], 8, 0.45),
+        (["gpu: gb300"], 4, 0.45),
+        (["gpus_per_server: 8", "scattered_share: 0.8"], 8, 0.2),
+        (["gpus_per_server: 16", "scattered_share: 1"], 8, 0),
+    ],
+)
+def test_the_drained_placements_defaults_fit_the_other_fields(lines, host, drained):
+    cluster = loaded(in_cluster(*lines)).cluster
+    assert (cluster.gpus_per_host, cluster.drained_share) == (host, drained)
+
+
+@pytest.mark.parametrize(
+    ("line", "said"), [("gpus_per_host: 3", "must divide"), ("drained_share: 1", "more than 1")]
+)
+def test_a_drained_placement_that_does_not_fit_is_refused(line, said):
+    assert said in str(refusal(edited(in_cluster(line))))

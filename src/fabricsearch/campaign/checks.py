@@ -11,12 +11,21 @@ from fabricsearch.campaign.workload import MAX_PASSES, Model, Workload
 
 
 def check_cluster(cluster: Cluster) -> Iterator[Problem]:
-    """The cluster is made of whole servers, and has a network to choose."""
+    """The cluster is made of whole servers and hosts, and its placements' weights add up."""
     size = cluster.gpus_per_server
     if cluster.gpus % size:
         above = (cluster.gpus // size + 1) * size
         text = f"{cluster.gpus} is not a multiple of gpus_per_server ({size}); the next is {above}"
         yield Problem(("cluster", "gpus"), text)
+    if size % cluster.gpus_per_host:
+        text = f"{cluster.gpus_per_host} must divide gpus_per_server ({size})"
+        yield Problem(("cluster", "gpus_per_host"), text)
+    if cluster.drained_share + cluster.scattered_share > 1 + 1e-9:
+        text = (
+            f"{cluster.drained_share:g} and scattered_share ({cluster.scattered_share:g}) add up "
+            "to more than 1; lower one of them"
+        )
+        yield Problem(("cluster", "drained_share"), text)
 
 
 def check_hardware(hardware: Hardware) -> Iterator[Problem]:

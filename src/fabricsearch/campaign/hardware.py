@@ -1,6 +1,6 @@
 """The cluster, its floor and the catalogue of parts."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from pydantic import Field
 
@@ -16,10 +16,19 @@ from fabricsearch.campaign.fields import (
     Watts,
     derived,
 )
-from fabricsearch.campaign.presets import GPUS, GpuName
+from fabricsearch.campaign.presets import GPUS, TRAY_GPUS, GpuName
 
 MAX_GPUS = 131_072
 MAX_PARTS = 64
+
+
+def _host_gpus(given: dict[str, Any]) -> int:
+    server, most = given.get("gpus_per_server", 1), TRAY_GPUS.get(given.get("gpu", ""), 8)
+    return max(size for size in range(1, most + 1) if server % size == 0)
+
+
+def _drained_share(given: dict[str, Any]) -> float:
+    return float(min(0.45, round(1 - given.get("scattered_share", 0), 12)))
 
 
 class Cluster(Section):
@@ -35,6 +44,8 @@ class Cluster(Section):
     """One GPU with its share of the server. It decides the recommendation, and no score."""
     gpus_per_server: Annotated[int, Field(ge=1, le=1024)] = 8
     """One scale-up (NVLink) domain."""
+    gpus_per_host: Annotated[int, Field(ge=1, le=1024)] = Field(default_factory=_host_gpus)
+    """GPUs that go out of use together. Default: a server of up to 8, or a gb200's tray of 4."""
     scale_up_gbps: Gbps = 3600
     """Scale-up bandwidth of a GPU, each direction."""
     gpu_tflops: Annotated[float, Field(ge=0.001, le=1e6)] = 500
@@ -45,6 +56,10 @@ class Cluster(Section):
     """port: a GPU survives only on another of its own ports. server: also through its server's."""
     scattered_share: Share = 0.1
     """Weight of a scattered job placement in step time."""
+    hosts_out: Annotated[float, Field(ge=0, le=0.5)] = 0.01
+    """Share of the hosts that are out of use in the drained placement."""
+    drained_share: Share = Field(default_factory=_drained_share)
+    """Weight of that placement in step time. Default: 0.45, or what scattered_share leaves."""
     hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
     """Latency of each link that a flow crosses."""
     servers_per_rack: Count = 4

@@ -1,8 +1,9 @@
-"""Give a campaign that 0.3.0 or an earlier release stored the meaning that it had then.
+"""Give a campaign that an earlier release stored the meaning that it had then.
 
-Those releases wrote out every field that they knew. Later ones also write `nic_failover`.
+A release writes out every field that it knows, so the fields that are missing tell its age.
 """
 
+from dataclasses import dataclass, field
 from typing import Any
 
 _WRITTEN_OUT = {
@@ -34,28 +35,54 @@ _WRITTEN_OUT = {
     },
     "search": {"evaluations", "seed", "start_from_known"},
 }
-_WORKLOAD_THEN = {"align_groups": False, "distributed_optimizer": False, "dispatcher": "alltoall"}
-_MODEL_THEN = {"causal": False}
+
+
+@dataclass(frozen=True)
+class _Assumed:
+    """What some releases assumed, in the fields that the next one added."""
+
+    unless: str
+    """A field of `cluster` that every later release writes."""
+    cluster: dict[str, object] = field(default_factory=dict)
+    workload: dict[str, object] = field(default_factory=dict)
+    model: dict[str, object] = field(default_factory=dict)
+
+    def stated_in(self, values: dict[str, Any]) -> dict[str, Any]:
+        if self.unless in values["cluster"]:
+            return values
+        workloads = [
+            self.workload | one | {"model": self.model | one["model"]}
+            for one in values["workloads"]
+        ]
+        return values | {"cluster": self.cluster | values["cluster"], "workloads": workloads}
+
+
+_UP_TO_0_3_0 = _Assumed(
+    unless="nic_failover",
+    cluster={"nic_failover": "server"},
+    workload={"align_groups": False, "distributed_optimizer": False, "dispatcher": "alltoall"},
+    model={"causal": False},
+)
+_UP_TO_0_5_0 = _Assumed(
+    unless="drained_share",
+    cluster={
+        "drained_share": 0,
+    },
+)
 
 
 def migrated(values: Any) -> Any:
     """A stored campaign with what its release assumed stated in today's fields. Others pass."""
-    if not _stored_by_old_release(values):
-        return values
-    return values | {
-        "cluster": values["cluster"] | {"nic_failover": "server"},
-        "workloads": [
-            _WORKLOAD_THEN | workload | {"model": _MODEL_THEN | workload["model"]}
-            for workload in values["workloads"]
-        ],
-    }
+    if _stored(values):
+        for assumed in (_UP_TO_0_3_0, _UP_TO_0_5_0):
+            values = assumed.stated_in(values)
+    return values
 
 
-def _stored_by_old_release(values: Any) -> bool:
+def _stored(values: Any) -> bool:
     return (
         _has(values, {"workloads", *_WRITTEN_OUT})
         and all(_has(values[section], names) for section, names in _WRITTEN_OUT.items())
-        and "nic_failover" not in values["cluster"]
         and isinstance(values["workloads"], list | tuple)
         and all(_has(w, {"model"}) and isinstance(w["model"], dict) for w in values["workloads"])
     )

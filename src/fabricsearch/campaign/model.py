@@ -35,6 +35,8 @@ class Limits(Section):
     """The most power that the fabric may draw."""
     max_switches: Count | None = None
     """The most switches that the fabric may have."""
+    max_oversubscription: Annotated[float, Field(gt=0, le=1e6)] | None = None
+    """The most that a leaf's bandwidth to GPUs may be, over its bandwidth to switches."""
 
 
 class Search(Section):

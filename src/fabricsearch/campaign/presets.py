@@ -31,6 +31,9 @@ GPUS: Presets = {
     "gb300": _gpu(1250, 72, 7200, 2 * PCIE5_GBPS) | _WHOLE_RACK,
 }
 
+TRAY_GPUS = {"gb200": 4, "gb300": 4}
+"""GPUs in one host of a rack-scale system."""
+
 _LLAMA3 = {"seq_len": 8192, "gated": True, "vocab": 128_256}
 MODELS: Presets = {
     "gpt3-175b": {"layers": 96, "hidden": 12288, "seq_len": 2048},

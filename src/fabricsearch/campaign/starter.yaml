@@ -13,6 +13,8 @@ cluster:
   # host_gbps: 450 # PCIe caps a GPU's NIC traffic, so it decides whether 800G is worth buying
   # nic_failover: port # server, if your library can relay around a dead NIC; stock NCCL cannot
   # scattered_share: 0.1 # weight of a scattered job placement in step time
+  # hosts_out: 0.01 # share of hosts out of use in the drained placement, which ranks skip
+  # drained_share: 0.45 # that placement's weight; the packed one has the rest
   # servers_per_rack: 4
   # racks_per_row: 16
 
@@ -64,7 +66,7 @@ workloads: # each is simulated alone; several combine by weighted geometric mean
 
 routing: ecmp # each flow hashed to one path; or spray
 
-limits: # a wiring that breaks one is never scored; also max_cost, max_watts and max_switches
+limits: # a wiring that breaks one is never scored; also max_cost, max_watts, max_switches and max_oversubscription
   max_tiers: 3
   # max_nics_per_gpu: 1
   # gpu_forwarding: false # may a GPU relay between its own NIC ports?
