@@ -15,7 +15,6 @@ from dataclasses import dataclass
 from itertools import product
 
 from fabricsearch.client import Saved
-from fabricsearch.fabric.needs import failure_error_in
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.overview import benchmark_sections
@@ -67,7 +66,7 @@ def surely_more_resilient(ours, theirs):
     noise = 0
     if min(ours.resilience, theirs.resilience) >= 0:
         errors = (
-            w.resilience * (failure_error_in(w.needs) or (w.step_time_error_s or 0) / w.step_time_s)
+            w.resilience * (w.failure_error or (w.step_time_error_s or 0) / w.step_time_s)
             for w in (ours, theirs)
         )
         noise = max(2 * math.hypot(*errors), 0.001 * ours.resilience)

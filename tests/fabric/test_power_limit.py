@@ -14,7 +14,6 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.knapsack import Amounts, Group, shares_within
-from fabricsearch.fabric.needs import with_lifelines
 from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.report.downtime import downtime
 from tests.fabric.campaigns import campaign
@@ -190,7 +189,8 @@ def test_failures_are_those_of_the_cooler_cables_that_are_bought(dear, is_mixed)
     question = campaign(128, hardware=hardware, **limits).model_copy(update={"failures": rates})
     built = assemble(LEAF_SPINE, question)
     optics = 2 * sum(link.cable == "optic" for link in install(built, question).cables)
-    lost = downtime(result(1, 1, 1.0, -1, needs=with_lifelines(built.bill.needs, (9, 0))), question)
+    counts = {"lifelines": (9, 0), "copper_links": built.bill.copper_links}
+    lost = downtime(result(1, 1, 1.0, -1, needs=built.bill.needs, **counts), question)
     assert lost.stops + lost.slowdowns == pytest.approx(optics)
     assert Repricer(question, free).price(built.bill.needs) == hot
 

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.needs import lifelines_in
 from fabricsearch.report import firmness, text
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
@@ -145,7 +144,7 @@ def test_relaying_spares_a_moved_wiring_its_stops(results):
     one_port = next(result for result in results if result.gpus_cut_off)
     [relayed] = screened(campaign(cluster={"nic_failover": "server"}), [one_port.design])
     moved = firmness._moved(one_port, one_port, relayed)
-    assert lifelines_in(moved.needs) == lifelines_in(relayed.needs) == (0, 0)
+    assert moved.lifelines == relayed.lifelines == (0, 0)
 
 
 def test_a_host_link_that_caps_a_nic_is_tried_faster(results):

@@ -13,7 +13,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.needs import Band, Needs, with_failure_error, with_lifelines
+from fabricsearch.fabric.needs import Band, Needs
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
@@ -34,12 +34,11 @@ def overview(members, marked=(), rates=None, **cluster):
     return Overview(campaign, samples.status(), samples.front(members), list(marked))
 
 
-def homed(number, ports, cost=100, copper=0, lifelines=None, **fields):
+def homed(number, ports, cost=100, copper=0, **fields):
     """64 GPUs on two switches, which ten optical links join."""
     gbps, links = 400 // ports, 64 * ports + 10
     bands = Band(gbps, 1, 4, copper, 0), Band(gbps, 5, 60, links - copper, 0)
     needs = msgspec.msgpack.encode(Needs(1, ((((gbps, ports),), 64),), (), bands))
-    needs = with_lifelines(needs, lifelines)
     return result(number, cost, 1.0, 0.8 if ports > 1 else -0.5, needs=needs, **fields)
 
 
@@ -164,8 +163,8 @@ def test_more_money_must_buy_more_than_noise(step_s, resilience, is_offered):
 
 
 def rough(number, cost, step_s, resilience, error=0.0, failure_error=0.0):
-    needs = with_failure_error(homed(number, 2).needs, failure_error)
-    return result(number, cost, step_s, resilience, step_time_error_s=error, needs=needs)
+    errors = {"step_time_error_s": error, "failure_error": failure_error}
+    return result(number, cost, step_s, resilience, needs=homed(number, 2).needs, **errors)
 
 
 @pytest.mark.parametrize(("error", "is_offered"), [(0.002, True), (0.01, False)])

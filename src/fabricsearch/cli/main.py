@@ -39,10 +39,10 @@ app.add_typer(tokens.app, name="token")
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        from fabricsearch.service.api.version import package_version
+        from fabricsearch import __version__
         from fabricsearch.simulate.result import SIMULATOR
 
-        say(f"fabricsearch {package_version()} ({', '.join(SIMULATOR.values())})")
+        say(f"fabricsearch {__version__} ({', '.join(SIMULATOR.values())})")
         raise typer.Exit
 
 

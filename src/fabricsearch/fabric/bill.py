@@ -21,6 +21,7 @@ class Bill(NamedTuple):
     switches: int
     links: int
     needs: bytes
+    copper_links: int
 
 
 def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
@@ -29,7 +30,7 @@ def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
     Raises Unbuildable if a part is lacking.
     """
     amounts = amounts_of(needs, catalogue)
-    return bill_of(needs, amounts) if amounts else None
+    return bill_of(needs, amounts, needs.copper(catalogue)) if amounts else None
 
 
 def amounts_of(needs: Needs, catalogue: Catalogue) -> Amounts | None:
@@ -47,13 +48,14 @@ def amounts_of(needs: Needs, catalogue: Catalogue) -> Amounts | None:
     return Amounts(cost, sum(part.milliwatts * count for part, count in parts))
 
 
-def bill_of(needs: Needs, amounts: Amounts) -> Bill:
+def bill_of(needs: Needs, amounts: Amounts, copper_links: int) -> Bill:
     return Bill(
         cost=from_units(amounts.cost, MONEY_UNITS),
         watts=from_units(amounts.milliwatts, POWER_UNITS),
         switches=sum(count for _, count in needs.switches),
         links=sum(band.cables for band in needs.bands),
         needs=msgspec.msgpack.encode(needs),
+        copper_links=copper_links,
     )
 
 

@@ -47,7 +47,8 @@ def purchase(
         own = needs._replace(bands=bands)
         amounts = amounts_of(own, protocol)
         assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
-        return Purchase(protocol, upgrades, bill_of(own, amounts), own, amounts)
+        bill = bill_of(own, amounts, own.copper(protocol))
+        return Purchase(protocol, upgrades, bill, own, amounts)
 
     cheapest_cables = bands_of(plan, catalogue)
     protocols = catalogue.protocols_for(ports for ports, _ in needs.switches)
@@ -60,17 +61,7 @@ def purchase(
                 both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
                 offers += _mixed(plan, [hot, *cooler], both)
     cheapest = cheapest_bill((each.bill for each in offers), limits)
-    at, chosen = next(each for each in enumerate(offers) if each[1].bill is cheapest)
-    return chosen if at < len(protocols) else _with_copper_counted(chosen, catalogue)
-
-
-def _with_copper_counted(cooler: Purchase, quote: Catalogue) -> Purchase:
-    """Failures depend on the cables, which the quote alone may then not tell."""
-    catalogue, needs, mix = cooler.catalogue, cooler.needs, cooler.mix
-    copper = needs.copper(catalogue) + (mix.more_copper(catalogue) if mix else 0)
-    if copper == needs.copper(quote):
-        return cooler
-    return cooler._replace(bill=bill_of(needs.with_copper(copper), cooler.amounts))
+    return next(each for each in offers if each.bill is cheapest)
 
 
 def _mixed(plan: Plan, offers: list[Purchase], most: Amounts) -> Iterator[Purchase]:
@@ -79,7 +70,8 @@ def _mixed(plan: Plan, offers: list[Purchase], most: Amounts) -> Iterator[Purcha
         room = Amounts(*map(sub, most, each.amounts))
         if found := mix_within(plan, each.needs, each.upgrades, each.catalogue, room):
             mix, amounts = found[0], Amounts(*map(add, each.amounts, found[1]))
-            yield each._replace(bill=bill_of(each.needs, amounts), amounts=amounts, mix=mix)
+            copper = each.bill.copper_links + mix.more_copper(each.catalogue)
+            yield each._replace(bill=bill_of(each.needs, amounts, copper), amounts=amounts, mix=mix)
 
 
 def _cooler(

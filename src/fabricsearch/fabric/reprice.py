@@ -2,14 +2,12 @@
 
 from math import inf
 
-import msgspec
-
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.bill import Bill, cheapest_bill, check_limit, needs_cooler_parts, price
 from fabricsearch.fabric.cages import has_no_upgrades, same_upgrades
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.floor import floor_of
-from fabricsearch.fabric.needs import Needs
+from fabricsearch.fabric.needs import unpacked
 
 
 class Repricer:
@@ -26,7 +24,6 @@ class Repricer:
         self._limits = new.limits
         self._had_cheapest = old.limits.max_watts is None
         """If not, a wiring may have had cooler cables, and so other upgrades."""
-        self._decoder = msgspec.msgpack.Decoder(Needs)
 
     def price(self, needs: bytes) -> Bill | None:
         """The totals that `assemble` would give, or None if only the graph can tell.
@@ -35,7 +32,7 @@ class Repricer:
         """
         if not (needs and self._needs_tell):
             return None
-        summary = self._decoder.decode(needs).without_counts()
+        summary = unpacked(needs)
         switches = [ports for ports, _ in summary.switches]
         # The summary does not say which of the old protocols it was made for.
         olds, bills = self._old_catalogue.protocols_for(switches), []

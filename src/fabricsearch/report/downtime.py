@@ -5,13 +5,11 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
-import msgspec
-
 from fabricsearch.campaign.hardware import Cable
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.catalogue import Catalogue
-from fabricsearch.fabric.needs import Lifelines, Needs
+from fabricsearch.fabric.needs import Lifelines, unpacked
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.survival import relays, survives_dead_port, survives_dead_switch
 
@@ -20,7 +18,6 @@ GPU_LINK_HARM, TRUNK_HARM = 0.4, 0.05
 HPN_LINK_SLOWDOWN = 0.0625
 """Measured by Alibaba with one of a GPU's two links down."""
 _MINUTES_A_YEAR = 365 * 24 * 60
-_NEEDS = msgspec.msgpack.Decoder(Needs)
 
 
 class Downtime(NamedTuple):
@@ -98,16 +95,17 @@ def _links(result: Result, campaign: Campaign) -> _Links:
         gpus = campaign.cluster.gpus
         only, to_gpus = (gpus, gpus) if result.gpus_cut_off else (0, 2 * gpus)
         return _Links(gpus, only, to_gpus, max(to_gpus, result.links or 0), 0)
-    needs = _NEEDS.decode(result.needs)
+    needs = unpacked(result.needs)
     gpus_by_ports = [(sum(count for _, count in ports), gpus) for ports, gpus in needs.gpus]
     quote = _Quote(campaign.hardware.cables, campaign.hardware.price_per_watt, campaign)
+    copper = result.copper_links
     return _Links(
         gpus=max(1, sum(gpus for ports, gpus in gpus_by_ports if ports)),
         only=sum(gpus for ports, gpus in gpus_by_ports if ports == 1),
         to_gpus=sum(ports * gpus for ports, gpus in gpus_by_ports),
         in_all=sum(band.cables for band in needs.bands),
-        copper=needs.copper(_catalogue(quote)),
-        lifelines=needs.lifelines,
+        copper=needs.copper(_catalogue(quote)) if copper is None else copper,
+        lifelines=result.lifelines,
     )
 
 

@@ -10,7 +10,6 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.needs import lifelines_in, with_lifelines
 from fabricsearch.report import text
 from fabricsearch.report.as_saved import design_as_saved
 from fabricsearch.report.document import Section, Table
@@ -165,7 +164,7 @@ def _moved(saved: Result, before: Result, after: Result) -> Result:
         resilience=after.resilience,
         failure_slowdown=after.failure_slowdown,
         gpus_cut_off=after.gpus_cut_off,
-        needs=with_lifelines(saved.needs, lifelines_in(after.needs)),
+        lifelines=after.lifelines,
     )
 
 

@@ -71,9 +71,7 @@ class Point(Struct, frozen=True):
         """Standard, and as an amount. It is exact where it counts the GPUs that are cut off."""
         if not self.survives:
             return 0.0
-        from fabricsearch.fabric.needs import failure_error_in
-
-        return self.resilience * (failure_error_in(self.result.needs) or self.error)
+        return self.resilience * (self.result.failure_error or self.error)
 
     @property
     def survives(self) -> bool:

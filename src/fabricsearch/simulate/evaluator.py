@@ -11,7 +11,6 @@ from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.lifelines import lifelines
-from fabricsearch.fabric.needs import with_failure_error, with_lifelines
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
@@ -158,14 +157,17 @@ class Evaluator:
             resilience=resilience,
             cost=bill.cost,
             failure_slowdown=slowdown,
+            failure_error=round(failure_error, 6) or None,
             gpus_cut_off=cut_off,
+            lifelines=fatal,
             workloads={w.name: s for w, s in zip(campaign.workloads, scores, strict=True)},
             switches=bill.switches,
             links=bill.links,
+            copper_links=bill.copper_links,
             watts=bill.watts,
             known_as=self._known.family_of(candidate.wiring),
             design=candidate.design,
-            needs=with_failure_error(with_lifelines(bill.needs, fatal), failure_error),
+            needs=bill.needs,
         )
 
     @cached_property

@@ -9,7 +9,6 @@ import msgspec
 
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
-from fabricsearch.fabric.needs import failure_error_in
 from fabricsearch.simulate.digest import PROOF
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import Part
@@ -113,7 +112,7 @@ def proof_digest() -> str:
         for stage in STAGES:
             result = evaluator.score(candidate, stage)
             step = result.step_time_s, result.step_time_error_s
-            scores = *step, result.resilience, failure_error_in(result.needs), result.workloads
+            scores = *step, result.resilience, result.failure_error, result.workloads
             digest.update(msgspec.json.encode([result.key, result.cost, *scores]))
     return digest.hexdigest()[:32]
 

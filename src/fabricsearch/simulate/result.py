@@ -2,7 +2,8 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.design import Design
 
@@ -29,7 +30,7 @@ NO_FRONT = Rivals(most_s=10.0)
 """For the first wirings of a search. One that is handed back comes again once there is a front."""
 
 # Raise these with any change to the genome, the key or a score's last bit.
-SIMULATOR: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
+SIMULATOR: dict[Stage, str] = {"screen": "screen-5", "fine": "fine-5"}
 
 
 class WorkloadScore(Struct, frozen=True, gc=False):
@@ -41,13 +42,14 @@ class WorkloadScore(Struct, frozen=True, gc=False):
     packed_s: float
     scattered_s: float | None
     failure_s: float | None
+    drained_s: float | None = None
+    """With some hosts out of use. Releases up to 0.5.0 did not score that."""
 
 
 class Result(Struct, frozen=True, kw_only=True, gc=False):
     """A scored wiring, or a failed one, which has a `reason` and no scores.
 
-    During an upgrade, older servers save these and older clients archive them. Both would drop a
-    field that they do not know.
+    A new field needs a default, which the results of earlier releases get.
     """
 
     key: str
@@ -63,17 +65,52 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     resilience: float | None = None
     cost: int | float | None = None
     failure_slowdown: float | None = None
+    failure_error: float | None = None
+    """The standard error of a fine result's step with its worst switch down, as a share."""
     gpus_cut_off: int | None = None
+    lifelines: tuple[int, int] | None = None
+    """The links to GPUs, and those between switches, of which the loss of any one cuts GPUs off."""
     workloads: dict[str, WorkloadScore] = {}
     switches: int | None = None
     links: int | None = None
+    copper_links: int | None = None
+    """Those with no optics. Releases up to 0.5.0 left them to be counted from the catalogue."""
+    oversubscription: float | None = None
+    """The most that a leaf has: its bandwidth to GPUs over its bandwidth to switches."""
     watts: int | float | None = None
     known_as: str | None = None
     """The textbook family, if it is one of that family's builds."""
     source: Literal["search", "textbook", "user", "reused"] = "search"
     design: Design
     needs: bytes = b""
-    """What the wiring needs from a catalogue, packed, to price it again.
+    """What the wiring needs from a catalogue, packed, to price it again."""
 
-    It also holds its lifelines, and the error of its step with a switch down.
+    def __post_init__(self) -> None:
+        if self.simulator in _OF_0_5_0 and self.needs:
+            for name, value in _fields_in_bands(self.needs).items():
+                if getattr(self, name) is None:
+                    force_setattr(self, name, value)
+
+
+_OF_0_5_0 = frozenset({"screen-4", "fine-4"})
+_BANDS = msgpack.Decoder(tuple[object, object, object, list[tuple[int, int, int, int, int, int]]])
+
+
+def _fields_in_bands(needs: bytes) -> dict[str, object]:
+    """The migration from format 1, in which 0.5.0 kept three fields as bands with no cables.
+
+    The bands stay, so an archive that 0.5.0's client makes of such results still loses nothing.
     """
+    try:
+        bands = _BANDS.decode(needs)[-1]
+    except DecodeError:  # That release saved `needs` unchecked.
+        return {}
+    fields: dict[str, object] = {}
+    for gbps, first, second, *_ in bands:
+        if gbps == 0:
+            fields["lifelines"] = first, second
+        elif gbps == -1:
+            fields["copper_links"] = first
+        elif gbps == -2:
+            fields["failure_error"] = first / 1_000_000
+    return fields

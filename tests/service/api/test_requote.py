@@ -9,7 +9,6 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.needs import failure_error_in, lifelines_in
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.requote import Requote, changes_to_scores
@@ -48,10 +47,7 @@ def carried(old, new, results):
 
 def comparable(results):
     """`needs` may cut cable lengths into other bands, which all give the same bill."""
-    return [
-        (msgspec.structs.replace(r, needs=b""), lifelines_in(r.needs), failure_error_in(r.needs))
-        for r in results
-    ]
+    return [msgspec.structs.replace(r, needs=b"") for r in results]
 
 
 @pytest.fixture(scope="module")

@@ -11,6 +11,7 @@ from typing import cast
 import msgspec
 from aiohttp import web
 
+from fabricsearch import __version__
 from fabricsearch.service.api import campaign_routes, token_routes
 from fabricsearch.service.api.access import check_token, wait_for_the_check
 from fabricsearch.service.api.allowance import Allowance
@@ -26,7 +27,6 @@ from fabricsearch.service.api.relay import RELAY, Relay
 from fabricsearch.service.api.sending import ANSWERS, deliver
 from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
-from fabricsearch.service.api.version import package_version
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.contact import Contact
@@ -131,7 +131,7 @@ async def health(call: Call) -> web.Response:
             reading.result()
     finally:
         drop([reading, hearing])
-    return reply(Health(ok=True, version=package_version()))
+    return reply(Health(ok=True, version=__version__))
 
 
 async def prometheus(call: Call) -> web.Response:

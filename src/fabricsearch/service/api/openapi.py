@@ -7,11 +7,11 @@ from typing import Any
 
 import msgspec
 
+from fabricsearch import __version__
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.service.api.access import roles_for
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import Error
-from fabricsearch.service.api.version import package_version
 
 Schema = dict[str, Any]
 
@@ -30,7 +30,7 @@ def openapi_schema(operations: Sequence[Operation]) -> Schema:
         paths.setdefault(operation.path, {})[operation.method.lower()] = _describe(operation, types)
     return {
         "openapi": "3.1.0",
-        "info": {"title": "fabricsearch", "version": package_version()},
+        "info": {"title": "fabricsearch", "version": __version__},
         "paths": paths,
         "components": {
             "schemas": types.components,

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from fabricsearch import __version__
 from fabricsearch.fabric.design import Design
-from fabricsearch.service.api.version import package_version
 from fabricsearch.service.pieces import notes
 from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pieces.notes import KEEP_S, LOAN_S, Peer, Post
@@ -75,7 +75,7 @@ class Lending:
         """To one worker for every two pieces. The last round's helpers get the first chance."""
         subject, waiting = self._subject, len(self.ledger.waiting)
         offer = notes.Offer(
-            *self._name, subject.campaign, subject.team, package_version(), self.ledger.is_dear
+            *self._name, subject.campaign, subject.team, __version__, self.ledger.is_dear
         )
         known = list(self._helpers)[:waiting] if self._offered_at == -math.inf else []
         others = min(_MOST_OFFERS, (waiting - sum(map(self._helpers.__getitem__, known))) // 2)

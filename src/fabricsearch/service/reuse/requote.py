@@ -2,7 +2,6 @@
 
 from fnmatch import fnmatchcase
 
-import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.campaign.compare import differences
@@ -12,17 +11,9 @@ from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.fabric.needs import (
-    Needs,
-    failure_error_in,
-    lifelines_in,
-    with_failure_error,
-    with_lifelines,
-)
+from fabricsearch.fabric.needs import unpacked
 from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.simulate.result import SIMULATOR, Result
-
-_NEEDS = msgspec.msgpack.Decoder(Needs)
 
 # A field that is not listed here, such as one added later, is taken to change the scores.
 _NOT_IN_SCORES = (
@@ -79,8 +70,6 @@ class Requote:
         else:
             candidate = assemble(design, self._new)
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
-        needs = with_lifelines(bill.needs, lifelines_in(result.needs))
-        bill = bill._replace(needs=with_failure_error(needs, failure_error_in(result.needs)))
         return replace(result, known_as=known_as, **bill._asdict())
 
     def _host_is_no_matter(self, result: Result) -> bool:
@@ -88,5 +77,5 @@ class Requote:
         old_gbps, new_gbps = self._old.cluster.host_gbps, self._new.cluster.host_gbps
         return old_gbps == new_gbps or all(
             sum(gbps * count for gbps, count in ports) <= min(old_gbps, new_gbps)
-            for ports, _ in _NEEDS.decode(result.needs).gpus
+            for ports, _ in unpacked(result.needs).gpus
         )
