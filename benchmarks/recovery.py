@@ -19,7 +19,7 @@ from pathlib import Path
 
 from fabricsearch.service.deploy import layout, local
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.disk import MARKS_VARIABLE
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.store.base import Transaction, Unavailable
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently

@@ -38,7 +38,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, row_and_line
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.writes import until_answered
-from fabricsearch.service.node.disk import MARKS_VARIABLE
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.service.wire.protocol import Claim, Routes, Stored, Tasks
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.service.worker.link import Links

@@ -7,7 +7,7 @@ This tells of 0.4.0 and earlier. [keeping-a-member-s-identity.md](keeping-a-memb
 Raft assumes that a disk keeps what it confirmed. In the prototype, C lagged, A and B acknowledged
 100 writes, B's disk was rolled back and A stayed down. B and C elected a leader: all 100 writes were
 lost, revisions were reused, and etcd raised no alarm. So the supervisor, not etcd, decides when its
-member starts (`service/node/decide.py`).
+member starts (`service/node/policy/decide.py`).
 
 ## Options, measured
 

@@ -19,7 +19,7 @@ from http.client import IncompleteRead
 from itertools import pairwise
 from pathlib import Path
 
-from fabricsearch.service.node import bolt, etcd_log
+from fabricsearch.service.node.etcd_files import bolt, etcd_log
 from validation.history.load.inputs import make_spec
 from validation.history.rig.cluster import Cluster
 from validation.history.rig.programs import Unclear, until

@@ -17,8 +17,8 @@ from argparse import Namespace
 from http.client import IncompleteRead
 from pathlib import Path
 
-from fabricsearch.service.node import bolt, etcd_log
-from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.etcd_files import bolt, etcd_log
+from fabricsearch.service.node.etcd_files.raft_log import read_log
 from validation.damage_in_an_outage import AUDIT_S, change_a_bit
 from validation.history.load.inputs import make_spec
 from validation.history.rig.cluster import Cluster

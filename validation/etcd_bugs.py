@@ -15,9 +15,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-from fabricsearch.service.node import etcd_command
-from fabricsearch.service.node.address import ETCD
-from fabricsearch.service.node.compaction import Compactor
+from fabricsearch.service.node.host import etcd_command
+from fabricsearch.service.node.policy.address import ETCD
+from fabricsearch.service.node.supervise.compaction import Compactor
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Gateway, Reply
 from tests.store.etcd_cluster import EtcdCluster, patiently

@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.store.base import Transaction, Unavailable
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_fetching import PAST_THE_LOG, flush, leader_first, put, store_file

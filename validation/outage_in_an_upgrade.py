@@ -20,7 +20,7 @@ from fabricsearch.cli.errors import Unreachable
 from fabricsearch.client import Client
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node.disk import MARKS_VARIABLE
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.service.system.lifetime import module_command
 from tests.cli.support import small
 from tests.waiting import until

@@ -17,7 +17,7 @@ from argparse import Namespace
 from functools import partial
 from pathlib import Path
 
-from fabricsearch.service.node import bolt
+from fabricsearch.service.node.etcd_files import bolt
 from validation.history.load.inputs import make_spec
 from validation.history.rig.cluster import Cluster
 from validation.history.rig.programs import Unclear, until

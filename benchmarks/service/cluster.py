@@ -17,7 +17,7 @@ import uvloop
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import MAX_EVALUATIONS
 from fabricsearch.service.common.config import WorkerConfig
-from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.host.bundle import Plan
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 

@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import Transaction, Unavailable
 from tests.service.node.links import relayed
 from tests.service.node.nodes import Nodes

@@ -2,7 +2,7 @@
 
 import os
 
-from fabricsearch.service.node import decide
+from fabricsearch.service.node.policy import decide
 from tests.service.node import bare_node
 
 

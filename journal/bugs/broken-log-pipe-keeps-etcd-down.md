@@ -9,7 +9,7 @@ Found by the tester of the operator's tools. On three nodes, the reader of n2's 
 8 s n2 had no store on its disk. It stayed up, so nothing restarted it, and said "its etcd member ended: the node's log says why".
 The loss of one more node then stopped the cluster. With the reader alive, n2 served again at once.
 
-There are two causes. `spawn` in `service/node/children.py` lets etcd inherit standard error, etcd writes there as it starts, and a Go program
+There are two causes. `spawn` in `service/node/host/children.py` lets etcd inherit standard error, etcd writes there as it starts, and a Go program
 ends on a broken pipe there. And `decide` takes any three ends of etcd in a row for a damaged store, whatever ended it.
 
 The test is in `tests/cli/test_operator_faults.py`.

@@ -8,7 +8,7 @@ Results that were in the log and not yet in the store's file would have changed 
 
 Cause: etcd counts on from that number if it is above the last revision. It has no checksum, and the lagging node took it from one peer.
 
-Fix: etcd notes a compaction before it begins, and again when it has finished. A store whose second note is past the first is damaged (`service/node/tables.py`).
+Fix: etcd notes a compaction before it begins, and again when it has finished. A store whose second note is past the first is damaged (`service/node/etcd_files/tables.py`).
 Nobody copies its tables, and its node fetches the store anew. A change that stays below the first note moves no revision.
 
 Cost: None was measured. A lone node does not check the notes.

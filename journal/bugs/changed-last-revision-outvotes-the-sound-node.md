@@ -8,7 +8,7 @@ In one run of two, all three then ended on the damaged node's revisions, a milli
 
 Cause: etcd counts on from its last entry. That entry fails its check, but an entry that is in dispute is no evidence against its node. How the tie was then broken was not traced.
 
-Fix: Only a compaction leaves gaps among revisions. So a stopped store whose last revision follows neither the one before nor its compaction is damaged (`service/node/tables.py`), and is fetched anew.
+Fix: Only a compaction leaves gaps among revisions. So a stopped store whose last revision follows neither the one before nor its compaction is damaged (`service/node/etcd_files/tables.py`), and is fetched anew.
 
 Cost: A node that starts or stops its member reads the keys of the history since the last compaction. A lone node does not.
 

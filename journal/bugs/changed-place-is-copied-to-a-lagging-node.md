@@ -9,7 +9,7 @@ One that moved back did no harm there, since the servers guard their writes.
 
 Cause: The number has no checksum, and sound stores differ in it, so a second peer cannot confirm it.
 
-Fix: The node's own log confirms it (`service/node/place.py`). The entry that made the store's last revision is there, under a checksum. The place lies from that entry to just before the next write,
+Fix: The node's own log confirms it (`service/node/etcd_files/place.py`). The entry that made the store's last revision is there, under a checksum. The place lies from that entry to just before the next write,
 and a stopped node puts it back there before it starts or gives anything out. The revision before the last tells entries apart that write the same.
 A place stays as it is if the log does not reach back to the last write. Servers write every second, so it nearly always does.
 

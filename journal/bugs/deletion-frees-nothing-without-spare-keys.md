@@ -3,7 +3,7 @@
 Kind: broken promise. Status: fixed.
 
 Found by the project's own journal. etcd 3.4 must not be compacted at its newest revision, and only a deletion makes a newer one,
-so `service/node/compaction.py` keeps spare keys to delete. There were 128, which as many deletions under a standing alarm used up.
+so `service/node/supervise/compaction.py` keeps spare keys to delete. There were 128, which as many deletions under a standing alarm used up.
 
 We first thought that any stock runs out. But a full store takes no new campaign or token, so users can delete only what is there. The
 stock is 128, and three more for each campaign and token, topped up every 10 s. Lifting the alarm to restock would let results through to a

@@ -7,7 +7,7 @@ which had lost its data, fetched that record from there. Two copies then agreed,
 
 Cause: A fetch believed one peer's list, and each of its values that passed a checksum. No checksum covers most keys, or shows that an entry is missing.
 
-Fix: `service/node/second_opinion.py` compares the list with the other peers' lists, and each value with a second peer's checksum, before it enters the draft. In an outage the
+Fix: `service/node/catch_up/second_opinion.py` compares the list with the other peers' lists, and each value with a second peer's checksum, before it enters the draft. In an outage the
 other stopped nodes are those peers. Where they differ, a whole value wins, then the most copies, the node's own included. A peer with a broken entry that the other has not may have
 diverged, and loses. If nothing decides, the node takes neither, waits and says so. So the fetch never turns one copy into two.
 

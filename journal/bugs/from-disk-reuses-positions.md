@@ -14,7 +14,7 @@ One restored from another node's disk matched result for result.
 The test is `test_a_deposed_leader_s_backup_reuses_no_position` in `tests/service/node/test_backups_of_disks.py`. It is expected to fail for a leader that died at once.
 
 It is mended for a leader that lives long enough to step down, which takes about 2 s. Its node then notes how far it had committed
-(`service/node/deposed.py`), and a restore keeps the later writes but gives them new positions. That costs four status calls a second.
+(`service/node/supervise/deposed.py`), and a restore keeps the later writes but gives them new positions. That costs four status calls a second.
 
 It is open for a leader that dies sooner, and for a follower of five that was cut off with its leader. The log's own commit mark cannot
 decide it: the mark is written with the next entry, so after a plain crash it lags results that were acknowledged, which must keep their positions.

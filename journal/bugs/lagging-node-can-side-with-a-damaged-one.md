@@ -9,7 +9,7 @@ Cause: That run's logs were not kept, so its cause is not proven. Three ways wer
 
 | Way | Fix |
 | --- | --- |
-| A second peer's entry counted against the first peer's list only if the second had finished every compaction that the first had begun. Power that failed between the two left no witness. | `service/node/uncompacted.py` reads the keys of the entries in doubt, and of those that could replace them. One that nothing replaces is in dispute, as it would be once that peer had compacted. |
+| A second peer's entry counted against the first peer's list only if the second had finished every compaction that the first had begun. Power that failed between the two left no witness. | `service/node/catch_up/uncompacted.py` reads the keys of the entries in doubt, and of those that could replace them. One that nothing replaces is in dispute, as it would be once that peer had compacted. |
 | A node that was just behind the newest log's snapshot took that node's list, and its only witness was the lagging node. Its own whole store had a vote, but could raise no dispute. | In an outage its own store is a witness too, and it keeps its own entry in a tie. |
 | A store whose place in its log had moved ahead by under 50,000 entries was copied as it was, so two members skipped the same entries. | If the other logs are enough to have every commit, no sound store is past the newest log. Its node gives it up, and nobody fetches from it. |
 

@@ -8,7 +8,7 @@ When the node returns, etcd sends it the leader's file, and the two outvote the 
 Cause: etcd takes that copy by itself, and the member votes as soon as it has. A small one arrives before the supervisor sees it.
 
 Fix: The member cannot take a copy. etcd renames the file when it has arrived, before Raft hears of it (`SaveDBFrom`), and renames nothing else in that folder as it runs.
-The supervisor has the kernel kill it at that rename (`service/node/copy_gate.py`), so this holds even while the supervisor is paused. The member's store and log are untouched, and its disk stays proven.
+The supervisor has the kernel kill it at that rename (`service/node/storage/copy_gate.py`), so this holds even while the supervisor is paused. The member's store and log are untouched, and its disk stays proven.
 The node then fetches into a copy of its own store, checked against a second peer. If the majority is lost meanwhile, it starts again on its own disk.
 
 It takes the leader's copy only if there is no majority to fetch from, or after eight fetches that were outrun. The store is marked first. A marked store counts against no other, in a comparison or a fetch.

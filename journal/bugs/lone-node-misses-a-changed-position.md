@@ -11,7 +11,7 @@ checksum of their key. With several nodes the copies are compared, but a lone no
 Fix: A batch is written once, so etcd's record holds its revision twice, and each read compares the two. A repacked batch has its positions under its own checksum.
 So no result is given at a changed position: its campaign fails instead, as for any other damage.
 
-A lone node also notes each new entry's key and revisions in a file of its own, with a checksum of the whole entry (`service/node/lone_keys.py`). Before its member starts, it puts back
+A lone node also notes each new entry's key and revisions in a file of its own, with a checksum of the whole entry (`service/node/scrub/lone_keys.py`). Before its member starts, it puts back
 those that have changed. It also looks while it serves, and restarts its member to mend one. [Until it has looked, reads that meet the key are refused](lone-node-gives-a-changed-key-for-a-while.md).
 
 Wrong guess: that the key could go into a field that 0.4.0 ignores. That release guards headers and heads by encoding them again, so no commit of its own would hold.

@@ -6,7 +6,7 @@ What is left of [the bug of a lone node's keys](lone-node-misses-a-changed-posit
 before the next start, etcd builds its index from the changed key, so neither the notes nor the index show it. Batches and tokens have a checksum of their key.
 
 Partial fix: The notes end with the store's place in the log. Every later entry must be a write in the log after that place, in the log's order. Before a lone member starts, it puts a key back
-if that leaves one candidate (`service/node/last_keys.py`). It refuses nothing. Of 145 changed keys on real nodes under load, 134 were put back, 11 were left, and none was put back wrongly.
+if that leaves one candidate (`service/node/scrub/last_keys.py`). It refuses nothing. Of 145 changed keys on real nodes under load, 134 were put back, 11 were left, and none was put back wrongly.
 
 The changed key is still believed in these cases:
 

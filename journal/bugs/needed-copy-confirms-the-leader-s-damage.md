@@ -8,7 +8,7 @@ and a key that no checksum covers has changed on the third. The late node took t
 Cause: The only other store with what was written meanwhile is out of reach. The leader sends its file once the entries have left its memory.
 
 Fix: They are often still on its disk, under checksums. The late node refuses the file, and adds the peer's committed entries to its own stopped log, as Raft would
-(`service/node/log_gap.py`). Its member applies them to its own store, which so is a true second copy. The damaged key gets 503 until the third node is back, and all else goes on.
+(`service/node/catch_up/log_gap.py`). Its member applies them to its own store, which so is a true second copy. The damaged key gets 503 until the third node is back, and all else goes on.
 
 If no log in sight reaches back, the node takes no copy. With enough nodes in sight to compare logs, it fetches as after an outage. Otherwise it waits, and names
 `cluster trust`, which takes the copy unchecked.

@@ -8,7 +8,7 @@ A changed place in the log did the same.
 
 Cause: A node asks another for its page at its own revision. The others had compacted that revision, which counted as a slow read, so the comparison was put off each time.
 
-Fix: It then asks for the other's newest revision, and sends an entry through the log. A sound member has reached that revision by then. One that has not is judged at it, as lacking it (`service/node/audit.py`).
+Fix: It then asks for the other's newest revision, and sends an entry through the log. A sound member has reached that revision by then. One that has not is judged at it, as lacking it (`service/node/scrub/audit.py`).
 
 Cost: Two further calls after a comparison that a compaction overtook.
 

@@ -10,7 +10,7 @@ Found by the tester of the operator's tools, in unreleased code. Four of five no
 It served 0 of 96 results, and a checker saw 9 violations in 25 s. Three nodes did the same after `cluster trust`, with 30. With the last
 node upgraded too, there were none. A lone node begins an era at every reboot, and 0.4.0 then opens its store and serves no newer result.
 
-The cause is that an era's jump is only a key in the store (`begin_era` in `service/node/ledger.py`), which 0.4.0 ignores. A restore's
+The cause is that an era's jump is only a key in the store (`begin_era` in `service/node/peers/ledger.py`), which 0.4.0 ignores. A restore's
 jump is in a plan of format 2, which releases that do not know it refuse.
 
 Fix: An era has a jump only if every voter is known to have run a release that follows it. After a jump, a node's `node.json` takes format 3,

@@ -7,7 +7,7 @@ for as long as the link was down, so the cluster had no margin. With 0.4.0 it vo
 
 Cause: Since [a fetch is checked against a second peer](fetched-damage-outvotes-the-whole-copy.md), a node of three had to reach both others. Raft needs only the leader.
 
-Fix: A node asks for the data of a peer that does not answer it through one that does (`service/node/go_between.py`). The check is the same. The node now votes after 7 s.
+Fix: A node asks for the data of a peer that does not answer it through one that does (`service/node/catch_up/go_between.py`). The check is the same. The node now votes after 7 s.
 
 Cost: Such data crosses the network twice. A node of 0.4.0 passes nothing on, so during an upgrade the wait can remain.
 

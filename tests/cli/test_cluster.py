@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from fabricsearch.service.deploy import local
-from fabricsearch.service.node.disk import MARKS_VARIABLE
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from tests.cli.support import small, spawn, write_campaign
 from tests.waiting import ended, until
 

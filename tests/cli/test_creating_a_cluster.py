@@ -8,8 +8,8 @@ from unittest import mock
 import pytest
 
 from fabricsearch.service.deploy import certificates, layout, local
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.bundle import NodeBundle, Plan
+from fabricsearch.service.node.host.bundle import NodeBundle, Plan
+from fabricsearch.service.node.policy.address import Address
 
 HOSTS = "a.invalid", "b.invalid", "c.invalid"
 SETTINGS = layout.Settings(local=True, servers=1)

@@ -13,9 +13,9 @@ import pytest
 from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.errors import Failure
 from fabricsearch.client import InputError, Saved
-from fabricsearch.service.deploy.history import write_store
-from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.etcd_log import SNAPSHOT, STATE, NewLog, numbers
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import SNAPSHOT, STATE, NewLog, numbers
+from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.system import files
 from tests.cli.support import service_in, small, spawn, write_campaign
 from tests.cli.test_client_commands import vendor_cable_list

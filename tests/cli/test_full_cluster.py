@@ -5,7 +5,7 @@ import os
 from functools import partial
 
 from fabricsearch.client import Client, Saved
-from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.cli.support import small, write_campaign

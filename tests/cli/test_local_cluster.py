@@ -8,8 +8,8 @@ from itertools import product
 import httpx
 import pytest
 
-from fabricsearch.service.node.address import ETCD, PEER, SUPERVISOR
-from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR
 from tests.cli.test_cluster import folder as folder
 from tests.cli.test_cluster import group
 

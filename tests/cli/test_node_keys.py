@@ -5,7 +5,7 @@ import pytest
 
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.host.bundle import Plan
 from tests.cli.test_cluster import folder as folder
 
 

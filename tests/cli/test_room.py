@@ -10,7 +10,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.client import Client, InputError
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cable_lists import INLINE_BYTES
-from fabricsearch.service.node.bundle import Plan
+from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.store.base import Transaction, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.cli.support import small

@@ -8,9 +8,9 @@ from functools import partial
 
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node import etcd_command
-from fabricsearch.service.node.bundle import founders
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.host import etcd_command
+from fabricsearch.service.node.host.bundle import founders
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.etcd_gateway import Reply

@@ -7,7 +7,7 @@ import re
 import signal
 import time
 
-from fabricsearch.service.node.address import PEER
+from fabricsearch.service.node.policy.address import PEER
 from fabricsearch.store.base import Span, Transaction
 from tests.store.etcd_cluster import EtcdCluster, patiently
 from tests.waiting import pause

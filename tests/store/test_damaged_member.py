@@ -15,8 +15,8 @@ from fabricsearch.service.log.batch import ROW, Batch
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import encode
-from fabricsearch.service.node.address import ETCD
-from fabricsearch.service.node.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.store.base import Entry, Guard, Span, Transaction, Unavailable
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.etcd_grpc import snapshot_of

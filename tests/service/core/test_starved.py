@@ -12,7 +12,8 @@ from fabricsearch.service.assembly import running
 from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.common.timing import Clock
-from fabricsearch.service.node import leadership, old_logs, presence, sync_timer
+from fabricsearch.service.node.peers import leadership, presence
+from fabricsearch.service.node.storage import old_logs, sync_timer
 from fabricsearch.service.system import strain
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.sqlite import SqliteStore

@@ -3,9 +3,9 @@
 import sys
 from pathlib import Path
 
-from fabricsearch.service.node.etcd_command import TUNING
-from fabricsearch.service.node.site import Site
-from fabricsearch.service.node.supervisor import run_node
+from fabricsearch.service.node.host.etcd_command import TUNING
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.supervise.supervisor import run_node
 from fabricsearch.service.system.json_logs import configure_logging
 
 SNAPSHOT_COUNT = 40

@@ -6,7 +6,7 @@ import socket
 from functools import partial
 
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node.address import ETCD, PEER, SUPERVISOR
+from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR
 from tests.waiting import eventually
 
 _PIECE_BYTES = 64 * 1024

@@ -10,11 +10,10 @@ from collections import defaultdict
 from functools import cache
 from typing import NamedTuple
 
-from fabricsearch.service.node import decide as steps
-from fabricsearch.service.node.address import Address, Member
-from fabricsearch.service.node.eras import TERMS
-from fabricsearch.service.node.etcd_log import LogEnd
-from fabricsearch.service.node.report import Report, Roster, majority_of
+from fabricsearch.service.node.policy import decide as steps
+from fabricsearch.service.node.policy.address import Address, Member
+from fabricsearch.service.node.policy.eras import TERMS
+from fabricsearch.service.node.policy.report import LogEnd, Report, Roster, majority_of
 
 TERM = 2
 OFF, HELD, PAUSED, RUNNING = "off", "held", "paused", "running"

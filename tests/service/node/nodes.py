@@ -13,9 +13,9 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.disk import MARKS_VARIABLE
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently

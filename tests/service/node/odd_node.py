@@ -9,18 +9,22 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node import decide, lone_keys, member, removal, withdrawn_keys
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.audit import Audit
-from fabricsearch.service.node.copy_gate import CopyGate
-from fabricsearch.service.node.disk import BALLAST_BYTES, SHORT_BYTES
-from fabricsearch.service.node.donor import Donor
-from fabricsearch.service.node.etcd_command import TUNING
-from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.service.node.fetch import Fetcher
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.site import Site
-from fabricsearch.service.node.upkeep import Upkeep
+from fabricsearch.service.node.catch_up.donor import Donor
+from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.host import withdrawn_keys
+from fabricsearch.service.node.host.etcd_command import TUNING
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers import removal
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy import decide
+from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.scrub import lone_keys
+from fabricsearch.service.node.scrub.audit import Audit
+from fabricsearch.service.node.storage.copy_gate import CopyGate
+from fabricsearch.service.node.storage.disk import BALLAST_BYTES, SHORT_BYTES
+from fabricsearch.service.node.supervise import member
+from fabricsearch.service.node.supervise.upkeep import Upkeep
 from fabricsearch.service.system.files import write_private
 from fabricsearch.store.base import Unavailable
 from tests.service.node import bare_node

@@ -7,14 +7,14 @@ from itertools import pairwise
 
 import pytest
 
-from fabricsearch.service.deploy.history import history_in, name_of, write_store
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.integrity import is_whole_history
 from fabricsearch.service.log.records import Control, Progress, decode, encode
-from fabricsearch.service.node import bolt
-from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.tables import tables_in
+from fabricsearch.service.node.etcd_files import bolt
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.revisions import history_in, is_whole_history, name_of
+from fabricsearch.service.node.etcd_files.tables import tables_in
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Reply
 from fabricsearch.store.etcd_member import Outlived

@@ -12,13 +12,14 @@ from random import Random
 import pytest
 
 from fabricsearch.service.api.tokens import Grant, Tokens
-from fabricsearch.service.deploy import backup, history, layout
+from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.service.log.records import encode
-from fabricsearch.service.node import donor
-from fabricsearch.service.node.etcd_log import segments, store_file
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.catch_up import donor
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import segments, store_file
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, prefix
 from fabricsearch.store.etcd_gateway import Reply
 from tests.cli.support import command as command
@@ -309,7 +310,7 @@ async def test_a_restore_keeps_no_heartbeat_nor_admin_or_worker_token(priced, ba
 
 
 def test_a_store_that_fails_its_checksum_is_not_restored(tmp_path, command):
-    history.write_store(tmp_path / "db", [], [], {b"meta": []})
+    write_store(tmp_path / "db", [], [], {b"meta": []})
     with zipfile.ZipFile(tmp_path / "b.zip", "w") as archive:
         archive.writestr("backup.json", '{"cluster": "old", "partitions": 1}')
         archive.writestr("snapshot.db", (tmp_path / "db").read_bytes() + bytes(32))

@@ -6,12 +6,12 @@ import shutil
 import pytest
 
 from fabricsearch.service.log.records import encode
-from fabricsearch.service.node import deposed
-from fabricsearch.service.node.disk import Disk
-from fabricsearch.service.node.etcd_log import segments
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.report import Roster
-from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.etcd_files.etcd_log import segments
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.report import Roster
+from fabricsearch.service.node.storage.disk import Disk
+from fabricsearch.service.node.supervise import deposed
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.nodes import Nodes

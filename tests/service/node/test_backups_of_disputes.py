@@ -2,8 +2,9 @@
 
 import pytest
 
-from fabricsearch.service.deploy.history import Copy, KeyValue, Spool, agree, name_of
+from fabricsearch.service.deploy.history import Copy, Spool, agree
 from fabricsearch.service.log.records import encode
+from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
 
 
 def test_an_entry_with_another_key_on_each_of_two_nodes_is_kept_under_both(tmp_path):

@@ -3,10 +3,10 @@
 import contextlib
 from types import SimpleNamespace
 
-from fabricsearch.service.node.address import Address, Member
-from fabricsearch.service.node.leadership import change_leader
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.report import Report, Roster
+from fabricsearch.service.node.peers.leadership import change_leader
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.address import Address, Member
+from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.store.base import Unavailable
 from tests.service.node.test_fetching import leader_first
 

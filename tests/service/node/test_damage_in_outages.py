@@ -5,8 +5,8 @@ from itertools import pairwise
 
 import pytest
 
-from fabricsearch.service.node import bolt, etcd_log
-from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.etcd_files import bolt, etcd_log
+from fabricsearch.service.node.etcd_files.raft_log import read_log
 from tests.service.node.test_fetching import (
     PRICE,
     change_the_price,

@@ -4,10 +4,11 @@ import os
 
 import pytest
 
-from fabricsearch.service.deploy.history import history_in, name_of, write_store
-from fabricsearch.service.node.bolt import HISTORY, tree_in
-from fabricsearch.service.node.etcd_log import field
-from fabricsearch.service.node.tables import ROLES, flaw_in, flaw_of, tables_in
+from fabricsearch.service.node.etcd_files.bolt import HISTORY, tree_in
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import field
+from fabricsearch.service.node.etcd_files.revisions import history_in, name_of
+from fabricsearch.service.node.etcd_files.tables import ROLES, flaw_in, flaw_of, tables_in
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import priced as priced
 from tests.service.node.test_backups import restored

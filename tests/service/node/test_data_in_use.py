@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import supervisor
-from fabricsearch.service.node.disk import MARKS_VARIABLE
-from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
+from fabricsearch.service.node.supervise import supervisor
 
 
 async def test_no_copy_of_a_node_s_folder_opens_the_data_that_is_in_use(

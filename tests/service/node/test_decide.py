@@ -5,8 +5,9 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.decide import (
+from fabricsearch.service.node.peers.leadership import successor
+from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.decide import (
     CATCHING_UP_S,
     COPY_S,
     LEARNER_ABSENT_S,
@@ -31,11 +32,9 @@ from fabricsearch.service.node.decide import (
     decide,
     refusal_of_trust,
 )
-from fabricsearch.service.node.eras import TERMS, Era, in_order
-from fabricsearch.service.node.etcd_log import LogEnd
-from fabricsearch.service.node.leadership import successor
-from fabricsearch.service.node.outage import Sight
-from fabricsearch.service.node.report import Report, Roster
+from fabricsearch.service.node.policy.eras import TERMS, Era, in_order
+from fabricsearch.service.node.policy.outage import Sight
+from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 from fabricsearch.store.jumps import Jump, jumped
 from tests.service.node.model import Broken, Model, member
 

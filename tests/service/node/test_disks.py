@@ -7,7 +7,7 @@ import aiohttp
 import pytest
 
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.etcd_log import segments
+from fabricsearch.service.node.etcd_files.etcd_log import segments
 from fabricsearch.store.base import Unavailable
 from tests.service.node.test_joining import members_of
 from tests.waiting import eventually

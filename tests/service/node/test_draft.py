@@ -8,10 +8,10 @@ from random import Random
 
 import pytest
 
-from fabricsearch.service.node import bolt
-from fabricsearch.service.node.bolt import HISTORY, Tree
-from fabricsearch.service.node.draft import Draft
-from fabricsearch.service.node.etcd_command import find_program, run_tool
+from fabricsearch.service.node.etcd_files import bolt
+from fabricsearch.service.node.etcd_files.bolt import HISTORY, Tree
+from fabricsearch.service.node.etcd_files.draft import Draft
+from fabricsearch.service.node.host.etcd_command import find_program, run_tool
 
 TABLES = {b"alarm": [], b"meta": [(b"consistent_index", bytes(8))]}
 

@@ -8,10 +8,10 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.node.address import ETCD
-from fabricsearch.service.node.etcd_log import LogPlace, NewLog, read_on, segments
-from fabricsearch.service.node.raft_log import read_log
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.etcd_files.etcd_log import LogPlace, NewLog, read_on, segments
+from fabricsearch.service.node.etcd_files.raft_log import read_log
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Reply
 from fabricsearch.store.etcd_grpc import snapshot_of

@@ -7,12 +7,19 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.service.node.donor import Contents
-from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, Stretch, newest_snapshot, segments
-from fabricsearch.service.node.etcd_log import store_file as file_in
-from fabricsearch.service.node.fetch import Fetcher
-from fabricsearch.service.node.member import COPIES_TO_REFUSE
-from fabricsearch.service.node.remote import Remote, Withheld
+from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.etcd_files.contents import Contents
+from fabricsearch.service.node.etcd_files.etcd_log import (
+    Snapshot,
+    Stretch,
+    newest_snapshot,
+    segments,
+)
+from fabricsearch.service.node.etcd_files.etcd_log import store_file as file_in
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import LogEnd
+from fabricsearch.service.node.supervise.member import COPIES_TO_REFUSE
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable
 from tests.service.node.links import relayed
 from tests.service.node.nodes import Nodes

@@ -5,11 +5,11 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.node import etcd_log
-from fabricsearch.service.node.bundle import founders
-from fabricsearch.service.node.disk import MARKS_VARIABLE, Disk
-from fabricsearch.service.node.report import Roster
-from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.etcd_files import etcd_log
+from fabricsearch.service.node.host.bundle import founders
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.policy.report import Roster
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
 from tests.service.node.nodes import Nodes
 from tests.waiting import eventually
 

@@ -6,9 +6,9 @@ import json
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.bundle import NodeBundle, Plan
-from fabricsearch.service.node.eras import Numbering
-from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.host.bundle import NodeBundle, Plan
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.store.etcd import EtcdStore
 from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently

@@ -2,8 +2,8 @@
 
 import pytest
 
-from fabricsearch.service.node import etcd_log
-from fabricsearch.service.node.raft_log import read_log
+from fabricsearch.service.node.etcd_files import etcd_log
+from fabricsearch.service.node.etcd_files.raft_log import read_log
 from tests.service.node.test_fetching import flush, put, store_file
 from tests.service.node.test_fetching_faults import odd as odd
 

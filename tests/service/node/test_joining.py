@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.address import Member
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.address import Member
 from fabricsearch.store.base import Transaction
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually

@@ -5,9 +5,9 @@ from functools import partial
 
 import pytest
 
-from fabricsearch.service.node.bolt import HISTORY, Tree, newest_meta
-from fabricsearch.service.node.etcd_log import field, segments, store_file
-from fabricsearch.service.node.lone_keys import LoneKeys
+from fabricsearch.service.node.etcd_files.bolt import HISTORY, Tree, newest_meta
+from fabricsearch.service.node.etcd_files.etcd_log import field, segments, store_file
+from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.store.base import Guard, Span, Transaction, prefix
 from tests.store.etcd_cluster import EtcdCluster, patiently
 

@@ -6,9 +6,9 @@ import signal
 
 import pytest
 
-from fabricsearch.service.node.copy_gate import CopyGate
-from fabricsearch.service.node.etcd_log import ENTRY, leading_numbers, records, segments
-from fabricsearch.service.node.raft_log import append, read_log
+from fabricsearch.service.node.etcd_files.etcd_log import ENTRY, leading_numbers, records, segments
+from fabricsearch.service.node.etcd_files.raft_log import append, read_log
+from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.store.base import Unavailable, prefix
 from tests.service.node.odd_node import REFUSAL
 from tests.service.node.test_audit import BLAME, is_mended, own_copy

@@ -2,18 +2,18 @@
 
 import pytest
 
-from fabricsearch.service.node.etcd_log import (
+from fabricsearch.service.node.etcd_files.etcd_log import (
     CHANGE,
     ENTRY,
     SNAPSHOT,
     STATE,
-    LogEnd,
     NewLog,
     numbers,
 )
-from fabricsearch.service.node.log_gap import Gap
-from fabricsearch.service.node.raft_log import RaftLog, read_log
-from fabricsearch.service.node.remote import Withheld
+from fabricsearch.service.node.etcd_files.gap import Gap
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog, read_log
+from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import LogEnd
 
 OWN = RaftLog(1, 1, LogEnd(3, 7), 3, 5, None, {2: 1, 3: 7}, (), None, vote=9)
 """Entries 1 to 6 are of term 2 and entry 7 of term 3. Five are known to be committed."""

@@ -5,16 +5,16 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from fabricsearch.service.node.etcd_log import (
+from fabricsearch.service.node.etcd_files.etcd_log import (
     CHANGE,
     ENTRY,
     STATE,
-    LogEnd,
     leading_numbers,
     numbers,
 )
-from fabricsearch.service.node.log_gap import Gap
-from fabricsearch.service.node.raft_log import RaftLog
+from fabricsearch.service.node.etcd_files.gap import Gap
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog
+from fabricsearch.service.node.policy.report import LogEnd
 
 
 @dataclass

@@ -5,9 +5,10 @@ import random
 
 import pytest
 
-from fabricsearch.service.deploy.history import KeyValue, name_of, write_store
-from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.service.node.lone_keys import LoneKeys
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
+from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.store.base import Span, Unavailable
 from tests.service.node.test_audit import damage, stock
 from tests.service.node.test_fetching import flush

@@ -13,11 +13,11 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node.disk import Disk
-from fabricsearch.service.node.ledger import Ledger
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.report import Roster
-from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.ledger import Ledger
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.report import Roster
+from fabricsearch.service.node.storage.disk import Disk
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.nodes import Nodes

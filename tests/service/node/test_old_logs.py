@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from fabricsearch.service.node.old_logs import OldLogs
+from fabricsearch.service.node.storage.old_logs import OldLogs
 
 
 def test_files_deleted_together_are_let_go_one_at_a_time_and_none_is_changed(tmp_path):

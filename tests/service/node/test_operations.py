@@ -9,8 +9,8 @@ import pytest
 from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.node.etcd_command import limit_bytes
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.host.etcd_command import limit_bytes
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently

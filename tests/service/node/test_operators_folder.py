@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.service.deploy import layout
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.bundle import WorkerBundle
+from fabricsearch.service.node.host.bundle import WorkerBundle
+from fabricsearch.service.node.policy.address import Address
 
 
 @pytest.fixture

@@ -12,12 +12,12 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.bundle import NodeBundle
-from fabricsearch.service.node.etcd_log import segments, store_file
-from fabricsearch.service.node.raft_log import read_log
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.site import Site
-from fabricsearch.service.node.standing import Standing
+from fabricsearch.service.node.etcd_files.etcd_log import segments, store_file
+from fabricsearch.service.node.etcd_files.raft_log import read_log
+from fabricsearch.service.node.host.bundle import NodeBundle
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Reply
 from fabricsearch.store.jumps import jumped, was_jumped_over

@@ -5,12 +5,12 @@ import os
 
 import pytest
 
-from fabricsearch.service.node import bolt, etcd_log
-from fabricsearch.service.node.address import Member
-from fabricsearch.service.node.log_entries import entries_after
-from fabricsearch.service.node.place import mend_place
-from fabricsearch.service.node.raft_log import read_log
-from fabricsearch.service.node.remote import Remote
+from fabricsearch.service.node.etcd_files import bolt, etcd_log
+from fabricsearch.service.node.etcd_files.log_entries import entries_after
+from fabricsearch.service.node.etcd_files.place import mend_place
+from fabricsearch.service.node.etcd_files.raft_log import read_log
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.address import Member
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, prefix
 from tests.service.node.test_audit import BLAME
 from tests.service.node.test_fetching import flush, leader_first, put, store_file, strand_a_write

@@ -16,13 +16,20 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node import bolt, proof
-from fabricsearch.service.node.disk import MARKS_VARIABLE, Disk
-from fabricsearch.service.node.etcd_log import ENTRY, LogEnd, frame, numbers, segments, store_file
-from fabricsearch.service.node.raft_log import read_log
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.report import Roster
-from fabricsearch.service.node.site import Site
+from fabricsearch.service.node.etcd_files import bolt
+from fabricsearch.service.node.etcd_files.etcd_log import (
+    ENTRY,
+    frame,
+    numbers,
+    segments,
+    store_file,
+)
+from fabricsearch.service.node.etcd_files.raft_log import read_log
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.report import LogEnd, Roster
+from fabricsearch.service.node.storage import proof
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
 from fabricsearch.store.base import Transaction
 from tests.store.etcd_cluster import EtcdCluster, patiently
 from tests.waiting import eventually

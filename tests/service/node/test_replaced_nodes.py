@@ -5,7 +5,7 @@ import shutil
 
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.bundle import WorkerBundle
+from fabricsearch.service.node.host.bundle import WorkerBundle
 from tests.service.node.test_members import names
 from tests.waiting import eventually
 

@@ -11,7 +11,7 @@ from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import ServiceError
 from fabricsearch.service.deploy import backup, layout, local
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.disk import MARKS_VARIABLE
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from tests.cli.support import small
 
 SETTINGS = layout.Settings(tls=False, local=True, servers=1, partitions=2)

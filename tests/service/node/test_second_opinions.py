@@ -5,14 +5,15 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.deploy.history import name_of
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode
-from fabricsearch.service.node.donor import Contents
-from fabricsearch.service.node.etcd_log import store_file
-from fabricsearch.service.node.fetch import Fetcher
-from fabricsearch.service.node.remote import Remote, Withheld
-from fabricsearch.service.node.second_opinion import Disputed, agreed_list
+from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.catch_up.second_opinion import Disputed, agreed_list
+from fabricsearch.service.node.etcd_files.contents import Contents
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.revisions import name_of
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.store.base import Guard, Transaction, Unavailable
 from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.test_audit import BLAME, damage, is_mended, own_copy

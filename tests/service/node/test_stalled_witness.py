@@ -1,6 +1,6 @@
 """A node whose member has stalled may hold the only store that can settle a dispute."""
 
-from fabricsearch.service.node.copy_gate import CopyGate
+from fabricsearch.service.node.storage.copy_gate import CopyGate
 from tests.service.node.test_audit import BLAME, is_mended, own_copy
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.service.node.test_joining import members_of

@@ -4,9 +4,9 @@ import contextlib
 
 import pytest
 
-from fabricsearch.service.node.bolt import tree_in
-from fabricsearch.service.node.copy_gate import CopyGate
-from fabricsearch.service.node.tables import ROLES
+from fabricsearch.service.node.etcd_files.bolt import tree_in
+from fabricsearch.service.node.etcd_files.tables import ROLES
+from fabricsearch.service.node.storage.copy_gate import CopyGate
 from tests.service.node.test_audit import BLAME, own_copy
 from tests.service.node.test_damage_in_outages import change_a_bit
 from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write

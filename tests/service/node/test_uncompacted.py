@@ -6,22 +6,24 @@ from types import SimpleNamespace
 
 import pytest
 
-from fabricsearch.service.deploy.history import (
+from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.catch_up.own_store import OwnStore
+from fabricsearch.service.node.catch_up.second_opinion import Disputed
+from fabricsearch.service.node.catch_up.uncompacted import unreplaced
+from fabricsearch.service.node.etcd_files.bolt import tree_in
+from fabricsearch.service.node.etcd_files.contents import contents_of, keys_of, sums_of, values_in
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import Snapshot, store_file
+from fabricsearch.service.node.etcd_files.revisions import (
     KeyValue,
     history_in,
+    is_deletion,
     name_of,
-    write_store,
+    revision_in,
 )
-from fabricsearch.service.log.integrity import is_deletion
-from fabricsearch.service.node.bolt import tree_in
-from fabricsearch.service.node.donor import contents_of, keys_of, revision_in, sums_of, values_in
-from fabricsearch.service.node.etcd_log import LogEnd, Snapshot, store_file
-from fabricsearch.service.node.fetch import Fetcher
-from fabricsearch.service.node.own_store import OwnStore
-from fabricsearch.service.node.remote import NotOffered
-from fabricsearch.service.node.second_opinion import Disputed
-from fabricsearch.service.node.tables import tables_in
-from fabricsearch.service.node.uncompacted import unreplaced
+from fabricsearch.service.node.etcd_files.tables import tables_in
+from fabricsearch.service.node.peers.remote import NotOffered
+from fabricsearch.service.node.policy.report import LogEnd
 from tests.service.node.test_audit import BLAME
 from tests.service.node.test_fetching import flush, holds_itself, leader_first, strand_a_write
 
@@ -139,7 +141,7 @@ async def test_a_node_a_little_behind_is_its_own_witness(tmp_path, witness_end, 
 
 @pytest.mark.parametrize("steps", range(0, 40, 3))
 async def test_a_compaction_while_the_keys_are_read_is_no_loss(tmp_path, monkeypatch, steps):
-    monkeypatch.setattr("fabricsearch.service.node.uncompacted._AT_ONCE", 3)
+    monkeypatch.setattr("fabricsearch.service.node.catch_up.uncompacted._AT_ONCE", 3)
     pairs, gone = history(random.Random(1)), []
     holder = OwnStore(store(tmp_path / "holder", pairs)).contents
     other = OwnStore(store(tmp_path / "other", pairs, finished=GOAL)).contents

@@ -13,11 +13,11 @@ import pytest
 
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.log import layout
-from fabricsearch.service.node import etcd_command
-from fabricsearch.service.node.address import ETCD
-from fabricsearch.service.node.compaction import Compactor
-from fabricsearch.service.node.remote import Remote
-from fabricsearch.service.node.upkeep import is_wasteful
+from fabricsearch.service.node.host import etcd_command
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.address import ETCD
+from fabricsearch.service.node.supervise.compaction import Compactor
+from fabricsearch.service.node.supervise.upkeep import is_wasteful
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Header, Reply, Status
 from fabricsearch.store.etcd_member import Outlived

@@ -3,7 +3,7 @@
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.etcd_command import check_installed
+from fabricsearch.service.node.host.etcd_command import check_installed
 
 
 @pytest.fixture

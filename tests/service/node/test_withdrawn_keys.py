@@ -8,7 +8,7 @@ import pytest
 
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node.address import ETCD, PEER, SUPERVISOR
+from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.waiting import eventually
 

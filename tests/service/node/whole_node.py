@@ -3,8 +3,8 @@
 import sys
 from pathlib import Path
 
-from fabricsearch.service.node.site import Site
-from fabricsearch.service.node.supervisor import run_node
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.supervise.supervisor import run_node
 
 if __name__ == "__main__":
     run_node(Site.load(Path(sys.argv[1])))

@@ -15,8 +15,8 @@ from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
     from fabricsearch.service.deploy.admin import Admin
-    from fabricsearch.service.node.address import Address
-    from fabricsearch.service.node.bundle import Plan
+    from fabricsearch.service.node.host.bundle import Plan
+    from fabricsearch.service.node.policy.address import Address
 
 app = typer.Typer()
 cluster = typer.Typer(help="Create, run and look after a cluster.", no_args_is_help=True)
@@ -98,7 +98,7 @@ def init(
 ) -> None:
     """Write the configuration, certificates and tokens of a cluster of several machines."""
     from fabricsearch.service.deploy import layout
-    from fabricsearch.service.node.address import Address
+    from fabricsearch.service.node.policy.address import Address
 
     settings = layout.Settings(tls=tls, servers=servers, partitions=partitions, quota_mib=quota_mib)
     _say_how_to_start(data, layout.create(data, list(map(Address.parse, hosts)), settings))
@@ -189,7 +189,7 @@ def restore(
     """Write a new cluster, with new certificates and tokens, that starts from a backup."""
     from fabricsearch.cli.local.backup import doubts_in
     from fabricsearch.service.deploy import backup, layout, local
-    from fabricsearch.service.node.address import Address
+    from fabricsearch.service.node.policy.address import Address
 
     if hosts and (port is not None or nodes not in (None, len(hosts))):
         raise InputError("With hosts, leave out --nodes and --port: write each node as HOST:PORT.")
@@ -214,8 +214,8 @@ def node(
     ] = None,
 ) -> None:
     """Run one of a cluster's nodes: an etcd member and its servers."""
-    from fabricsearch.service.node.site import Site
-    from fabricsearch.service.node.supervisor import run_node
+    from fabricsearch.service.node.host.site import Site
+    from fabricsearch.service.node.supervise.supervisor import run_node
     from fabricsearch.service.system.json_logs import configure_logging
 
     site = Site.load(folder, data, listen)
@@ -230,7 +230,7 @@ def worker(
 ) -> None:
     """Score wirings for a cluster, on this machine's cores."""
     from fabricsearch.service.agent import run_agent
-    from fabricsearch.service.node.bundle import WorkerBundle
+    from fabricsearch.service.node.host.bundle import WorkerBundle
     from fabricsearch.service.system.resources import usable_cores
 
     run_agent(WorkerBundle.load(folder).config(folder, workers or usable_cores()))
@@ -256,7 +256,7 @@ def _admin(data: Path) -> Iterator["Admin"]:
 
 def _new_address(plan: "Plan", host: str | None) -> "Address":
     from fabricsearch.service.deploy.local import free_addresses
-    from fabricsearch.service.node.address import Address
+    from fabricsearch.service.node.policy.address import Address
 
     if host:
         return Address.parse(host)

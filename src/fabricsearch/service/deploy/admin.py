@@ -11,13 +11,13 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import layout
-from fabricsearch.service.node import children
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.ledger import Ledger
-from fabricsearch.service.node.remote import Agreement, Remote
-from fabricsearch.service.node.removal import remove_node
-from fabricsearch.service.node.report import Roster
+from fabricsearch.service.node.host import children
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.peers.ledger import Ledger
+from fabricsearch.service.node.peers.remote import Agreement, Remote
+from fabricsearch.service.node.peers.removal import remove_node
+from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped
 

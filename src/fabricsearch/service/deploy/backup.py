@@ -23,19 +23,26 @@ from google.protobuf.message import DecodeError
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.errors import Damaged
-from fabricsearch.service.deploy import history, layout
+from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.copying import copy_store
-from fabricsearch.service.deploy.history import Agreed, KeyValue, Spool, name_of
+from fabricsearch.service.deploy.history import Agreed, Spool
 from fabricsearch.service.deploy.salvage import read_disk
 from fabricsearch.service.log.layout import SERVERS, TOKENS
 from fabricsearch.service.log.token_records import token_in
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.bolt import tree_in
-from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.eras import in_order
-from fabricsearch.service.node.remote import ERAS, EraRecord
-from fabricsearch.service.node.tables import ROLES, tables_in
+from fabricsearch.service.node.etcd_files.bolt import tree_in
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.revisions import (
+    KeyValue,
+    history_in,
+    name_of,
+    revision_in,
+)
+from fabricsearch.service.node.etcd_files.tables import ROLES, tables_in
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.peers.remote import ERAS, EraRecord
+from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.eras import in_order
 from fabricsearch.service.system.files import nameless
 from fabricsearch.store.base import Entry
 from fabricsearch.store.jumps import Jump, jumped, with_jump
@@ -106,8 +113,8 @@ def read_position(backup: Path, scratch: Path) -> int:
     with nameless(scratch) as (file, _), _reading_the_store(backup):
         _unpack(backup, file.write)
         file.flush()
-        names = (name for name, _ in history.history_in(tree_in(file)))
-        return jumped(manifest.jumps, int.from_bytes(max(names, default=b"")[:8]))
+        names = (name for name, _ in history_in(tree_in(file)))
+        return jumped(manifest.jumps, revision_in(max(names, default=b"")))
 
 
 def check(backup: Path) -> None:
@@ -144,8 +151,8 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             agreed = read(spool := Spool(scratch))
             of_eras = list(_jumps_of_eras(agreed, spool))
             pairs = ((change.name, spool.read(change)) for change in agreed.changes)
-            history.write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
-        written = history.history_in(tree_in(database))
+            write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
+        written = history_in(tree_in(database))
         digests = [(name, hashlib.sha256(data).digest()) for name, data in written]
         if digests != [(change.name, change.digest) for change in agreed.changes]:
             raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
@@ -221,17 +228,17 @@ def _forget_the_cluster(file: IO[bytes], path: Path) -> int:
     """Delete its heartbeats, its own tokens and its nodes' roles. Returns the revision before."""
     tree = tree_in(file)
     names, is_spent = [], {}
-    for name, data in history.history_in(tree):
+    for name, data in history_in(tree):
         names.append(name)
         stored = KeyValue.FromString(data)
         is_spent[stored.key] = bool(stored.version) and _is_its_own(stored.key, stored.value)
-    last_kept = int.from_bytes(names[-1][:8]) if names else 1
+    last_kept = revision_in(names[-1]) if names else 1
     deletions = {
         name_of(last_kept + 1, number, deletes=True): KeyValue(key=key).SerializeToString()
         for number, key in enumerate(sorted(filter(is_spent.get, is_spent)))
     }
     tables = {**tables_in(tree), ROLES: []}
-    history.write_store(path, deletions.items(), [*names, *deletions], tables)
+    write_store(path, deletions.items(), [*names, *deletions], tables)
     return last_kept
 
 

@@ -8,12 +8,13 @@ from itertools import accumulate, groupby
 from pathlib import Path
 
 from fabricsearch.service.deploy.history import Agreed, Change, Copy, Spool, agree
-from fabricsearch.service.node.address import Address
-from fabricsearch.service.node.bolt import Pair
-from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.donor import Contents
-from fabricsearch.service.node.fetch import PATIENCE_S, PIECE_BYTES, PIECE_KEYS
-from fabricsearch.service.node.remote import Agreement, Remote, Withheld
+from fabricsearch.service.node.catch_up.fetch import PATIENCE_S, PIECE_BYTES, PIECE_KEYS
+from fabricsearch.service.node.etcd_files.bolt import Pair
+from fabricsearch.service.node.etcd_files.contents import Contents
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.peers.remote import Agreement, Remote
+from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.store.base import Unavailable
 
 _TRIES = 4

@@ -4,37 +4,22 @@ Every member holds the same bytes under the same name, until it compacts them. S
 compared key by key, whenever each was last compacted.
 """
 
-import contextlib
 import hashlib
 import os
-import struct
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from pathlib import Path
+from collections.abc import Iterable, Sequence
 from typing import IO, NamedTuple
 
-from google.protobuf.message import DecodeError
-
 from fabricsearch.service.log.integrity import is_whole
-from fabricsearch.service.node.bolt import HISTORY, Pair, Tree
-from fabricsearch.service.node.draft import Draft
-from fabricsearch.store.etcd_messages import classes_of
-
-Tables = Mapping[bytes, Sequence[Pair]]
-KeyValue = classes_of(
-    {
-        "KeyValue": "bytes key=1, int64 create_revision=2, int64 mod_revision=3,"
-        " int64 version=4, bytes value=5"
-    }
-)["KeyValue"]
-_NAME = struct.Struct(">QcQ")
-_DELETION = b"t"
-_COMPACTED = b"scheduledCompactRev", b"finishedCompactRev"
-
-
-def name_of(revision: int, number: int = 0, *, deletes: bool = False) -> bytes:
-    """Of a commit's change with this number."""
-    return _NAME.pack(revision, b"_", number) + _DELETION * deletes
+from fabricsearch.service.node.etcd_files.revisions import (
+    decoded,
+    is_deletion,
+    is_name,
+    name_of,
+    number_in,
+    revision_in,
+)
+from fabricsearch.service.node.etcd_files.tables import Tables, as_compacted, compacted_in
 
 
 class Change(NamedTuple):
@@ -50,11 +35,11 @@ class Change(NamedTuple):
 
     @property
     def revision(self) -> int:
-        return int.from_bytes(self.name[:8])
+        return revision_in(self.name)
 
     @property
     def deletes(self) -> bool:
-        return len(self.name) > _NAME.size
+        return is_deletion(self.name)
 
 
 class Spool:
@@ -78,11 +63,7 @@ class Spool:
 
 def _change_in(name: bytes, data: bytes) -> Change:
     change = Change(name, b"")
-    if name[8:9] != b"_" or name[_NAME.size :] not in (b"", _DELETION) or len(name) < _NAME.size:
-        return change
-    try:
-        stored = KeyValue.FromString(data)
-    except DecodeError:
+    if not is_name(name) or (stored := decoded(data)) is None:
         return change
     if not change.deletes and stored.mod_revision != change.revision:
         return change
@@ -105,10 +86,7 @@ class Copy(NamedTuple):
     @property
     def compacted(self) -> int:
         """Of this revision and earlier ones, only the last value of each key may be left."""
-        return int.from_bytes(self.noted(_COMPACTED[0])[:8])
-
-    def noted(self, name: bytes) -> bytes:
-        return dict(self.tables.get(b"meta", ())).get(name, b"")
+        return compacted_in(self.tables)
 
     def compacted_before(self, revision: int) -> dict[tuple[bytes, bool], Change]:
         """Each key's last value before a revision, and that revision's own changes."""
@@ -152,16 +130,14 @@ def agree(copies: Sequence[Copy]) -> Agreed:
             doubts.append(f"the nodes differ on the record {slot[0]!r}")
     unread = [{change.name for change in copy.changes if not change.key} for copy in copies]
     doubts += [f"the entry {name.hex()} cannot be read" for name in set.intersection(*unread)]
-    tables = {**copies[0].tables, b"alarm": []}
-    marks = dict.fromkeys(_COMPACTED, name_of(revision - 1)) if revision > 1 else {}
-    tables[b"meta"] = sorted((dict(tables.get(b"meta", ())) | marks).items())
+    tables = as_compacted(copies[0].tables, revision - 1)
     return Agreed(revision, _named_apart(changes), tables, sorted(outvoted), doubts)
 
 
 def _named_apart(changes: Iterable[Change]) -> list[Change]:
     """In order. If two copies give one entry different keys, either may be right, so both stay."""
     ordered = sorted(changes)
-    last = {each.revision: _NAME.unpack_from(each.name)[2] for each in ordered}
+    last = {each.revision: number_in(each.name) for each in ordered}
     named: dict[bytes, Change] = {}
     for change in ordered:
         name = change.name
@@ -198,14 +174,3 @@ def _is_its_last(change: Change, rivals: Iterable[Change]) -> bool:
         for other in rivals
         if other.name != change.name
     )
-
-
-def history_in(tree: Tree) -> Iterator[Pair]:
-    return ((each.key, tree.value(each)) for node in tree.nodes(HISTORY) for each in node.entries)
-
-
-def write_store(path: Path, pairs: Iterable[Pair], names: Iterable[bytes], tables: Tables) -> None:
-    """Add entries to an etcd file, which may be empty, and make it hold just those named."""
-    with contextlib.closing(Draft(path)) as draft:
-        draft.add(pairs)
-        draft.save(names, tables)

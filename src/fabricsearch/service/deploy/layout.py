@@ -14,9 +14,8 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.deploy import certificates
-from fabricsearch.service.node import children
-from fabricsearch.service.node.address import Address, etcd_cluster_id, port_count
-from fabricsearch.service.node.bundle import (
+from fabricsearch.service.node.host import children
+from fabricsearch.service.node.host.bundle import (
     DATA,
     SEED,
     NodeBundle,
@@ -25,7 +24,8 @@ from fabricsearch.service.node.bundle import (
     founders,
     sha256_of,
 )
-from fabricsearch.service.node.withdrawn_keys import serial_of
+from fabricsearch.service.node.host.withdrawn_keys import serial_of
+from fabricsearch.service.node.policy.address import Address, etcd_cluster_id, port_count
 from fabricsearch.service.system.files import sync, write_private
 from fabricsearch.store.jumps import Jump
 

@@ -16,10 +16,10 @@ import psutil
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.node import children, etcd_command
-from fabricsearch.service.node.address import Address, port_count, server_offsets
-from fabricsearch.service.node.bundle import DATA, Plan
-from fabricsearch.service.node.supervisor import LOCK_PATIENCE_S
+from fabricsearch.service.node.host import children, etcd_command
+from fabricsearch.service.node.host.bundle import DATA, Plan
+from fabricsearch.service.node.policy.address import Address, port_count, server_offsets
+from fabricsearch.service.node.supervise.supervisor import LOCK_PATIENCE_S
 from fabricsearch.service.system.files import pretty_json, write_private
 from fabricsearch.service.system.lifetime import module_command
 from fabricsearch.service.system.resources import usable_cores

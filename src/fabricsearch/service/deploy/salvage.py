@@ -16,15 +16,21 @@ from google.protobuf.message import DecodeError
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import history
-from fabricsearch.service.deploy.history import Agreed, Copy, KeyValue, Spool, name_of
-from fabricsearch.service.node import etcd_log
-from fabricsearch.service.node.bolt import tree_in
-from fabricsearch.service.node.bundle import Plan
-from fabricsearch.service.node.deposed import last_acknowledged
-from fabricsearch.service.node.disk import member_folders
-from fabricsearch.service.node.log_entries import MESSAGES, covers, entries_after, request_in
-from fabricsearch.service.node.raft_log import RaftLog, read_log
-from fabricsearch.service.node.tables import tables_in
+from fabricsearch.service.deploy.history import Agreed, Copy, Spool
+from fabricsearch.service.node.etcd_files import etcd_log
+from fabricsearch.service.node.etcd_files.bolt import tree_in
+from fabricsearch.service.node.etcd_files.log_entries import (
+    MESSAGES,
+    covers,
+    entries_after,
+    request_in,
+)
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog, read_log
+from fabricsearch.service.node.etcd_files.revisions import KeyValue, history_in, name_of
+from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.storage.disk import member_folders
+from fabricsearch.service.node.supervise.deposed import last_acknowledged
 from fabricsearch.store.etcd_messages import Message
 
 _TARGETS = "version", "create_revision", "mod_revision", "value"
@@ -52,7 +58,7 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
         _check_owner(plan, data, log := read_log(folder))
         try:
             tree = tree_in(file)
-            changes = [spool.add(name, value) for name, value in history.history_in(tree)]
+            changes = [spool.add(name, value) for name, value in history_in(tree)]
             copy = Copy(str(data), changes, tables_in(tree))
             entries, doubts = _unapplied(folder, copy)
             term = log.end.term if log else 0
@@ -85,7 +91,7 @@ def _check_owner(plan: Plan, data: Path, log: RaftLog | None) -> None:
 
 def _unapplied(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
     """Those that the store's file has yet to apply, and why they may not be all."""
-    applied = int.from_bytes(copy.noted(b"consistent_index"))
+    applied = place_in(copy.tables)
     entries = list[Message]()
     try:
         for entry in entries_after(folder, applied):

@@ -4,7 +4,6 @@ Only batches and tokens vouch for their keys. Other changes to a key show when c
 """
 
 import msgspec
-from google.protobuf.message import DecodeError
 
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
@@ -12,11 +11,6 @@ from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.records import FORMAT, body_of
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.store.base import Entry
-from fabricsearch.store.etcd_copies import revision_of
-from fabricsearch.store.etcd_messages import CLASSES
-
-_DELETION = b"t"
-"""Ends the name of an entry of etcd's history, after the 17 bytes of its revision."""
 
 
 def is_whole(key: bytes, value: bytes) -> bool:
@@ -30,22 +24,6 @@ def is_whole(key: bytes, value: bytes) -> bool:
     except Damaged:
         return False
     return True
-
-
-def is_deletion(name: bytes) -> bool:
-    return name[17:] == _DELETION
-
-
-def is_whole_history(name: bytes, data: bytes) -> bool:
-    """For an entry of the table `key` in etcd's file: a revision, and what it wrote."""
-    try:
-        pair = CLASSES["KeyValue"].FromString(data)
-    except DecodeError:
-        return False
-    if is_deletion(name):
-        return bool(pair.key) and not pair.mod_revision
-    is_in_place = revision_of(pair) == int.from_bytes(name[:8]) and pair.version > 0
-    return is_in_place and is_whole(pair.key, pair.value)
 
 
 def _check_if_a_batch(key: bytes, body: memoryview) -> None:

@@ -1,0 +1,1 @@
+"""Bring a stopped member's store and log up to date from its peers, and serve them."""

@@ -1,0 +1,183 @@
+"""Gives a joining node the parts of this node's store and log that it asks for.
+
+Each answer stands alone, so the joiner may ask any node for any part, and may stop at any time.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import struct
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from typing import Protocol
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from fabricsearch.service.node.etcd_files import bolt, etcd_log
+from fabricsearch.service.node.etcd_files.bolt import Pair, Tree
+from fabricsearch.service.node.etcd_files.contents import (
+    Contents,
+    Sum,
+    contents_of,
+    keys_of,
+    sums_of,
+    values_in,
+)
+from fabricsearch.service.node.etcd_files.etcd_log import LogPlace, store_file
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.policy.address import ETCD
+from fabricsearch.service.node.policy.report import Report
+from fabricsearch.service.node.storage.disk import Disk
+from fabricsearch.store.base import Unavailable
+from fabricsearch.store.etcd_grpc import snapshot_of
+
+HOLD_S = 2.0
+"""etcd cannot use freed pages again while a commit is held, so its file grows by this much load."""
+OPEN_S = 5.0
+SMALL_BYTES = 8 * 2**20
+"""etcd lets a commit go once it has sent all of it, and the buffers may take a small one whole."""
+log = logging.getLogger(__name__)
+
+
+class Keeper(Protocol):
+    """What runs the member whose data is given out."""
+
+    disk: Disk
+
+    def report(self) -> Report: ...
+
+    def still_log(self) -> RaftLog | None: ...
+
+    async def examine_store(self) -> None: ...
+
+
+class Donor:
+    """Reads the file of a running member, while a snapshot that nobody reads keeps it still.
+
+    In an outage it reads a stopped member's, and gives nothing if that has started meanwhile.
+    """
+
+    def __init__(self, site: Site, keeper: Keeper) -> None:
+        self._site, self._keeper, self._folder = site, keeper, keeper.disk.etcd
+        self._still: RaftLog | None = None
+        """The stopped member's log that the held tree goes with."""
+        self._turn = asyncio.Lock()
+        self._holding = contextlib.AsyncExitStack()
+        self._tree: Tree | None = None
+        self._held_at = 0.0
+
+    def routes(self) -> list[web.RouteDef]:
+        answers = {
+            "contents": self._contents,
+            "values": self._values,
+            "sums": self._sums,
+            "keys": self._keys,
+            "log": self._log,
+            "entries": self._entries,
+        }
+        return [
+            web.post(f"/{self._site.plan.cluster}/{name}", partial(self._handle, answer))
+            for name, answer in answers.items()
+        ]
+
+    async def run(self) -> None:
+        """Let go of what nobody asks for any more, until the process ends."""
+        async with self._holding:
+            while True:
+                await asyncio.sleep(HOLD_S / 4)
+                async with self._turn:
+                    if time.monotonic() > self._held_at + HOLD_S:
+                        await self._let_go()
+
+    async def _handle(
+        self, answer: Callable[[bytes], Awaitable[object]], request: web.Request
+    ) -> web.Response:
+        still = self._keeper.still_log()
+        if not (still or self._keeper.report().led or answer == self._entries):
+            raise web.HTTPServiceUnavailable
+        try:
+            found = await answer(await request.read())
+            if self._keeper.still_log() is not still:
+                raise Unavailable("its member has started or stopped")
+            return web.Response(body=msgspec.msgpack.encode(found))
+        except (Unavailable, OSError) as error:
+            log.info("a joining node is put off: %s", error)
+            raise web.HTTPServiceUnavailable from error
+        except (ValueError, LookupError, struct.error) as error:
+            log.warning("a joining node is refused: %s", error)
+            if still:
+                await self._keeper.examine_store()
+            raise web.HTTPUnprocessableEntity from error
+
+    async def _contents(self, _: bytes) -> Contents:
+        if still := self._keeper.still_log():
+            snapshot = still.snapshot
+        else:
+            snapshot = await asyncio.to_thread(etcd_log.newest_snapshot, self._folder)
+        async with self._turn:
+            found = await asyncio.to_thread(contents_of, await self._hold_anew(), snapshot)
+        return replace(found, copied=bool(self._keeper.disk.gate.marked()))
+
+    async def _values(self, body: bytes) -> list[Pair]:
+        """Those that it has. Others were compacted, or have not arrived here yet."""
+        keys = msgspec.msgpack.decode(body, type=list[bytes])
+        async with self._turn:
+            tree = self._tree if self._still is self._keeper.still_log() else None
+            found = await asyncio.to_thread(values_in, tree, keys) if tree else []
+            if found and found[-1][0] == keys[-1]:
+                return found
+            return await asyncio.to_thread(values_in, await self._hold_anew(), keys)
+
+    async def _sums(self, body: bytes) -> list[Sum]:
+        return await asyncio.to_thread(sums_of, await self._values(body))
+
+    async def _keys(self, body: bytes) -> list[Pair]:
+        return await asyncio.to_thread(keys_of, await self._values(body))
+
+    async def _log(self, body: bytes) -> etcd_log.Stretch:
+        place = msgspec.msgpack.decode(body, type=LogPlace)
+        return await asyncio.to_thread(etcd_log.read_on, self._folder, place)
+
+    async def _entries(self, body: bytes) -> etcd_log.Stretch:
+        """For a node that takes only what the log has as committed, which is true at any time."""
+        try:
+            return await self._log(body)
+        except FileNotFoundError as error:
+            raise web.HTTPGone from error
+
+    async def _hold_anew(self) -> Tree:
+        await self._let_go()
+        self._still = self._keeper.still_log()
+        self._tree = await self._holding.enter_async_context(self._held())
+        self._held_at = time.monotonic()
+        return self._tree
+
+    async def _let_go(self) -> None:
+        self._tree = None
+        await self._holding.aclose()
+
+    @contextlib.asynccontextmanager
+    async def _held(self) -> AsyncIterator[Tree]:
+        site, path = self._site, store_file(self._folder)
+        endpoint = site.nearest.url(ETCD, site.plan.tls)
+        with path.open("rb", buffering=0) as file:
+            if self._still:
+                read = partial(os.pread, file.fileno())
+                yield await asyncio.to_thread(lambda: Tree(read, bolt.newest_meta(read)))
+                return
+            async with snapshot_of(endpoint, site.tls, OPEN_S) as read_more:
+                data = bytearray(await read_more())
+                meta = bolt.newest_meta(lambda size, at: bytes(data[at : at + size]))
+                if not os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                    raise Unavailable("etcd has replaced its file")
+                if meta.pages * meta.page_bytes > SMALL_BYTES:
+                    yield await asyncio.to_thread(Tree, partial(os.pread, file.fileno()), meta)
+                    return
+                while len(data) < meta.pages * meta.page_bytes:
+                    data += await read_more()
+                yield Tree(lambda size, at: bytes(data[at : at + size]), meta)

@@ -1,0 +1,163 @@
+"""Give a held node a peer's store and log, under the identity that it has in the cluster."""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import struct
+import time
+from collections.abc import AsyncIterator, Sequence
+
+from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.catch_up.own_store import OwnStore
+from fabricsearch.service.node.catch_up.second_opinion import Disputed
+from fabricsearch.service.node.catch_up.whole_copy import copy_whole
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.leadership import change_leader
+from fabricsearch.service.node.peers.remote import Agreement, NotOffered, Remote
+from fabricsearch.service.node.policy.address import Address, Member
+from fabricsearch.service.node.policy.eras import era_of
+from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import LogEnd, Report
+from fabricsearch.service.node.storage.copy_gate import CopyGate
+from fabricsearch.service.node.storage.disk import Disk
+from fabricsearch.store.base import Unavailable
+
+FAR_ENTRIES = 2000
+"""The leader keeps 5,000 entries at least, and goes on while the member opens its store."""
+SHUNNED_S = 10.0
+log = logging.getLogger(__name__)
+
+
+class Recovery:
+    """Works on the disk's draft. The member must be stopped."""
+
+    def __init__(self, site: Site, remote: Remote, disk: Disk) -> None:
+        self._site, self._remote, self._disk = site, remote, disk
+        self._fetcher: Fetcher | None = None
+        self._shunned_until: dict[Address, float] = {}
+        self._copy_from: Address | None = None
+        """A peer that offers no parts of its data. All is then copied at once, with the log."""
+        self._disputes = 0
+        self.is_at_work = False
+
+    def is_deadlocked(self) -> bool:
+        """Whether the peers still differ once their checksums have been looked at."""
+        return self._disputes > 1
+
+    def is_fresh(self) -> bool:
+        return bool(self._copy_from or (self._fetcher and self._fetcher.is_fresh()))
+
+    async def fetch(
+        self,
+        agreement: Agreement | None,
+        donor: Address | None,
+        peers: Sequence[Report],
+        everything: bool = False,
+    ) -> None:
+        """One round, from the majority that has agreed, or else from `donor`."""
+        self.is_at_work, helpers = True, _of_one_history(donor, peers)
+        if agreement:
+            own = self._site.address
+            helpers = [each.address for each in agreement.roster.voters if each.address != own]
+            willing = [at for at in helpers if self._shunned_until.get(at, 0) < time.monotonic()]
+            donor = agreement.via if agreement.via in willing or not willing else willing[0]
+        assert donor
+        async with self._drafting():
+            if not self._fetcher:
+                if agreement:
+                    await self._remote.note_place(agreement.via)
+                in_place = bool(agreement) and not self._disk.proven
+                draft = self._disk.draft
+                folder = await asyncio.to_thread(draft, in_place=in_place, is_empty=everything)
+                kept = None if agreement else await asyncio.to_thread(self._own_store)
+                self._fetcher = Fetcher(self._remote, folder, kept)
+            try:
+                await self._fetcher.go_round(donor, helpers, is_outage=not agreement)
+            except Withheld as error:
+                if isinstance(error, NotOffered) and agreement:
+                    self._copy_from = donor
+                    return
+                self._shunned_until[donor] = time.monotonic() + SHUNNED_S
+                if isinstance(error, Disputed):
+                    self._disputes += 1
+                    raise
+                advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
+                raise Withheld(f"{error}: {advice}") from error
+
+    def _own_store(self) -> OwnStore | None:
+        """In an outage all fetch from one node, so its damage would leave no whole copy."""
+        disk = self._disk
+        with contextlib.suppress(OSError, ValueError, LookupError, struct.error):
+            own = OwnStore(store_file(disk.etcd))
+            is_own = disk.whole and not disk.gate.marked()
+            if is_own and disk.log and own.contents.position <= disk.log.end.position:
+                return own
+        return None
+
+    async def inherit(
+        self,
+        member: Member,
+        floor: LogEnd,
+        agreement: Agreement | None,
+        peers: Sequence[Report],
+        was_outrun: bool,
+    ) -> None:
+        """If it succeeds, the disk is proven."""
+        assert self._fetcher
+        had = self._disk.log.end.position if self._disk.log else 0
+        async with self._drafting():
+            if donor := self._copy_from:
+                await self._copy(donor, member, agreement)
+            else:
+                await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
+            fetched = await asyncio.to_thread(self._disk.read_draft)
+            if not (fetched and fetched.tail and fetched.end >= floor):
+                raise Unavailable("the log that was fetched ends too soon")
+            self.close()
+            await asyncio.to_thread(self._disk.inherit, member, fetched)
+        is_far = was_outrun or (floor.position - had > FAR_ENTRIES and not member.learner)
+        if agreement and is_far and self._disk.proven:
+            # A leader goes by where it last saw a member's log, and would send the whole store.
+            with contextlib.suppress(Unavailable):
+                await change_leader(self._remote, agreement, peers)
+
+    async def _copy(self, donor: Address, member: Member, agreement: Agreement | None) -> None:
+        self.close()
+        if not agreement:
+            raise Unavailable("the other nodes have lost their majority")
+        self.is_at_work = True
+        folder = await asyncio.to_thread(self._disk.draft, in_place=not self._disk.proven)
+        await asyncio.to_thread(CopyGate(folder).mark)
+        try:
+            before = await self._remote.confirm(donor)
+            await copy_whole(self._site, self._remote, before, folder, member)
+        except Withheld:
+            self._shunned_until[donor] = time.monotonic() + SHUNNED_S
+            raise
+
+    def close(self) -> None:
+        self.is_at_work, self._copy_from, self._disputes = False, None, 0
+        if self._fetcher:
+            self._fetcher.close()
+            self._fetcher = None
+
+    @contextlib.asynccontextmanager
+    async def _drafting(self) -> AsyncIterator[None]:
+        """Deal with the failures that trying again would not mend."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                log.error("the disk failed, so what was fetched is given up: %s", error)
+                self.close()
+                await asyncio.to_thread(self._disk.drop_draft)
+                await asyncio.to_thread(self._disk.examine, thoroughly=True)
+            raise
+
+
+def _of_one_history(donor: Address | None, peers: Sequence[Report]) -> list[Address]:
+    """The stopped nodes whose stores can be compared with the donor's."""
+    eras = {x.address: era_of(x.log.term) for x in peers if x.address and x.log and x.whole}
+    return [at for at, era in eras.items() if donor and era == eras.get(donor)]

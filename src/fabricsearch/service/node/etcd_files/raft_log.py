@@ -1,0 +1,227 @@
+"""What a member's log says of the cluster, as etcd would find it on starting."""
+
+import contextlib
+import json
+import os
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import google_crc32c
+
+from fabricsearch.service.node.etcd_files import etcd_log
+from fabricsearch.service.node.etcd_files.etcd_log import Record, Snapshot, segments
+from fabricsearch.service.node.policy.address import Member
+from fabricsearch.service.node.policy.report import LogEnd, Roster
+
+_ADD, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
+_SECTOR_BYTES = 512
+_LARGEST_RECORD_BYTES = 10 * 2**20
+_LARGEST_STATE_BYTES = 64
+_STATE_BEGINS = etcd_log.numbers(etcd_log.STATE, 0)[:-1]
+_NONE = LogEnd(0, 0)
+
+
+class RaftLog(NamedTuple):
+    """A log up to its first torn or garbled record."""
+
+    member_id: int
+    cluster_id: int
+    end: LogEnd
+    term: int
+    committed: int
+    snapshot: Snapshot | None
+    """The one that the entries follow."""
+    terms: dict[int, int]
+    """The position of each term's first entry after the snapshot."""
+    rosters: tuple[Roster, ...]
+    """As committed, and then as at its end if that differs."""
+    tail: tuple[Path, int, int] | None
+    """The file, offset and checksum at which it goes on. None if it is garbled."""
+    vote: int = 0
+    """The member that it has voted for in `term`, if any."""
+
+    def has(self, entry: LogEnd) -> bool:
+        """Of the snapshot's entry, or a later one."""
+        terms = (term for term, first in self.terms.items() if first <= entry.position)
+        start = self.snapshot.end if self.snapshot else _NONE
+        return entry.position <= self.end.position and entry.term == max(terms, default=start.term)
+
+
+def read_log(etcd_folder: Path) -> RaftLog | None:
+    """None if there is none, or if the disk cannot read it or its snapshot."""
+    try:
+        for snapshot in _snapshots(etcd_folder):
+            if found := _read_after(etcd_folder, snapshot):
+                return found
+    except (OSError, ValueError, LookupError, TypeError):
+        pass
+    return None
+
+
+def raise_term(log: RaftLog, term: int) -> None:
+    """Append a state of Raft's with that term and no vote."""
+    assert term > log.term
+    append(log, [(etcd_log.STATE, etcd_log.numbers(term, 0, log.committed))])
+
+
+def append(log: RaftLog, records: Iterable[Record]) -> None:
+    """In place of any torn record."""
+    assert log.tail
+    path, offset, running = log.tail
+    with path.open("r+b") as file:
+        size = os.fstat(file.fileno()).st_size
+        file.truncate(offset)
+        file.seek(offset)
+        for kind, data in records:
+            running = google_crc32c.extend(running, data)
+            file.write(etcd_log.frame(kind, running, data))
+        file.flush()
+        os.posix_fallocate(file.fileno(), 0, size)
+        os.fsync(file.fileno())
+
+
+def _snapshots(etcd_folder: Path) -> Iterator[Snapshot | None]:
+    """Newest first. Like etcd, it passes over a garbled one."""
+    for path in sorted(etcd_folder.glob("member/snap/*.snap"), reverse=True):
+        snapshot = etcd_log.read_snapshot(path)
+        try:
+            checksum, data = etcd_log.leading_numbers(snapshot.data)
+        except IndexError:
+            continue
+        if data and checksum.get(1) == google_crc32c.value(data):
+            yield snapshot
+    yield None
+
+
+def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
+    """None unless the log has that snapshot as committed. A crash can leave its file alone.
+
+    A crash in a first start can leave a log with no state of Raft's, which is as good as none.
+    """
+    start = snapshot.end if snapshot else _NONE
+    paths = segments(etcd_folder)
+    before = [at for at, path in enumerate(paths) if etcd_log.position_in(path) <= start.position]
+    if not before:
+        return None
+    identity, state, is_noted = {1: 0, 2: 0}, {1: 0, 3: 0}, False
+    terms: list[int] = []
+    changes: dict[int, bytes] = {}
+    tail, running = None, 0
+    for path in paths[before[-1] :]:
+        content, offset, expected = path.read_bytes(), 0, running
+        for kind, data, running, end in etcd_log.records(content):
+            if not offset and tail and running != expected:
+                raise ValueError(f"{path.name} does not continue the log")
+            numbers, body = etcd_log.leading_numbers(data)
+            offset = end
+            if kind == etcd_log.IDENTITY:
+                identity = numbers
+            elif kind == etcd_log.STATE:
+                state = numbers
+            elif kind == etcd_log.SNAPSHOT:
+                is_noted |= (numbers[2], numbers[1]) == start
+            elif kind == etcd_log.ENTRY and (position := numbers[3]) > start.position:
+                if position > start.position + len(terms) + 1:
+                    raise ValueError("the log has a gap")
+                if position <= start.position + len(terms):
+                    changes = {at: each for at, each in changes.items() if at < position}
+                terms[position - start.position - 1 :] = [numbers[2]]
+                if numbers[1] == etcd_log.CHANGE:
+                    changes[position] = body
+        tail = path, offset, running
+        is_at_end = _ends_at(content, offset, may_be_torn=path == paths[-1])
+        if not is_at_end or _was_synced_past(content, offset, start.position + len(terms)):
+            tail = None
+            break
+    if not is_noted or not state[1] or state[3] < start.position:
+        return None
+    last = LogEnd(terms[-1], start.position + len(terms)) if terms else start
+    firsts = {term: at for at, term in reversed(list(enumerate(terms, start.position + 1)))}
+    committed = min(state[3], last.position)
+    rosters = _rosters(snapshot, changes, committed)
+    term, vote = state[1], state.get(2, 0)
+    return RaftLog(
+        identity[1], identity[2], last, term, committed, snapshot, firsts, rosters, tail, vote
+    )
+
+
+def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:
+    """As etcd has it, a record is torn if it is cut short or has a sector of zeros."""
+    size = etcd_log.record_size(content, offset)
+    if not size or not offset:
+        return bool(offset)
+    start, end = offset + 8, offset + 8 + size + -size % 8
+    if not may_be_torn or size >= _LARGEST_RECORD_BYTES:
+        return False
+    edges = [start, *range(start + -start % _SECTOR_BYTES, end, _SECTOR_BYTES), end]
+    sectors = (content[low:high] for low, high in pairwise(edges) if low < high)
+    return end > len(content) or any(not sector.strip(b"\0") for sector in sectors)
+
+
+def _was_synced_past(content: bytes, offset: int, position: int) -> bool:
+    """Whether what seems a torn end is a hole in what had been on disk.
+
+    etcd writes entries and then a state, and syncs those before it writes more. So it is, if a
+    state after the hole commits later entries, and another record follows that state.
+    """
+    while (offset := content.find(_STATE_BEGINS, offset + 1)) >= 0:
+        end = offset + (size := etcd_log.record_size(content, offset - 8)) + -size % 8
+        if offset % 8 == 0 and size < _LARGEST_STATE_BYTES:
+            with contextlib.suppress(LookupError):
+                fields, state = etcd_log.leading_numbers(content[offset : offset + size])
+                if etcd_log.leading_numbers(state)[0][3] > position and any(
+                    etcd_log.records(content[end : end + _LARGEST_RECORD_BYTES], fields[2])
+                ):
+                    return True
+    return False
+
+
+def _rosters(
+    snapshot: Snapshot | None, changes: dict[int, bytes], committed: int
+) -> tuple[Roster, ...]:
+    """A leader proposes a change only once the one before it has committed."""
+    members = _members_in(snapshot) if snapshot else {}
+    certain = dict(members)
+    for position, change in changes.items():
+        certain = dict(members)
+        _apply(members, change)
+        if position <= committed:
+            certain = members
+    found = [certain] if certain == members else [certain, members]
+    return tuple(Roster(committed, tuple(each.values())) for each in found)
+
+
+def _members_in(snapshot: Snapshot) -> dict[int, Member]:
+    """Its data is a tree in JSON, with a folder for each member."""
+    _, data = etcd_log.leading_numbers(etcd_log.leading_numbers(snapshot.data)[1])
+    folders = json.loads(data)["Root"]["Children"]["0"]["Children"]["members"]["Children"]
+    return {
+        int(key, 16): _member(int(key, 16), json.loads(each["Children"]["raftAttributes"]["Value"]))
+        for key, each in folders.items()
+    }
+
+
+def _apply(members: dict[int, Member], change: bytes) -> None:
+    """etcd commits a change first, and only then sees whether it can be made."""
+    numbers, context = etcd_log.leading_numbers(change)
+    kind, member_id = numbers[2], numbers[3]
+    if kind == _REMOVE:
+        members.pop(member_id, None)
+    elif kind in (_ADD, _ADD_LEARNER):
+        fields = json.loads(context)
+        if fields.get("isPromote"):
+            if member_id in members:
+                members[member_id] = Member(members[member_id].peer_url, member_id)
+            return
+        new = _member(member_id, fields)
+        if not any(
+            each.id == new.id or each.peer_url == new.peer_url or (each.learner and new.learner)
+            for each in members.values()
+        ):
+            members[member_id] = new
+
+
+def _member(member_id: int, fields: dict[str, Any]) -> Member:
+    return Member(fields["peerURLs"][0], member_id, fields.get("isLearner", False))

@@ -1,0 +1,1 @@
+"""A node on its machine: its folder, certificates, ports and child processes."""

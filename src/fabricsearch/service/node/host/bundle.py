@@ -1,0 +1,180 @@
+"""The folders that `cluster init` writes: the operator's, one for each node, and the workers'."""
+
+import contextlib
+import hashlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import ClassVar, Literal, Self
+
+import google_crc32c
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.config import WorkerConfig
+from fabricsearch.service.node.policy.address import ETCD, Address, Member, server_offsets
+from fabricsearch.service.system.files import pretty_json, write_private
+from fabricsearch.store.etcd_member import EtcdConfig
+from fabricsearch.store.jumps import Jump
+from fabricsearch.store.tls import Tls
+
+DATA = "data"
+SEED = "seed"
+"""In a first node's folder until its first start: empty, or the snapshot to restore."""
+_STORE_HAS_JUMPS = 3
+
+
+class _File(msgspec.Struct, frozen=True, kw_only=True):
+    """The one JSON file that says what its folder is."""
+
+    FILE: ClassVar[str]
+    IS_SEALED: ClassVar[bool] = True
+    """Whether it is written with a checksum. 0.4.0 wrote none, and ignores it."""
+    format: Literal[1, 2, 3] = 1
+    """2 for a plan with jumps, which 0.3.0 would ignore. 3 for a node whose store has some."""
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        path = folder / cls.FILE
+        try:
+            found = msgspec.json.decode(data := path.read_bytes(), type=cls)
+            fields = msgspec.json.decode(data)
+        except OSError as error:
+            raise InputError(
+                f"{path}: {error.strerror}. Name a folder that `cluster init` or `cluster up` wrote"
+            ) from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"{path}: {error}") from error
+        if (checksum := fields.pop("checksum", None)) not in (None, _checksum(fields)):
+            raise InputError(
+                f"{path} does not match its checksum {checksum}: put a sound copy in its place. "
+                "If you changed it on purpose, delete its field `checksum`"
+            )
+        return found
+
+    def save(self, folder: Path) -> None:
+        fields = msgspec.to_builtins(self)
+        seal = {"checksum": _checksum(fields)} if self.IS_SEALED else {}
+        write_private(folder / self.FILE, pretty_json(seal | fields))
+
+
+class Plan(_File, frozen=True, kw_only=True):
+    """A cluster as its operator has laid it out."""
+
+    FILE = "plan.json"
+    cluster: str
+    etcd_cluster_id: int
+    tls: bool
+    local: bool
+    """Whether `cluster up` runs it."""
+    nodes: dict[str, Address]
+    names_used: int
+    servers: int
+    """Server processes on each node."""
+    partitions: int
+    quota_mib: int
+    admin_token: str
+    worker_token: str
+    jumps: tuple[Jump, ...] = ()
+    """One for each restore that led to this cluster."""
+    seed_sha256: str = ""
+    """Of what the first nodes start from. A plan of 0.4.0 has none."""
+    replaced: dict[str, Address] = {}
+    """No longer among `nodes`, but still members when the plan was last changed."""
+
+    @property
+    def known_nodes(self) -> dict[str, Address]:
+        return self.nodes | self.replaced
+
+    def is_seed(self, seed: Path) -> bool:
+        """Any other would give its node another store than the others'."""
+        if self.seed_sha256:
+            return self.seed_sha256 == sha256_of(seed)
+        return not self.jumps or seed.stat().st_size > 0
+
+    @property
+    def quota_bytes(self) -> int:
+        return self.quota_mib * 2**20
+
+    @property
+    def servers_use_tls(self) -> bool:
+        """Those of `cluster up` listen on loopback and ask for tokens, so they do without."""
+        return self.tls and not self.local
+
+    def server_urls(self) -> list[str]:
+        """Each node's first server, then each node's second, and so on.
+
+        Replaced nodes follow if there are several, since those can be a majority by themselves.
+        """
+        groups = [self.nodes, self.replaced if len(self.replaced) > 1 else {}]
+        return [
+            node.url(offset, self.servers_use_tls)
+            for group in groups
+            for offset in server_offsets(self.servers)
+            for node in group.values()
+        ]
+
+    def etcd_config(self, folder: Path, nodes: Iterable[Address] = ()) -> EtcdConfig:
+        """How to reach `nodes`, or else all of them, with the certificates in `folder`."""
+        return EtcdConfig(
+            endpoints=tuple(node.url(ETCD, self.tls) for node in nodes or self.nodes.values()),
+            cluster_id=self.etcd_cluster_id,
+            quota_bytes=self.quota_bytes,
+            folder=str(folder),
+            tls=self.tls_files(folder),
+            jumps=self.jumps,
+        )
+
+    def tls_files(self, folder: Path) -> Tls | None:
+        """The certificates in the operator's folder or a node's."""
+        names = ("ca.pem", "node.pem", "node.key")
+        return Tls(*(str(folder.resolve() / name) for name in names)) if self.tls else None
+
+
+class NodeBundle(_File, frozen=True, kw_only=True):
+    """All that one node needs, with the plan as it was when the node was added."""
+
+    FILE = "node.json"
+    name: str
+    plan: Plan
+
+    @classmethod
+    def seal(cls, folder: Path) -> None:
+        """Give a checksum to a file that has none."""
+        with contextlib.suppress(OSError):
+            if "checksum" not in msgspec.json.decode((folder / cls.FILE).read_bytes()):
+                cls.load(folder).save(folder)
+
+    @classmethod
+    def shut_out_older_releases(cls, folder: Path) -> None:
+        """0.4.0 would ignore the jumps in the store, and answer wrongly."""
+        if (bundle := cls.load(folder)).format != _STORE_HAS_JUMPS:
+            with contextlib.suppress(OSError):
+                msgspec.structs.replace(bundle, format=_STORE_HAS_JUMPS).save(folder)
+
+
+class WorkerBundle(_File, frozen=True, kw_only=True):
+    """All that a worker machine needs. It holds no key, so it cannot open etcd."""
+
+    FILE = "worker.json"
+    IS_SEALED = False  # Operators put other tokens in it.
+    servers: tuple[str, ...]
+    token: str
+    tls: bool
+
+    def config(self, folder: Path, evaluators: int) -> WorkerConfig:
+        ca = str(folder.resolve() / "ca.pem") if self.tls else None
+        return WorkerConfig(servers=self.servers, token=self.token, ca=ca, evaluators=evaluators)
+
+
+def _checksum(fields: object) -> int:
+    return int(google_crc32c.value(msgspec.json.encode(fields, order="sorted")))
+
+
+def sha256_of(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def founders(cluster: str, nodes: dict[str, Address], tls: bool) -> tuple[Member, ...]:
+    """The members that a new cluster of these nodes begins with."""
+    return tuple(Member.of(name, cluster, address, tls) for name, address in nodes.items())

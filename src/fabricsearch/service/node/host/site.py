@@ -1,0 +1,104 @@
+"""One node on its machine: its folders, its addresses and its servers' configuration."""
+
+import socket
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.config import ServerConfig
+from fabricsearch.service.node.host.bundle import DATA, SEED, NodeBundle, Plan
+from fabricsearch.service.node.policy.address import Address, server_offsets
+from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.store.tls import Tls
+
+
+@dataclass(frozen=True, kw_only=True)
+class Site:
+    """A node's bundle, with what its command line added."""
+
+    name: str
+    plan: Plan
+    folder: Path
+    data: Path
+    listen: Address
+
+    @classmethod
+    def load(cls, folder: Path, data: Path | None = None, listen: str | None = None) -> "Site":
+        bundle = NodeBundle.load(folder)
+        address = bundle.plan.nodes[bundle.name]
+        default_host = address.host if address.is_loopback else "0.0.0.0"
+        bound = (
+            Address.parse(listen, address.port) if listen else Address(default_host, address.port)
+        )
+        if not bundle.plan.servers_use_tls and not bound.is_loopback:
+            raise InputError(f"this cluster has no TLS, so it cannot listen on {bound.host}")
+        bound = _resolved(bound)
+        data = (data or folder / DATA).resolve()
+        return cls(
+            name=bundle.name, plan=bundle.plan, folder=folder.resolve(), data=data, listen=bound
+        )
+
+    @property
+    def address(self) -> Address:
+        """Where the others reach it."""
+        return self.plan.nodes[self.name]
+
+    @property
+    def nearest(self) -> Address:
+        """Where it reaches itself, by a host that its certificate names."""
+        if self.listen.host in ("0.0.0.0", "::", "127.0.0.1"):
+            return Address("127.0.0.1", self.listen.port)
+        return self.address
+
+    @property
+    def seed(self) -> Path:
+        return self.folder / SEED
+
+    @property
+    def tls(self) -> Tls | None:
+        return self.plan.tls_files(self.folder)
+
+    @property
+    def servers(self) -> int:
+        return self.plan.servers
+
+    def server_configs(self, others: Iterable[Address], numbering: Numbering) -> list[ServerConfig]:
+        plan = self.plan
+        etcd = plan.etcd_config(self.folder, [self.nearest, *others])
+        etcd = msgspec.structs.replace(
+            etcd,
+            follows_voters=True,
+            folder=str(self.data),
+            jumps=numbering.jumps,
+            last_term=numbering.last_term,
+        )
+        return [
+            ServerConfig(
+                cluster=plan.cluster,
+                name=f"{self.name}-{number}",
+                node=self.name,
+                listen_host=self.listen.host,
+                listen_port=self.listen.port + offset,
+                url=self.address.url(offset, plan.servers_use_tls),
+                tls=self.tls if plan.servers_use_tls else None,
+                etcd=etcd,
+                admin_token=plan.admin_token,
+                worker_token=plan.worker_token,
+                partitions=plan.partitions,
+                until_key=numbering.until_key,
+            )
+            for number, offset in enumerate(server_offsets(plan.servers), 1)
+        ]
+
+
+def _resolved(listen: Address) -> Address:
+    """etcd binds only to a numeric address. A name's IPv4 one is taken, if it has one."""
+    try:
+        found = socket.getaddrinfo(listen.host, None, type=socket.SOCK_STREAM)
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"cannot listen on {listen.host}: {error}") from error
+    *_, place = min(found, key=lambda each: each[0] != socket.AF_INET)
+    return Address(str(place[0]), listen.port)

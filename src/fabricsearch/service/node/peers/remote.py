@@ -1,0 +1,333 @@
+"""Calls to other nodes: to their supervisors, and to etcd about its members."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterable
+from http import HTTPStatus
+from pathlib import Path
+from typing import Literal, NamedTuple, TypeVar
+from urllib.parse import urlencode
+
+import aiohttp
+import google_crc32c
+import msgspec
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.policy.address import (
+    ETCD,
+    SUPERVISOR,
+    Address,
+    Member,
+    server_offsets,
+)
+from fabricsearch.service.node.policy.eras import Era, in_order
+from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import Report, Roster
+from fabricsearch.store.base import StoreFull, Unavailable, prefix
+from fabricsearch.store.etcd_gateway import Answer, Gateway, Reply, Status
+from fabricsearch.store.jumps import Jump
+
+ASK_S = 2.0
+CONFIRM_S = 3.0
+"""A confirmation waits for the member's disk, which may be slow."""
+CHANGE_S = 3.0
+RETIRED, ERAS = "~retired/", "~era/"
+PASSED_ON = "Passed-On"
+"""The header of an answer that came through another node."""
+
+
+Part = TypeVar("Part")
+
+
+class NotOffered(Withheld):
+    """The node's release has no such call."""
+
+
+class _Listed(msgspec.Struct):
+    id: int = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class _Members(Reply):
+    members: list[_Listed]
+
+    def listed(self) -> tuple[Member, ...]:
+        return tuple(Member(each.peer_urls[0], each.id, each.learner) for each in self.members)
+
+
+class _Pair(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class _Range(msgspec.Struct):
+    kvs: list[_Pair] = []
+
+
+class _Outcome(msgspec.Struct):
+    response_range: _Range
+
+
+class _Ranges(Reply):
+    responses: list[_Outcome]
+
+
+class EraRecord(msgspec.Struct, frozen=True):
+    """Its own revision is the first that counts on from `to`, unless that is 0."""
+
+    kept: int
+    to: int
+    checksum: int
+    """Every later position rests on this record, which each node reads from its own member."""
+
+    @classmethod
+    def of(cls, key: bytes, kept: int, to: int) -> "EraRecord":
+        return cls(kept, to, google_crc32c.value(b"%b %d %d" % (key, kept, to)))
+
+
+class Agreement(NamedTuple):
+    """What a majority has just confirmed, and the node through which it did."""
+
+    via: Address
+    roster: Roster
+    term: int
+    jumps: tuple[Jump, ...]
+    """The plan's, and those in the store."""
+
+
+class Remote:
+    """A client of one cluster's nodes, with the certificate in `folder`."""
+
+    def __init__(self, plan: Plan, folder: Path) -> None:
+        self._plan = plan
+        self._statuses: dict[Address, tuple[float, Status]] = {}
+        self._gateway = Gateway(plan.etcd_cluster_id, plan.tls_files(folder))
+        self._in_reach: set[Address] = set()
+        """The nodes that answer when a node calls all of the others."""
+
+    async def aclose(self) -> None:
+        await self._gateway.close()
+
+    async def reports(
+        self, addresses: Iterable[Address], caller: Address | None = None
+    ) -> dict[Address, Report]:
+        """What each supervisor that answers says, if it is of this cluster and belongs there."""
+        found: dict[Address, Report] = {}
+        in_reach = self._in_reach if caller else set()
+        path = f"report?{urlencode({'caller': str(caller)})}" if caller else "report"
+
+        async def ask(address: Address) -> None:
+            with contextlib.suppress(Unavailable):
+                report = await self.supervisor(address, "GET", path)
+                if report.address in (None, address):
+                    found[address] = report
+                    in_reach.add(address)
+
+        await asyncio.gather(*map(ask, addresses))
+        in_reach.intersection_update(found)
+        return found
+
+    async def supervisor(self, address: Address, method: str, path: str) -> Report:
+        """One call to a supervisor. Each answers with its report, or refuses and says why."""
+        url = self._url(address, path)
+        try:
+            async with asyncio.timeout(ASK_S), self._gateway.session.request(method, url) as reply:
+                if reply.status == HTTPStatus.CONFLICT:
+                    raise InputError(await reply.text())
+                return msgspec.json.decode(await reply.read(), type=Report)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unavailable(f"no node of this cluster answers at {address}") from error
+
+    async def fetch(
+        self, address: Address, path: str, request: object, answer: type[Part], timeout_s: float
+    ) -> Part:
+        """A part of a node's data. Raises Withheld if asking again would not help."""
+        body = msgspec.msgpack.encode(request)
+        with contextlib.suppress(TimeoutError, msgspec.DecodeError):
+            async with asyncio.timeout(timeout_s):
+                passed_on = await self._through_another(address, path, body)
+                status, data = passed_on or await self.post(address, path, body, timeout_s)
+            if status == HTTPStatus.OK:
+                return msgspec.msgpack.decode(data, type=answer)
+            if status == HTTPStatus.NOT_FOUND:
+                raise NotOffered(f"the node at {address} does not offer its {path}")
+            if HTTPStatus.BAD_REQUEST <= status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                raise Withheld(f"the node at {address} cannot give its {path}")
+        raise Unavailable(f"the node at {address} did not give its {path}")
+
+    async def post(
+        self, address: Address, path: str, body: bytes, timeout_s: float
+    ) -> tuple[int, bytes]:
+        """The status and body of a supervisor's answer."""
+        asking = self._gateway.session.post(self._url(address, path), data=body)
+        try:
+            async with asyncio.timeout(timeout_s), asking as reply:
+                return reply.status, await reply.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"the node at {address} did not give its {path}") from error
+
+    async def _through_another(
+        self, address: Address, path: str, body: bytes
+    ) -> tuple[int, bytes] | None:
+        """As `post`, for a node that is out of reach. A node of 0.4.0 passes nothing on."""
+        if self._in_reach and address not in self._in_reach:
+            url = self._url(secrets.choice([*self._in_reach]), f"through/{path}")
+            asking = self._gateway.session.post(url, params={"to": str(address)}, data=body)
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asking as reply:
+                    if PASSED_ON in reply.headers:
+                        return reply.status, await reply.read()
+        return None
+
+    def _url(self, address: Address, path: str) -> str:
+        return f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
+
+    async def servers_up(self, address: Address) -> int:
+        """How many of a node's servers pass their health check."""
+
+        async def is_up(offset: int) -> bool:
+            url = f"{address.url(offset, self._plan.servers_use_tls)}/healthz"
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asyncio.timeout(CONFIRM_S), self._gateway.session.get(url) as reply:
+                    return reply.ok
+            return False
+
+        return sum(await asyncio.gather(*map(is_up, server_offsets(self._plan.servers))))
+
+    async def etcd(
+        self, via: Address, path: str, request: object, answer: type[Answer], timeout_s: float
+    ) -> Answer:
+        """One call to a node's etcd member."""
+        url = f"{via.url(ETCD, self._plan.tls)}/v3/{path}"
+        return await self._gateway.call(url, request, answer, timeout_s)
+
+    async def status(self, via: Address) -> Status:
+        status = await self.etcd(via, "maintenance/status", {}, Status, ASK_S)
+        self._statuses[via] = time.monotonic(), status
+        return status
+
+    async def recent_status(self, via: Address, within_s: float) -> Status:
+        """One that came so lately, for whichever caller, or else a new one."""
+        came_at, status = self._statuses.get(via, (0.0, None))
+        is_recent = time.monotonic() < came_at + within_s
+        return status if status and is_recent else await self.status(via)
+
+    async def confirm(self, via: Address) -> Agreement:
+        """The cluster, after `via` has applied a new entry, which shows it to be caught up.
+
+        A deletion sends the question through the log. A plain read can be stale after a pause.
+        """
+        cluster = self._plan.cluster
+        spans = [prefix(start.encode()) for start in (f"{RETIRED}{cluster}/", ERAS)]
+        ranges = [{"request_range": {"key": each.start, "range_end": each.end}} for each in spans]
+        request = {"success": ranges, "failure": [{"request_delete_range": {"key": b"~"}}]}
+        found = await self.etcd(via, "kv/txn", request, _Ranges, CONFIRM_S)
+        status = await self.status(via)
+        members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
+        retired, recorded = (each.response_range.kvs for each in found.responses)
+        eras, jumps = [], [*self._plan.jumps]
+        try:
+            for key, value, revision in map(msgspec.structs.astuple, recorded):
+                era = msgspec.json.decode(value, type=EraRecord)
+                if era != EraRecord.of(key, era.kept, era.to):
+                    raise ValueError(f"{key!r} fails its checksum")
+                _, owner, number = key.decode().split("/")
+                eras += [Era(int(number), era.kept)] * (owner == cluster)
+                jumps += [Jump(revision - 1, era.to)] * bool(era.to)
+            names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
+        except (ValueError, msgspec.DecodeError) as error:
+            raise Unavailable(f"the store at {via} is damaged: {error}") from error
+        roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
+        return Agreement(via, roster, status.header.raft_term, in_order(jumps))
+
+    async def agreement(self, addresses: Iterable[Address]) -> Agreement | None:
+        """The first confirmation through any of `addresses`."""
+        return await _first(map(self.confirm, addresses))
+
+    async def survey(
+        self, addresses: Iterable[Address]
+    ) -> tuple[dict[Address, Report], Agreement | None]:
+        """Reports, and the first confirmation through a working node. That waits for no other."""
+        found: dict[Address, Report] = {}
+
+        async def ask(address: Address) -> Agreement | None:
+            found.update(await self.reports([address]))
+            is_working = address in found and (found[address].serving or found[address].led)
+            return await self.confirm(address) if is_working else None
+
+        return found, await _first(map(ask, addresses))
+
+    async def add_learner(self, via: Address, member: Member) -> None:
+        request = {"peerURLs": [member.peer_url], "isLearner": True}
+        await self.etcd(via, "cluster/member/add", request, Reply, CHANGE_S)
+
+    async def promote(self, via: Address, member: Member) -> None:
+        await self.etcd(via, "cluster/member/promote", {"ID": str(member.id)}, Reply, CHANGE_S)
+
+    async def remove(self, via: Address, member: Member) -> None:
+        await self.etcd(via, "cluster/member/remove", {"ID": str(member.id)}, Reply, CHANGE_S)
+
+    async def hand_lead_over(self, via: Address, member: Member) -> None:
+        await self._maintain(via, "transfer-leadership", {"targetID": str(member.id)}, CHANGE_S)
+
+    async def settle(self, via: Address) -> None:
+        """Commit an entry that changes nothing.
+
+        etcd notes on disk that a change of members has committed only along with a later entry.
+        Until then, a restart puts it back among the earlier members.
+        """
+        await self.etcd(via, "kv/deleterange", {"key": b"~"}, Reply, CHANGE_S)
+
+    async def raise_alarm(self, via: Address, member_id: int) -> None:
+        await self._alarm(via, "ACTIVATE", member_id)
+
+    async def clear_alarm(self, via: Address, member_id: int) -> None:
+        await self._alarm(via, "DEACTIVATE", member_id)
+        await self.note_place(via)
+
+    async def note_place(self, via: Address) -> None:
+        """etcd 3.4 saves its place in the log only with a write.
+
+        Until then, a start on its file applies the writes that a cleared alarm had refused.
+        """
+        with contextlib.suppress(StoreFull):  # Another member's alarm stands.
+            await self.etcd(via, "kv/put", {"key": b"~cleared"}, Reply, CHANGE_S)
+
+    async def _alarm(
+        self, via: Address, action: Literal["ACTIVATE", "DEACTIVATE"], member_id: int
+    ) -> None:
+        request = {"action": action, "memberID": str(member_id), "alarm": "NOSPACE"}
+        await self._maintain(via, "alarm", request, CHANGE_S)
+
+    async def _maintain(self, via: Address, path: str, request: object, timeout_s: float) -> None:
+        """A call whose answer names no cluster, so it is only for a member known to be ours."""
+        url = f"{via.url(ETCD, self._plan.tls)}/v3/maintenance/{path}"
+        await self._gateway.post(url, request, timeout_s)
+
+
+async def _first(calls: Iterable[Coroutine[None, None, Agreement | None]]) -> Agreement | None:
+    async with as_answered(calls) as attempts:
+        for attempt in attempts:
+            with contextlib.suppress(Unavailable):
+                if agreement := await attempt:
+                    return agreement
+        return None
+
+
+@contextlib.asynccontextmanager
+async def as_answered(
+    calls: Iterable[Coroutine[None, None, Agreement | None]],
+) -> AsyncIterator[Iterable[Awaitable[Agreement | None]]]:
+    """Make the calls at once, and give up those that are unanswered at the end."""
+    attempts = [asyncio.create_task(call) for call in calls]
+    try:
+        yield asyncio.as_completed(attempts)
+    finally:
+        for task in attempts:
+            task.cancel()
+        await asyncio.gather(*attempts, return_exceptions=True)

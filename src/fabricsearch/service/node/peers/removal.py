@@ -1,0 +1,73 @@
+"""Take a node out of the cluster, as the operator has asked: now, or once its successor votes."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.ledger import Ledger
+from fabricsearch.service.node.peers.remote import Agreement, Remote, as_answered
+from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.report import majority_of
+from fabricsearch.store.base import Unavailable
+
+ROUND_S = 0.1
+log = logging.getLogger(__name__)
+
+
+async def remove_node(
+    remote: Remote, cluster: str, agreement: Agreement, name: str, size: int
+) -> None:
+    """`size` is the number of nodes that the operator means to have afterwards.
+
+    A majority of the other voters must hold all that is saved, and be a majority of that number.
+    """
+    via, roster = agreement.via, agreement.roster
+    if roster.find(name) in roster.voters:
+        left = [voter.address for voter in roster.voters if voter.name != name]
+        if majority_of(len(left)) < majority_of(size):
+            raise InputError(
+                f"without {name}, too few nodes would be working: start or remove the nodes that "
+                "were added, and wait until `fabricsearch cluster status` shows them serving"
+            )
+        if not await _majority_confirms(remote, left):
+            raise Unavailable(
+                f"without {name}, too few nodes would be working: mend the others first"
+            )
+    await Ledger(remote, cluster, via).retire(name)
+    while member := (await remote.confirm(via)).roster.find(name):  # It may just have joined.
+        await remote.remove(via, member)
+
+
+async def _majority_confirms(remote: Remote, voters: Sequence[Address]) -> bool:
+    """It waits for no more of them than that."""
+    confirmed = 0
+    async with as_answered(remote.agreement([at]) for at in voters) as calls:
+        for call in calls:
+            if (confirmed := confirmed + bool(await call)) >= majority_of(len(voters)):
+                return True
+        return False
+
+
+async def succeed(site: Site, remote: Remote, is_serving: Callable[[], bool]) -> None:
+    """Once this node votes, remove the one that it was added to replace, if there is one."""
+    while True:
+        await asyncio.sleep(ROUND_S)
+        if is_serving():
+            try:
+                return await _remove_predecessors(site, remote)
+            except Unavailable as error:
+                log.info("looking for a node that this one replaces: %s", error)
+
+
+async def _remove_predecessors(site: Site, remote: Remote) -> None:
+    cluster = site.plan.cluster
+    for name, successor in await Ledger(remote, cluster, site.nearest).successions():
+        if successor == site.name:
+            agreement = await remote.confirm(site.nearest)
+            if agreement.roster.find(name):
+                log.info("this node votes, so %s is removed", name)
+                await remove_node(
+                    remote, cluster, agreement, name, len(agreement.roster.voters) - 1
+                )

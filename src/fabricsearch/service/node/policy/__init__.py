@@ -1,0 +1,1 @@
+"""When a member may run, from what the nodes report. No I/O."""

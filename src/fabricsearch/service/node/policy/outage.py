@@ -1,0 +1,147 @@
+"""What the nodes in sight show, when no majority is at work. No I/O.
+
+A saved write is in the logs of a majority. So if fewer than a majority are out of sight or have a
+bad disk, the newest of the other logs has every saved write. One disk is taken to be bad even if
+none looks so, since an old one need not. That is three nodes of three, or four of five.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from fabricsearch.service.node.policy.address import Member
+from fabricsearch.service.node.policy.eras import has_forked
+from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
+
+
+class Sight:
+    """The reports of all nodes that answer, the asking one included."""
+
+    def __init__(self, nodes: Sequence[Report]) -> None:
+        self.nodes = {each.name: each for each in nodes}
+        self._eras = {era for each in nodes for era in each.roster.eras}
+
+    def has_forked(self, node: Report) -> bool:
+        return node.log is not None and has_forked(node.log.term, node.committed, self._eras)
+
+    @cached_property
+    def newest(self) -> Report | None:
+        """The node whose data the others are to take."""
+        whole = (each for each in self.nodes.values() if each.log and each.whole)
+        donors = [each for each in whole if not self.has_forked(each)]
+        return max(donors, key=_rank, default=None)
+
+    @property
+    def floor(self) -> LogEnd:
+        return self.newest.log if self.newest and self.newest.log else LogEnd(0, 0)
+
+    @cached_property
+    def rosters(self) -> tuple[Roster, ...]:
+        """Whose majorities may have saved a write. The newest log says, as it does to etcd."""
+        sound = [each for each in self.nodes.values() if not self.has_forked(each)]
+        remembered = (each.roster for each in sound or self.nodes.values())
+        latest = max(remembered, key=lambda roster: roster.position)
+        if self.newest and self.newest.rosters and self.floor.position >= latest.position:
+            return self.newest.rosters
+        return (latest,)
+
+    @property
+    def voters(self) -> list[str]:
+        return sorted({voter.name for roster in self.rosters for voter in roster.voters})
+
+    def member(self, name: str) -> Member | None:
+        return next(filter(None, (roster.find(name) for roster in self.rosters)), None)
+
+    @property
+    def unseen(self) -> list[str]:
+        return [name for name in self.voters if name not in self.nodes]
+
+    @property
+    def running(self) -> list[str]:
+        """Their logs may still grow, or lack what they have just been sent."""
+        return [name for name, node in sorted(self.nodes.items()) if not node.stopped]
+
+    @property
+    def lost(self) -> list[str]:
+        """The voters in sight whose logs are no evidence of what they have confirmed."""
+        nodes = (self.nodes[name] for name in self.voters if name in self.nodes)
+        return [each.name for each in nodes if each.stopped and not self._is_evidence(each)]
+
+    @property
+    def ahead(self) -> list[str]:
+        """The nodes that have seen commits which the newest log lacks."""
+        nodes = (each for each in self.nodes.values() if not self.has_forked(each))
+        return [each.name for each in nodes if each.reached > self.floor.position]
+
+    @property
+    def surely_ahead(self) -> list[str]:
+        """The stopped ones that are ahead of running members too, whose stores are unexamined."""
+        logs = [log for name in self.running if (log := self.nodes[name].log)]
+        ended = max((log.position for log in logs), default=0)
+        nodes = (self.nodes[name] for name in self.ahead)
+        return [each.name for each in nodes if each.stopped and each.reached > ended]
+
+    @property
+    def is_conclusive(self) -> bool:
+        """Whether the newest log has every saved write. A lone node has only its own word."""
+        return all(
+            self._count(roster, self.unseen)
+            + max(self._count(roster, self.lost), len(roster.voters) > 1)
+            < roster.majority
+            for roster in self.rosters
+        )
+
+    @property
+    def is_newest_misplaced(self) -> bool:
+        """Whether its store claims an entry that no log has, and the others have every commit."""
+        if not self.newest or self.newest.place <= self.floor.position:
+            return False
+        without = self.nodes | {self.newest.name: replace(self.newest, log=None)}
+        return Sight([*without.values()]).is_conclusive
+
+    @property
+    def has_majority(self) -> bool:
+        return self._are_majority(list(self.nodes), self.rosters)
+
+    @property
+    def is_trusted(self) -> bool:
+        return self.has_majority and any(each.trusted for each in self.nodes.values())
+
+    @property
+    def can_elect(self) -> bool:
+        """Whether the members that are able to run are a majority."""
+        able = [each for each in self.nodes.values() if not (each.held or each.failing)]
+        best = max(able, key=_rank, default=None)
+        rosters = (*self.rosters, *(best.rosters if best else ()))  # It counts by its own log.
+        return self._are_majority([each.name for each in able], rosters)
+
+    @property
+    def needs_gathering(self) -> bool:
+        """Whether members are to stay stopped, so that held nodes can take the newest log."""
+        is_needed = not self.can_elect and any(
+            self.nodes[name].held for name in self.voters if name in self.nodes
+        )
+        return is_needed and (self.is_conclusive or self.is_trusted)
+
+    @property
+    def needs_era(self) -> bool:
+        """Whether a longer history may exist, or a leader that knows nothing of this gathering."""
+        return bool(self.unseen) or not self.is_conclusive or len(self.voters) == 1
+
+    def _is_evidence(self, node: Report) -> bool:
+        if node.log is None or node.is_old or self.has_forked(node):
+            return False
+        return node.whole or bool(self.running) or node.log <= self.floor
+
+    def _are_majority(self, names: Sequence[str], rosters: Sequence[Roster]) -> bool:
+        return all(self._count(roster, names) >= roster.majority for roster in rosters)
+
+    @staticmethod
+    def _count(roster: Roster, names: Sequence[str]) -> int:
+        return sum(voter.name in names for voter in roster.voters)
+
+
+def _rank(node: Report) -> tuple[LogEnd, int, str]:
+    """No two are level, so all nodes that see the same choose the same."""
+    return node.log or LogEnd(0, 0), node.committed, node.name

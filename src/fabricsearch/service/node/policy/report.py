@@ -1,0 +1,119 @@
+"""What nodes tell each other and the operator. Nodes of 0.4.0 know only some of the fields."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from fabricsearch.service.node.policy.address import Address, Member
+from fabricsearch.service.node.policy.eras import Era
+
+SLOW_SYNC_S = 0.05
+
+
+class LogEnd(NamedTuple):
+    """The last entry of a Raft log. The greater of two is the more up to date."""
+
+    term: int
+    position: int
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """The cluster as of a committed position in Raft's log. At position 0 it has never run."""
+
+    position: int
+    members: tuple[Member, ...]
+    retired: tuple[str, ...] = ()
+    """The nodes that the operator has removed."""
+    eras: tuple[Era, ...] = ()
+
+    def find(self, name: str) -> Member | None:
+        return next((each for each in self.members if each.name == name), None)
+
+    def outdates(self, other: "Roster") -> bool:
+        """Whether `other` is no longer to be remembered, given that this is the cluster now."""
+        differs = msgspec.structs.replace(self, position=other.position) != other
+        return differs or not 0 < other.position <= self.position
+
+    @property
+    def voters(self) -> list[Member]:
+        return [each for each in self.members if not each.learner]
+
+    @property
+    def majority(self) -> int:
+        return majority_of(len(self.voters))
+
+
+def majority_of(count: int) -> int:
+    return count // 2 + 1
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """What a node says of itself."""
+
+    cluster: str
+    name: str
+    roster: Roster
+    """The latest that this node has seen."""
+    address: Address | None = None
+    """Where it takes itself to be."""
+    run: str = ""
+    """Tells this process from any other of the same name."""
+    sees: tuple[str, ...] = ()
+    """The runs that answer it at the other nodes' addresses."""
+    peer_url: str | None = None
+    """The member whose data it has."""
+    held: bool = True
+    """Its member is stopped, and may not start on its disk as that is."""
+    paused: bool = False
+    """Its member is stopped, but may start."""
+    log: LogEnd | None = None
+    """Where its log ends, unless it is working."""
+    term: int = 0
+    """The latest that this log has heard of."""
+    rosters: tuple[Roster, ...] = ()
+    """The members by this log, and then those after its last change if that may not commit."""
+    whole: bool = True
+    """Neither the log nor the store that goes with it is known to be damaged or missing."""
+    copied: bool = False
+    """Its store may be one peer's copy, and has yet to be compared with the other voters'."""
+    committed: int = 0
+    """The position up to which this log is known to be committed."""
+    place: int = 0
+    """The position up to which its stopped store says that it has applied the log."""
+    reached: int = 0
+    """A position that this node has seen committed, whether or not its log still has it."""
+    may_have_left: bool = False
+    """Its member last ran under 0.4.0 or earlier, whose nodes left the cluster to rejoin it."""
+    failing: bool = False
+    """Its member keeps ending."""
+    trusted: bool = False
+    """The operator has said that the nodes out of sight are not to be waited for."""
+    withdrawn: tuple[str, ...] = ()
+    """The removed nodes whose keys it refuses."""
+    serving: bool = False
+    led: bool = False
+    """Its member votes and has a leader. So a majority is at work, however slowly it answers."""
+    joining: bool = False
+    """It is fetching, and about to start its member."""
+    sync_s: float = 0.0
+    awaiting: str = ""
+    short_of_disk: bool = False
+    wants_defragmenting: bool = False
+    defragmenting: bool = False
+
+    @property
+    def stopped(self) -> bool:
+        return self.held or self.paused
+
+    @property
+    def is_of_older_release(self) -> bool:
+        """Whether it runs 0.4.0 or earlier."""
+        return self.address is None
+
+    @property
+    def is_old(self) -> bool:
+        """Whether its log is known to have lost entries."""
+        return self.log is not None and self.log.position < self.reached
+
+    def is_much_slower_than(self, other: "Report") -> bool:
+        return self.sync_s > max(SLOW_SYNC_S, 4 * other.sync_s)

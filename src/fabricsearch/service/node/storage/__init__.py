@@ -1,0 +1,1 @@
+"""A node's data folder, and the proof that it is current."""

@@ -1,0 +1,1 @@
+"""The node's process, which runs its etcd member and its servers."""

@@ -1,0 +1,520 @@
+"""One node's etcd member: gather a view, ask `decide` for a step, and take it.
+
+Whatever syncs the disk runs in a thread, so that a node on a slow disk still answers its peers.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import secrets
+import signal
+import subprocess
+import time
+from collections.abc import Awaitable, Sequence
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.catch_up.log_gap import fill_gap
+from fabricsearch.service.node.catch_up.recovery import Recovery
+from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog
+from fabricsearch.service.node.host import children, etcd_command
+from fabricsearch.service.node.host.bundle import founders
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.ledger import Ledger
+from fabricsearch.service.node.peers.presence import Presence
+from fabricsearch.service.node.peers.remote import Agreement, NotOffered, Remote
+from fabricsearch.service.node.policy import decide
+from fabricsearch.service.node.policy.address import Address, Member
+from fabricsearch.service.node.policy.decide import Step, View
+from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import Report, Roster
+from fabricsearch.service.node.scrub.lone_keys import LoneKeys
+from fabricsearch.service.node.storage.disk import Disk, read_ahead
+from fabricsearch.service.node.storage.sync_timer import SyncTimer
+from fabricsearch.service.node.supervise.standing import Standing
+from fabricsearch.service.system.files import sync
+from fabricsearch.store.base import Unavailable
+
+TICK_S = 0.2
+SERVING_TICK_S = 0.5
+MARK_S = 0.1
+MEMBERS_S = 1.0
+TRUST_S = 600.0
+"""Time enough to fetch a store. The operator's word is not kept for some later outage."""
+FAILURES_TO_REJOIN = 3
+STEADY_S = 60.0
+"""A damaged store may let etcd serve for a moment, so its failures count for this long."""
+COPIES_TO_REFUSE = 8
+"""A store may take so long to open that the leader's log outruns every fetch."""
+CROWDED_SHARE = 0.75
+"""Of the quota. No copy may take the leader's store on to where new campaigns are refused."""
+log = logging.getLogger(__name__)
+
+
+async def _change_members(call: Awaitable[None]) -> None:
+    """Raft drops a change that meets another, and tells nobody. A slow one lands all the same."""
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(call, MEMBERS_S)
+
+
+class MemberKeeper:
+    """Keeps the member running, and lets it run only on a disk that it may vote with."""
+
+    def __init__(self, site: Site, remote: Remote, lock: int) -> None:
+        self._site, self._remote, self._lock = site, remote, lock
+        self._founders = founders(site.plan.cluster, site.plan.nodes, site.plan.tls)
+        self.disk = Disk(site, Roster(0, self._founders))
+        self.presence = Presence(site, remote)
+        self._recovery = Recovery(site, remote, self.disk)
+        self._standing = Standing(site, remote, self.disk)
+        self._lone_keys = LoneKeys(self.disk.etcd)
+        self.withdrawn_keys = self._standing.keys
+        self.numbering: Numbering | None = None
+        """How the store's revisions count, once this node has served."""
+        self.serving = False
+        self._awaiting = "starting"
+        self._etcd: subprocess.Popen[bytes] | None = None
+        self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
+        self._led = self._is_touched = self._is_in_upkeep = self._has_refetched = False
+        self._is_outrun = self._has_served = False
+        """Since its member last started."""
+        self._short_logs: set[Address] = set()
+        self._refetching: decide.Refetch | None = None
+        self._lacks_list = False
+        """Its member was started without the list of withdrawn keys."""
+        self._copying_since: float | None = None
+        self._reading: asyncio.Task[None] | None = None
+        self._timer = SyncTimer(site.data)
+        self._learner: Member | None = None
+        self._learner_since = self._learner_seen_at = self._trusted_until = 0.0
+        self._serving_since = 0.0
+        self._stepped_at = time.monotonic()
+        self._view: View | None = None
+        """The last one."""
+        self._life = secrets.token_hex(4)
+        self._turn = asyncio.Lock()
+
+    def report(self) -> Report:
+        disk, stopped = self.disk, self._etcd is None and not self._is_in_upkeep
+        report = Report(
+            cluster=self._site.plan.cluster,
+            name=self._site.name,
+            roster=disk.roster,
+            address=self._site.address,
+            run=self.presence.run_id,
+            sees=tuple(peer.run for peer in self.presence.peers),
+            peer_url=disk.peer_url,
+            held=stopped and not disk.proven,
+            paused=stopped and disk.proven,
+            copied=bool(disk.gate.marked()),
+            reached=max(disk.proof.reached, disk.roster.position),
+            may_have_left=disk.is_of_older_release,
+            failing=self._failures >= FAILURES_TO_REJOIN,
+            trusted=time.monotonic() < self._trusted_until,
+            withdrawn=self._standing.withdrawn,
+            serving=self.serving and self._led,
+            led=self._led,
+            joining=self._recovery.is_at_work,
+            sync_s=self._timer.sync_s,
+            awaiting=self._awaiting or ("" if self._led else "its member has no leader"),
+            short_of_disk=disk.is_short(),
+        )
+        if self.serving or not (own := disk.log):
+            return report
+        shown = {"term": own.term, "committed": own.committed, "rosters": own.rosters}
+        return replace(report, log=own.end, whole=disk.whole, place=disk.place, **shown)
+
+    def others(self) -> list[Address]:
+        """Every other node that this one has heard of."""
+        site, roster = self._site, self.disk.roster
+        rosters = [roster, *(self.disk.log.rosters if self.disk.log and not self.serving else ())]
+        listed = {member.address for each in rosters for member in each.members}
+        planned = {at for name, at in site.plan.nodes.items() if name not in roster.retired}
+        return sorted((listed | planned | self.presence.heard_of) - {site.address}, key=str)
+
+    def still_log(self) -> RaftLog | None:
+        """The log, while the member is stopped in an outage and its files may be given out."""
+        is_outage = self._view is not None and self._view.agreed is None
+        is_still = self.report().stopped and self.disk.whole
+        return self.disk.log if is_outage and is_still else None
+
+    def trust(self) -> str | None:
+        """The operator's word to go on with the newest log in sight. Returns why not, if not."""
+        if self.serving:
+            return None
+        if self._view is None:
+            return f"{self._site.name} has yet to hear from the other nodes"
+        if refusal := decide.refusal_of_trust(dataclasses.replace(self._view, me=self.report())):
+            return refusal
+        log.warning("going on without the nodes out of sight, as the operator asked")
+        self._trusted_until = time.monotonic() + TRUST_S
+        return None
+
+    async def give_up_store(self, reason: str) -> None:
+        """Stop the member, and fetch a whole new store from the others."""
+        async with self._turn:
+            log.error("this node's store is given up: %s", reason)
+            await self._hold(damaged=True)
+
+    async def examine_store(self) -> None:
+        """Look closely at a stopped member's store, which a peer could not be given."""
+        async with self._turn:
+            if not self._etcd:
+                await asyncio.to_thread(self.disk.examine, thoroughly=True)
+
+    async def while_stopped(self, command: Sequence[str]) -> int:
+        """Run a tool on the store's file, and return its status. The log stays proven."""
+        async with self._turn:
+            self._await("its member is stopped for upkeep")
+            self._is_in_upkeep = True
+            try:
+                await self._stop()
+                status = await children.run(command, self._lock)
+                await asyncio.to_thread(sync, self.disk.etcd / "member" / "snap")
+            finally:
+                self._is_in_upkeep = False
+            return status
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._watch())
+                tasks.create_task(self._watch_copies())
+                tasks.create_task(self.presence.run(self.others))
+                tasks.create_task(self._timer.run(self._loads_the_disk))
+                tasks.create_task(self._lone_keys.run(self._serves_alone, self._restart))
+                await self._keep()
+        finally:
+            await self._stop()
+            self.disk.log = None  # Ends the reading ahead.
+
+    def _serves_alone(self) -> bool:
+        return self.serving and self._is_lone()
+
+    def _is_lone(self) -> bool:
+        return len(self.disk.roster.voters) == 1
+
+    async def _restart(self) -> None:
+        async with self._turn:
+            await self._stop()
+
+    async def _keep(self) -> None:
+        if not self.disk.proven:
+            await self.presence.call_home()
+        while True:
+            try:
+                async with self._turn:
+                    step = await self._tick()
+                if not isinstance(step, decide.Wait | decide.Start | decide.Found | None):
+                    continue
+            except (Unavailable, OSError) as error:
+                self._recovery.is_at_work = False
+                self._await(f"trying again after: {error}")
+            pause_s = TICK_S * (1 + min(self._failures, 10))
+            await asyncio.sleep(SERVING_TICK_S if self.serving else pause_s)
+
+    async def _tick(self) -> Step | None:
+        await self._check_process()
+        own = None
+        if self._etcd and not self._copying_since:
+            own = await self._remote.agreement([self._site.nearest])
+            if own:  # A log that has yet to be synced may be lost.
+                self._site.seed.unlink(missing_ok=True)
+        if own and any(voter.peer_url == self.disk.peer_url for voter in own.roster.voters):
+            await self._serve(own)
+            return None
+        self.serving = False
+        view, agreement = await self._look()
+        await self._take(step := decide.decide(view), view, agreement)
+        return step
+
+    async def _check_process(self) -> None:
+        if not self._etcd:
+            if self.disk.changed():
+                await asyncio.to_thread(self.disk.examine)
+            return
+        if self._is_touched or not self.disk.proof.has_same_files():
+            log.error("the data folder was changed under a running member")
+        elif self.disk.gate.is_shut and (self._copying_since or self.disk.gate.was_sent_one()):
+            log.warning("the leader's log begins too late for this node, which refuses its copy")
+            self._is_outrun, self._refusals_left = True, self._refusals_left - 1
+            await self._stop()
+            await asyncio.to_thread(self.disk.gate.drop_leftovers)
+        elif self._lacks_list and (keys := self.withdrawn_keys) and keys.is_due():
+            log.warning("the member is restarted, to refuse the keys of removed nodes")
+        elif self._etcd.poll() is not None:
+            log.warning("etcd ended with status %d", self._etcd.returncode)
+            was_killed = self._etcd.returncode in (0, -signal.SIGKILL, -signal.SIGTERM)
+            self._failures = 1 if was_killed and self._has_served else self._failures + 1
+            self._awaiting = "its etcd member ended: the node's log says why"
+        else:
+            return
+        await self._stop()
+
+    async def _serve(self, own: Agreement) -> None:
+        assert self._etcd
+        self.disk.gate.shut(self._etcd.pid)
+        self._stepped_at, known = time.monotonic(), self.disk.roster
+        self.numbering = await self._standing.follow(own, self.presence.peers)
+        if self.disk.roster != known:
+            self.presence.heard_of.clear()
+        if not self.serving:
+            log.info("this node has caught up, and votes")
+            self.serving, self._led, self._awaiting, self._view = True, True, "", None
+            self._refusals_left, self._trusted_until = COPIES_TO_REFUSE, 0.0
+            self._serving_since, self._has_served = time.monotonic(), True
+            await asyncio.to_thread(self.disk.drop_old_data)
+        if time.monotonic() > self._serving_since + STEADY_S:
+            self._failures, self._has_refetched = 0, False
+
+    async def _look(self) -> tuple[View, Agreement | None]:
+        fetched = self._recovery.is_fresh()  # However long the survey takes.
+        peers, agreement = await self._remote.survey(self.others())
+        for peer in peers.values():
+            rosters = (peer.roster, *peer.rosters)
+            self.presence.heard_of |= {each.address for one in rosters for each in one.members}
+        agreed = await self._look_closer(agreement, peers) if agreement else None
+        is_in_doubt = not agreed or agreed.eras != self.disk.roster.eras
+        if self._etcd and is_in_doubt and self.disk.changed():
+            await asyncio.to_thread(self.disk.peek)
+        now, before = time.monotonic(), self._view.peers if self._view else ()
+        if not agreed and {*(each.name for each in before)} != {*(p.name for p in peers.values())}:
+            self._stepped_at = now
+        if bool(agreed) != bool(self._view and self._view.agreed):
+            self._stepped_at = now
+        if self._recovery.is_deadlocked():  # Its own store may settle that.
+            self._refetching = None
+        self._view = View(
+            me=self.report(),
+            peers=list(peers.values()),
+            agreed=agreed,
+            agreed_term=agreement.term if agreement else 0,
+            planned=list(self._site.plan.nodes),
+            at_home=self.presence.at_home or not self.others(),
+            caught_up=bool(agreement) and await self._member_answers(),
+            seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
+            fetched=fetched,
+            outrun=self._is_outrun,
+            short_logs=self._short_logs,
+            refetching=self._refetching,
+            is_cramped=not self._etcd and self.disk.is_cramped(),
+            copying_s=now - self._copying_since if self._copying_since else 0.0,
+            has_refetched=self._has_refetched,
+            may_refuse_copy=self._refusals_left > 0,
+            is_leader_crowded=bool(agreement and await self._is_leader_crowded(agreement)),
+            waited_s=now - self._stepped_at,
+            learner_s=now - self._learner_since,
+            learner_absent_s=now - self._learner_seen_at,
+        )
+        return self._view, agreement
+
+    async def _look_closer(self, agreement: Agreement, peers: dict[Address, Report]) -> Roster:
+        """A node that has no vote also needs to know whether it is retired, and who else joins."""
+        agreed, self._trusted_until = agreement.roster, 0.0
+        if agreed.find(self._site.name) in agreed.voters:
+            return agreed
+        learner = next((member for member in agreed.members if member.learner), None)
+        if learner != self._learner:
+            self._learner = learner
+            self._learner_since = self._learner_seen_at = time.monotonic()
+        if learner and learner.name != self._site.name:
+            peers |= await self._remote.reports([learner.address])
+            if (found := peers.get(learner.address)) and (found.joining or not found.held):
+                self._learner_seen_at = time.monotonic()
+        ledger = Ledger(self._remote, self._site.plan.cluster, agreement.via)
+        return replace(agreed, retired=await ledger.retired(agreed.retired))
+
+    async def _is_leader_crowded(self, agreement: Agreement) -> bool:
+        """While it sends a copy. A store that takes no writes cannot grow."""
+        if self._copying_since:
+            with contextlib.suppress(Unavailable, KeyError):
+                addresses = {each.id: each.address for each in agreement.roster.voters}
+                leader = addresses[(await self._remote.status(agreement.via)).leader]
+                status = await self._remote.status(leader)
+                most_bytes = CROWDED_SHARE * self._site.plan.quota_bytes
+                return status.db_size_in_use >= most_bytes and not status.out_of_space
+        return False
+
+    async def _member_answers(self) -> bool:
+        """etcd serves only once it has applied an entry that it proposed after starting."""
+        if self._etcd and not self._copying_since:
+            with contextlib.suppress(Unavailable):
+                await self._remote.status(self._site.nearest)
+                return True
+        return False
+
+    async def _take(self, step: Step, view: View, agreement: Agreement | None) -> None:
+        if not isinstance(step, decide.Wait):
+            log.info("step: %s", step)
+            self._stepped_at = time.monotonic()
+        match step, agreement:
+            case decide.Wait(reason), _:
+                self._recovery.is_at_work = False
+                self._await(reason)
+                self._read_ahead()
+            case decide.Start(takes_copy), _:
+                await self._start(takes_copy=takes_copy)
+            case decide.Found(), _:
+                await self._found()
+            case decide.Pause(), _:
+                await self._stop()
+            case decide.Hold(damaged), _:
+                if agreement and view.is_cramped:
+                    self._recovery.close()
+                    await asyncio.to_thread(self.disk.drop_draft)
+                await self._hold(damaged=damaged)
+            case decide.Refetch() as refetch, _:
+                await self._stop()
+                self._refetching = refetch
+            case decide.Fence(term), _:
+                await asyncio.to_thread(self.disk.fence, term)
+            case decide.Vouch(), _:
+                await asyncio.to_thread(self.disk.vouch)
+            case decide.Fetch(donor, everything), _:
+                self._await("fetching what it lacks from the other nodes")
+                await self._recovery.fetch(agreement, donor, view.peers, everything)
+            case decide.Extend(donor), _:
+                await self._extend(donor)
+            case decide.Inherit(member, floor), _:
+                was_outrun = self._refusals_left < COPIES_TO_REFUSE
+                await self._recovery.inherit(member, floor, agreement, view.peers, was_outrun)
+                if agreement and self.disk.proven:
+                    await self._start()
+            case decide.Leave(reason), _:
+                raise InputError(reason)
+            case decide.Join(), Agreement(via=via):
+                site = self._site  # After a lost answer etcd is asked for the same, and refuses.
+                me = Member.of(site.name, self._life, site.address, site.plan.tls)
+                await _change_members(self._remote.add_learner(via, me))
+            case decide.Promote(member), Agreement(via=via):
+                await _change_members(self._remote.promote(via, member))
+            case decide.Dismiss(member), Agreement(via=via):
+                await _change_members(self._remote.remove(via, member))
+
+    async def _extend(self, donor: Address) -> None:
+        self._await("fetching the entries that its log lacks")
+        try:
+            await fill_gap(self._remote, donor, self.disk)
+            self._is_outrun = False
+        except NotOffered:  # As beside any node of an older release.
+            await self._start(takes_copy=True)
+        except Withheld as error:
+            log.warning("the log at %s does not go on from this node's: %s", donor, error)
+            self._short_logs.add(donor)
+
+    async def _hold(self, *, damaged: bool) -> None:
+        await self._stop()
+        self._failures, self._has_refetched = 0, self.report().failing
+        await asyncio.to_thread(self.disk.doubt, damaged=damaged)
+
+    def _read_ahead(self) -> None:
+        """A held node is likely to start on its data, so it uses the wait."""
+
+        def is_held() -> bool:
+            return bool(self.disk.log) and not self._etcd
+
+        if is_held() and not self._reading:
+            reading = asyncio.to_thread(read_ahead, store_file(self.disk.etcd), is_held)
+            self._reading = asyncio.create_task(reading)
+
+    def _loads_the_disk(self) -> bool:
+        is_reading = self._reading is not None and not self._reading.done()
+        is_catching_up = bool(self._etcd) and (bool(self._copying_since) or not self._votes())
+        return is_reading or self._recovery.is_at_work or is_catching_up
+
+    async def _found(self) -> None:
+        site = self._site
+        me = next(member for member in self._founders if member.name == site.name)
+        if not await asyncio.to_thread(site.plan.is_seed, site.seed):
+            raise Unavailable(f"{site.seed} is not whole: copy it from the operator's folder again")
+        await asyncio.to_thread(self.disk.clear)
+        await asyncio.to_thread(self.disk.become, me)
+        if site.seed.stat().st_size:
+            log.warning(
+                "the cluster is formed from its backup. If it has run before, on disks that are "
+                "gone, it lacks all that it saved then: restore a later backup, if there is one"
+            )
+            arguments = (site.seed, self.disk.etcd, me, self._founders, site.plan)
+            await asyncio.to_thread(etcd_command.restore, *arguments)
+        await self._start(self._founders)
+
+    def _votes(self) -> bool:
+        """Whether this node has been seen as a voter."""
+        own = self.disk.log.rosters[:1] if self.disk.log else ()
+        voters = (voter for roster in (self.disk.roster, *own) for voter in roster.voters)
+        return any(voter.peer_url == self.disk.peer_url for voter in voters)
+
+    async def _start(self, founders: Sequence[Member] = (), *, takes_copy: bool = False) -> None:
+        site, default = self._site, self.disk.roster.find(self._site.name)
+        me = Member(self.disk.peer_url) if self.disk.peer_url else default
+        assert me
+        command = [
+            etcd_command.find_program("etcd"),
+            *etcd_command.membership(self.disk.etcd, me, founders or [me], site.plan),
+            *etcd_command.serving(me, site.listen, site.plan, site.tls, new=bool(founders)),
+        ]
+        if keys := self.withdrawn_keys:
+            self._lacks_list = not await asyncio.to_thread(keys.prepare)
+            command += [] if self._lacks_list else etcd_command.refusing(keys.path)
+        self._recovery.close()
+        await asyncio.to_thread(self.disk.prepare)
+        if takes_copy:
+            await asyncio.to_thread(self.disk.gate.mark)
+        await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())
+        await asyncio.to_thread(self.disk.vouch)
+        self._is_outrun = self._has_served = False
+        self._short_logs, self._refetching = set(), None
+        self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
+        if not takes_copy:
+            self.disk.gate.shut(self._etcd.pid)
+
+    async def _stop(self) -> None:
+        """It counts as running until its log has been read again."""
+        self.serving = False
+        if self._etcd:
+            await children.stop(self._etcd)
+            self.disk.gate.release()
+            if self._is_lone():
+                await asyncio.to_thread(self._lone_keys.note_new)
+            self._led, self._is_touched, self._copying_since = False, False, None
+            await asyncio.to_thread(self.disk.examine, seal=True, thoroughly=self._failures > 0)
+            self._etcd = None
+
+    async def _watch(self) -> None:
+        """Keep the mark, and note whether there is a leader. A learner never misses its own.
+
+        A member that is catching up answers nothing, but does go on to new log files.
+        """
+        proof = self.disk.proof
+        while True:
+            await asyncio.sleep(MARK_S)
+            if (asked := self._etcd) is None or asked.returncode is not None:
+                continue
+            with contextlib.suppress(OSError):
+                stamp, is_touched, status = proof.stamp(), proof.is_touched(), None
+                with contextlib.suppress(Unavailable):
+                    status = await self._remote.status(self._site.nearest)
+                if self._etcd is not asked or asked.poll() is not None:
+                    continue
+                self._led = bool(status and status.leader) and self._votes()
+                if proof.has_same_files():
+                    reached = (status.raft_index, status.raft_applied_index) if status else (0, 0)
+                    proof.advance(*reached)
+                    if is_touched and status:
+                        proof.accept_touch(stamp)
+                self._is_touched |= is_touched
+
+    async def _watch_copies(self) -> None:
+        while True:
+            await asyncio.sleep(MARK_S)
+            since = self._copying_since or time.monotonic()
+            self._copying_since = since if self._etcd and self.disk.gate.is_receiving() else None
+
+    def _await(self, reason: str) -> None:
+        if reason != self._awaiting:
+            log.info("waiting: %s", reason)
+            self._awaiting = reason

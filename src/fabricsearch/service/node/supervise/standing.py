@@ -1,0 +1,93 @@
+"""What a voting node keeps in step with the cluster: members, keys, and how revisions count."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.etcd_files.raft_log import read_log
+from fabricsearch.service.node.host.bundle import NodeBundle
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.host.withdrawn_keys import WithdrawnKeys
+from fabricsearch.service.node.peers.ledger import Ledger
+from fabricsearch.service.node.peers.remote import Agreement, Remote
+from fabricsearch.service.node.policy.decide import is_offshoot
+from fabricsearch.service.node.policy.eras import Numbering, era_of
+from fabricsearch.service.node.policy.report import Report, Roster
+from fabricsearch.service.node.storage.disk import Disk
+
+
+class Standing:
+    """Works through the node's own member."""
+
+    def __init__(self, site: Site, remote: Remote, disk: Disk) -> None:
+        self._site, self._remote, self._disk = site, remote, disk
+        self._ledger = Ledger(remote, site.plan.cluster, site.nearest)
+        self._numbering: Numbering | None = None
+        self.keys = WithdrawnKeys(site.tls) if site.tls else None
+        self.withdrawn: tuple[str, ...] = ()
+        """The nodes whose keys it is known to refuse."""
+        self._keys_as_of: Roster | None = None
+
+    async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
+        """Raises InputError if a peer shows that this is not the cluster's true history."""
+        site, plan = self._site, self._site.plan
+        await self._check_is_no_offshoot(own, peers)
+        if self._numbering is None:
+            await asyncio.to_thread(NodeBundle.seal, site.folder)
+            await self._ledger.note_knows_eras(site.name)
+        if self._lacks_record(own):
+            own = await self._begin_era(own)
+        await self._remember(own.roster)
+        if self.keys and (not self._keys_as_of or own.roster.outdates(self._keys_as_of)):
+            with contextlib.suppress(OSError):  # A full disk does not keep it from serving.
+                await self._follow_keys(self.keys, own.roster)
+        era = era_of(own.term)
+        until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
+        numbering = Numbering(era, own.jumps, until_key)
+        if numbering != self._numbering and own.jumps != plan.jumps:
+            await asyncio.to_thread(NodeBundle.shut_out_older_releases, site.folder)
+        self._numbering = numbering
+        return numbering
+
+    async def _remember(self, roster: Roster) -> None:
+        """With the nodes that were removed in a full store, which only the ledger lists."""
+        known = self._disk.roster
+        retired = tuple(sorted({*roster.retired, *known.retired}))
+        if replace(roster, retired=retired).outdates(known):
+            retired = await self._ledger.retired(roster.retired)
+            await self._remote.settle(self._site.nearest)
+            await asyncio.to_thread(self._disk.remember, replace(roster, retired=retired))
+
+    async def _follow_keys(self, keys: WithdrawnKeys, roster: Roster) -> None:
+        await self._ledger.note_keys({self._site.name: keys.own})
+        withdrawn = await self._ledger.withdrawn_keys(roster)
+        await asyncio.to_thread(keys.save, withdrawn)
+        self.withdrawn, self._keys_as_of = tuple(withdrawn.values()), roster
+
+    def _lacks_record(self, own: Agreement) -> bool:
+        plan, era = self._site.plan, era_of(own.term)
+        is_restored = plan.jumps and plan.seed_sha256  # Its seeds may be used twice.
+        return bool(era or is_restored) and all(each.number < era for each in own.roster.eras)
+
+    async def _check_is_no_offshoot(self, own: Agreement, peers: Iterable[Report]) -> None:
+        for name in [peer.name for peer in peers if is_offshoot(own.roster, peer)]:
+            if name not in await self._ledger.retired(own.roster.retired):
+                self._disk.disown()
+                raise InputError(
+                    f"the cluster has grown since this node's disk or seed was made: {name} "
+                    "holds its later history. Move this node's data folder away, and start it "
+                    f"again. To go on from this disk instead, stop {name} for good"
+                )
+
+    async def _begin_era(self, own: Agreement) -> Agreement:
+        """It began with the first entry of a term that is later than the eras on record."""
+        recorded = max((each.number for each in own.roster.eras), default=0)
+        kept, log = own.roster.position, await asyncio.to_thread(read_log, self._disk.etcd)
+        if log and (not log.snapshot or era_of(log.snapshot.end.term) <= recorded):
+            firsts = [at for term, at in log.terms.items() if era_of(term) > recorded]
+            kept = min(firsts, default=kept + 1) - 1
+        await self._ledger.begin_era(era_of(own.term), kept, own.roster.voters)
+        return await self._remote.confirm(own.via)

@@ -1,0 +1,141 @@
+"""A node's process: one etcd member, its servers, and a port on which it reports to its peers.
+
+No client or worker ever talks to this process, so none can delay what it decides.
+"""
+
+import asyncio
+import contextlib
+import signal
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fabricsearch.service.common.config import ServerConfig
+from fabricsearch.service.common.errors import sole_error
+from fabricsearch.service.node.catch_up import go_between
+from fabricsearch.service.node.catch_up.donor import Donor
+from fabricsearch.service.node.host import children, etcd_command
+from fabricsearch.service.node.host.listening import listening
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.peers.leadership import yield_while_slow
+from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.peers.removal import succeed
+from fabricsearch.service.node.policy.address import SUPERVISOR, Address
+from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.service.node.scrub.audit import Audit
+from fabricsearch.service.node.storage.old_logs import OldLogs
+from fabricsearch.service.node.supervise.member import MemberKeeper
+from fabricsearch.service.node.supervise.stand_in import StandInConfig
+from fabricsearch.service.node.supervise.upkeep import Upkeep
+from fabricsearch.service.system.strain import STRAIN
+
+SERVER_MODULE = "fabricsearch.service.server"
+STAND_IN_MODULE = "fabricsearch.service.node.supervise.stand_in"
+LOOK_S = 0.02
+LOCK_PATIENCE_S = 5.0
+"""Time for a killed node's children to end."""
+
+
+def run_node(site: Site) -> None:
+    """Run until SIGTERM or Ctrl-C."""
+    etcd_version = etcd_command.check_installed()
+    with (
+        children.locked(site.folder, LOCK_PATIENCE_S) as lock,
+        _data_locked(site),
+        sole_error(),
+        contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt),
+    ):
+        asyncio.run(_supervise(site, lock, etcd_version))
+
+
+def _data_locked(site: Site) -> contextlib.AbstractContextManager[object]:
+    """Another copy of the node's folder may name the same data."""
+    if site.data == site.folder:
+        return contextlib.nullcontext()
+    site.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return children.locked(site.data, LOCK_PATIENCE_S)
+
+
+async def _supervise(site: Site, lock: int, etcd_version: tuple[int, ...]) -> None:
+    task = asyncio.current_task()
+    assert task
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:
+        keeper = MemberKeeper(site, remote, lock)
+        keeper.disk.open_for(etcd_version)
+        upkeep = Upkeep(site, remote, keeper)
+        donor = Donor(site, keeper)
+        giving = [*donor.routes(), go_between.route(site.plan.cluster, remote, keeper.others)]
+        async with _reporting(site, keeper, upkeep, giving), asyncio.TaskGroup() as tasks:
+            tasks.create_task(donor.run())
+            tasks.create_task(keeper.run())
+            tasks.create_task(upkeep.run())
+            if keeper.withdrawn_keys:
+                tasks.create_task(keeper.withdrawn_keys.run())
+            audit = Audit(site, remote, keeper.disk, lambda: keeper.serving, keeper.give_up_store)
+            tasks.create_task(audit.run())
+            tasks.create_task(succeed(site, remote, lambda: keeper.serving))
+            tasks.create_task(yield_while_slow(site, remote, keeper.report))
+            tasks.create_task(
+                OldLogs(keeper.disk.etcd).run(lambda: keeper.serving and not keeper.disk.is_short())
+            )
+            while True:
+                await _keep_servers(site, keeper, lock)
+
+
+async def _keep_servers(site: Site, keeper: MemberKeeper, lock: int) -> None:
+    """Run them from when the node serves until a new era changes how revisions count."""
+    told = [asyncio.Future[ServerConfig]() for _ in range(site.servers)]
+    async with asyncio.TaskGroup() as tasks:
+        servers = [tasks.create_task(children.keep_running(SERVER_MODULE, x, lock)) for x in told]
+        numbering = keeper.numbering or await _stand_in(site, keeper, lock)
+        for index, awaited in enumerate(told):
+            awaited.set_result(site.server_configs(keeper.others(), numbering)[index])
+        while keeper.numbering == numbering:
+            await STRAIN.rest(LOOK_S)
+        for server in servers:
+            server.cancel()
+
+
+async def _stand_in(site: Site, keeper: MemberKeeper, lock: int) -> Numbering:
+    """Returns once the node serves, and the servers' ports are free again."""
+    told = asyncio.Future[StandInConfig]()
+    told.set_result(StandInConfig(str(site.folder), str(site.listen)))
+    async with asyncio.TaskGroup() as tasks:
+        standing = tasks.create_task(children.keep_running(STAND_IN_MODULE, told, lock))
+        while keeper.numbering is None:
+            await asyncio.sleep(LOOK_S)
+        standing.cancel()
+    return keeper.numbering
+
+
+def _reporting(
+    site: Site, keeper: MemberKeeper, upkeep: Upkeep, giving: list[web.RouteDef]
+) -> contextlib.AbstractAsyncContextManager[None]:
+    """Answers other nodes and the operator, who must both show a certificate."""
+
+    @web.middleware
+    async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
+        """etcd only hangs up on a removed node, so this is where that learns why."""
+        if keys := keeper.withdrawn_keys:
+            if not (shown := request.get_extra_info("peercert")):  # It has hung up.
+                raise web.HTTPServiceUnavailable
+            if int(shown["serialNumber"], 16) in keys.serials:
+                raise web.HTTPConflict(text="this node was removed from the cluster")
+        return await handler(request)
+
+    async def report(request: web.Request) -> web.Response:
+        if caller := request.query.get("caller"):
+            keeper.presence.heard_of.add(Address.parse(caller))
+        return web.json_response(body=msgspec.json.encode(upkeep.report()))
+
+    async def trust(request: web.Request) -> web.Response:
+        if refusal := keeper.trust():
+            raise web.HTTPConflict(text=refusal)
+        return await report(request)
+
+    cluster = site.plan.cluster
+    routes = [web.get(f"/{cluster}/report", report), web.post(f"/{cluster}/trust", trust)]
+    tls = site.tls.server_context(nodes_only=True) if site.tls else None
+    return listening(site.listen, [SUPERVISOR], routes + giving, tls, admit)
