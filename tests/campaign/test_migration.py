@@ -42,6 +42,16 @@ def test_its_job_has_the_layout_bytes_and_time_that_0_3_0_gave(shuffle):
     assert job.program.step_s(**times_s) == pytest.approx(1.024347120286834, rel=1e-14)
 
 
+def test_a_stored_preset_gains_nothing_that_the_preset_has_gained_since():
+    document = json.loads(STORED.read_bytes())
+    document["cluster"]["gpu"] = "gb200"
+    document["workloads"][0]["model"] |= {"preset": "deepseek-v3", "node_limit": 4}
+    campaign = Campaign.model_validate(document)
+    assert campaign.cluster.switch_space_u == 8
+    model = campaign.workloads[0].model
+    assert (model.node_limit, model.expert_groups, model.top_groups) == (4, 1, 1)
+
+
 @pytest.mark.parametrize("section", ["cluster", "limits", "search"])
 def test_a_persons_file_gets_todays_defaults_however_much_it_states(section):
     document = json.loads(STORED.read_bytes())

@@ -73,13 +73,14 @@ def least_step_s(workload, cluster, graph):
     width = model.attention_hidden
     attention = model.attention_weights or (2 + 2 * model.kv_ratio) * model.hidden * width
     dense = model.layers * attention + (model.layers - model.moe_layers) * block * model.ffn_hidden
+    routed = model.top_k * (model.moe_latent or model.hidden) / model.hidden
     visited = (
-        dense
-        + model.moe_layers * (model.top_k + model.shared_experts) * block * model.expert_hidden
+        dense + model.moe_layers * (routed + model.shared_experts) * block * model.expert_hidden
     )
+    flops_per_s = (workload.gpu_tflops or cluster.gpu_tflops) * 1e12
     token_flops = 6 * visited + (6 if model.causal else 12) * model.layers * model.seq_len * width
     tokens = workload.copies * workload.global_batch * model.seq_len
-    compute_s = tokens * token_flops / (workload.gpus * cluster.gpu_tflops * 1e12)
+    compute_s = tokens * token_flops / (workload.gpus * flops_per_s)
 
     if model.experts:
         return compute_s
@@ -87,7 +88,7 @@ def least_step_s(workload, cluster, graph):
     least_chunk = model.layers // chunks / model.layers
     passes = workload.micro_batches * virtual + parallel.pp - 1
     chunk_flops = workload.micro_batch * model.seq_len * token_flops * least_chunk / parallel.tp
-    compute_s = passes * chunk_flops / (cluster.gpu_tflops * 1e12)
+    compute_s = passes * chunk_flops / flops_per_s
 
     servers = parallel.tp * parallel.dp // size
     if servers < 2:

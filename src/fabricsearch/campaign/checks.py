@@ -9,6 +9,8 @@ from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.presets import GPUS, PCIE5_GBPS
 from fabricsearch.campaign.workload import MAX_PASSES, Model, Workload
 
+_OF_EXPERTS = "top_k", "moe_layers", "shared_experts", "node_limit", "moe_latent"
+
 
 def check_cluster(cluster: Cluster) -> Iterator[Problem]:
     """The cluster is made of whole servers and hosts, and its placements' weights add up."""
@@ -154,14 +156,19 @@ def _schedule(workload: Workload) -> Iterator[Problem]:
 
 def _experts(model: Model) -> Iterator[Problem]:
     if not model.experts:
-        if model.top_k or model.moe_layers:
-            yield Problem(("model", "experts"), "is needed with top_k or moe_layers; add it")
-        elif model.shared_experts or model.node_limit:
-            text = "is needed with shared_experts or node_limit; add it"
-            yield Problem(("model", "experts"), text)
+        stated = [name for name in _OF_EXPERTS if getattr(model, name)]
+        if stated := stated + ["expert_groups"] * (model.expert_groups > 1):
+            yield Problem(("model", "experts"), f"is needed with {' and '.join(stated)}; add it")
         return
     if not 1 <= model.top_k <= model.experts:
         yield Problem(("model", "top_k"), f"must be given, from 1 to experts ({model.experts})")
+    if model.top_groups > model.expert_groups:
+        text = f"{model.top_groups} is more than expert_groups ({model.expert_groups})"
+        yield Problem(("model", "top_groups"), text)
+    elif (kept := model.experts * model.top_groups // model.expert_groups) < model.top_k:
+        text = f"{model.top_groups} of {model.expert_groups} groups have only {kept} experts"
+        if model.top_k <= model.experts:
+            yield Problem(("model", "top_groups"), f"{text}, and top_k is {model.top_k}")
     if model.moe_layers > model.layers:
         text = f"{model.moe_layers} is more than the {model.layers} layers"
         yield Problem(("model", "moe_layers"), text)

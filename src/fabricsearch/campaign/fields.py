@@ -79,6 +79,7 @@ Name = Annotated[str, Field(min_length=1, max_length=200, pattern=r"^[^\x00-\x1f
 Count = Annotated[int, Field(ge=1, le=10_000_000)]
 Gbps = Annotated[int, Field(ge=1, le=1_000_000), BeforeValidator(speed_in_gbps)]
 Price = Annotated[float, Field(ge=0, le=1e9)]
+Tflops = Annotated[float, Field(ge=0.001, le=1e6)]
 Watts = Annotated[float, Field(ge=0, le=1e6)]
 Metres = Annotated[float, Field(ge=0, le=100_000)]
 Share = Annotated[float, Field(ge=0, le=1)]

@@ -13,6 +13,7 @@ from fabricsearch.campaign.fields import (
     Price,
     Section,
     Share,
+    Tflops,
     Watts,
     derived,
 )
@@ -48,7 +49,7 @@ class Cluster(Section):
     """GPUs that go out of use together. Default: a server of up to 8, or a gb200's tray of 4."""
     scale_up_gbps: Gbps = 3600
     """Scale-up bandwidth of a GPU, each direction."""
-    gpu_tflops: Annotated[float, Field(ge=0.001, le=1e6)] = 500
+    gpu_tflops: Tflops = 500
     """Sustained while computing, not the data-sheet peak."""
     host_gbps: Gbps = derived()
     """Caps all of one GPU's NIC traffic (PCIe). Default: the fastest NIC's total, up to 450."""

@@ -52,7 +52,7 @@ def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = 
         campaign = with_derived_defaults(Campaign.model_validate(document.values))
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
-        raise _refusal(document, problems_in(error) + problems) from None
+        raise _refusal(document, problems_in(error, document.values) + problems) from None
     problems += doubtful_points(campaign, document, data)
     if check and not problems:
         problems += check(campaign)

@@ -1,15 +1,16 @@
 """Say in the user's terms why a value was refused, and how to mend it."""
 
 import re
-from difflib import get_close_matches
-from typing import Any, get_args
+from functools import reduce
+from operator import getitem
+from typing import Any
 
 from pydantic import ValidationError
 from pydantic_core import ErrorDetails
 
 from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.fields import bits_of_bytes
-from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.hints import advice_on
 
 _WANTED = {
     "int": "a whole number",
@@ -25,12 +26,12 @@ _BOUNDS = {"ge": "at least", "gt": "more than", "le": "at most", "lt": "less tha
 _COMMAS = "write numbers without commas, and with a point for decimals"
 
 
-def problems_in(error: ValidationError) -> list[Problem]:
-    """One problem for each refused value."""
+def problems_in(error: ValidationError, values: object) -> list[Problem]:
+    """One problem for each of a file's `values` that was refused."""
     details = error.errors()
     unnamed = {detail["loc"][:-1] for detail in details if detail["loc"][-1:] == ("preset",)}
     return [
-        Problem(tuple(part for part in detail["loc"] if part != "[key]"), _explain(detail))
+        Problem(tuple(part for part in detail["loc"] if part != "[key]"), _explain(detail, values))
         for detail in details
         if not _follows_from_another(detail, unnamed)
     ]
@@ -46,12 +47,12 @@ def _follows_from_another(detail: ErrorDetails, unknown_presets: set[FieldPath])
     )
 
 
-def _explain(detail: ErrorDetails) -> str:
+def _explain(detail: ErrorDetails, values: object) -> str:
     kind, context, given = detail["type"], detail.get("ctx", {}), detail["input"]
     if kind == "missing":
         return "is missing; add it"
     if kind == "extra_forbidden":
-        return _unknown_key(detail["loc"])
+        return _unknown_key(detail["loc"], values)
     if kind in ("too_short", "string_too_short"):
         return "is empty; fill it in"
     if kind in ("too_long", "string_too_long"):
@@ -82,21 +83,10 @@ def _shown(given: object) -> str:
     return "blank" if given is None else repr(str(given)[:60])
 
 
-def _unknown_key(path: FieldPath) -> str:
+def _unknown_key(path: FieldPath, values: Any) -> str:
     key = str(path[-1])
     if key[:1].isdigit():
         return f"unknown key; inside {{ }} a comma ends a value, so {_COMMAS}"
     if "\xa0" in key:
         return "unknown key; replace the non-breaking spaces on this line with ordinary ones"
-    known = _fields_of(path[:-1])
-    if close := get_close_matches(key[:60], known, n=1):
-        return f"unknown key; did you mean {close[0]}?"
-    return f"unknown key; the keys here are {', '.join(known)}"
-
-
-def _fields_of(path: FieldPath) -> list[str]:
-    section: Any = Campaign
-    for part in path:
-        is_item = isinstance(part, int)
-        section = get_args(section)[0] if is_item else section.model_fields[part].annotation
-    return list(section.model_fields)
+    return f"unknown key; {advice_on(path, reduce(getitem, path[:-1], values))}"

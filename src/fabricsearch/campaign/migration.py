@@ -68,6 +68,7 @@ _UP_TO_0_5_0 = _Assumed(
     cluster={
         "drained_share": 0,
     },
+    model={"expert_groups": 1, "top_groups": 1},
 )
 
 

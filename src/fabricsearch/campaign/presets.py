@@ -19,7 +19,7 @@ def _gpu(tflops: int, domain: int, scale_up_gbps: int, host_gbps: int) -> dict[s
     return {**fields, "host_gbps": host_gbps}
 
 
-_WHOLE_RACK = {"servers_per_rack": 1}
+_WHOLE_RACK = {"switch_space_u": 0, "servers_per_rack": 1}
 GPUS: Presets = {
     "a100": _gpu(200, 8, 2400, PCIE5_GBPS // 2),
     "h100": _gpu(500, 8, 3600, PCIE5_GBPS),
@@ -82,7 +82,8 @@ MODELS: Presets = {
         "top_k": 8,
         "expert_hidden": 2048,
         "shared_experts": 1,
-        "node_limit": 4,
+        "expert_groups": 8,
+        "top_groups": 4,
         "moe_layers": 58,
     },
 }

@@ -36,6 +36,7 @@ hardware:
 workloads: # each is simulated alone; several combine by weighted geometric mean
   - name: gpt3
     # weight: 1
+    # gpu_tflops: # this job's own rate, in place of the cluster's
     # copies: 1 # equal jobs at once, each on its own consecutive GPUs
     model:
       layers: 96
@@ -44,7 +45,7 @@ workloads: # each is simulated alone; several combine by weighted geometric mean
       # Instead of those sizes, a preset: gpt3-175b, llama3-70b, llama3-405b, mixtral-8x22b,
       # qwen3-235b or deepseek-v3. Write it as `preset: deepseek-v3`.
       # gated: false # true for SwiGLU
-      # experts: 0 # for a mixture of experts, with top_k, expert_hidden and node_limit
+      # experts: 0 # for a mixture of experts, with top_k, expert_hidden, expert_groups and top_groups
       # top_k: 0
     parallel:
       tp: 8 # stays within a server

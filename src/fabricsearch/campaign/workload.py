@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 
 from pydantic import BeforeValidator, ConfigDict, Field
 
-from fabricsearch.campaign.fields import AnyCase, Count, Name, Section, Share, derived
+from fabricsearch.campaign.fields import AnyCase, Count, Name, Section, Share, Tflops, derived
 from fabricsearch.campaign.presets import MODELS, ModelName
 
 # Bounds micro-batches x pp x virtual_stages, and micro-batches x the layers that send.
@@ -54,8 +54,14 @@ class Model(Section):
     """Width of one expert. Default: ffn_hidden."""
     shared_experts: Annotated[int, Field(ge=0, le=1024)] = 0
     """Further experts that every token visits, on its own GPU."""
+    expert_groups: Annotated[int, Field(ge=1, le=1024)] = 1
+    """Equal groups of consecutive experts, among which the router chooses first."""
+    top_groups: Count = Field(default_factory=lambda given: given.get("expert_groups", 1))
+    """Groups that the router keeps for each token. Default: all of them."""
     node_limit: Count | None = None
-    """The most servers that a token's experts may be on."""
+    """The most servers that a token's experts may be on, for a router that counts servers."""
+    moe_latent: Count | None = None
+    """Width to which tokens are narrowed before they go to the experts. Default: hidden."""
     moe_layers: Annotated[int, Field(ge=0, le=1024)] = derived()
     """Layers that have experts, evenly spread. Default: all of them, if there are experts."""
 
@@ -109,6 +115,8 @@ class Workload(Section):
     """Its weight in the geometric mean over workloads."""
     gpus: Count = derived()
     """GPUs that it uses. Any others are spares, wired like the rest. Default: the cluster's."""
+    gpu_tflops: Tflops | None = None
+    """What a GPU sustains on this job, in place of the cluster's rate."""
     copies: Count = 1
     """Equal jobs at once, each on gpus / copies consecutive GPUs."""
     align_groups: bool = True

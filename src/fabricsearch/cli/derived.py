@@ -25,10 +25,15 @@ def cluster_line(cluster: Cluster) -> str:
 
 
 def workload_lines(workload: Workload, summary: Summary, cluster: Cluster) -> Iterator[str]:
-    """A heading, and the layout, traffic and batch indented under it."""
+    """A heading, and the model, layout, traffic and batch indented under it."""
     used, size = summary.gpus_used_per_server, cluster.gpus_per_server
     yield f"{summary.name}: {summary.gpus:,} GPUs" + (
         f", {used} of each server's {size}" if used < size else ""
+    )
+    yield (
+        f"  {summary.weights / 1e9:,.4g} billion weights, and {summary.token_flops / 1e9:,.4g}"
+        " GFLOP a token"
+        + (f", at {workload.gpu_tflops:,g} TFLOP/s a GPU" if workload.gpu_tflops else "")
     )
     for name, group in summary.groups.items():
         where = "within a server" if group.servers == 1 else f"across {group.servers:,} servers"

@@ -191,10 +191,11 @@ def question_section(campaign: "Campaign") -> Section:
 def _workload_row(workload: "Workload") -> list[str]:
     model, parallel = workload.model, workload.parallel
     size = f"{model.layers} layers of {model.hidden:,}"
+    size += f", {model.experts} experts" if model.experts else ""
     sizes = parallel.tp, parallel.cp, parallel.pp, parallel.dp, parallel.fsdp, parallel.ep
     return [
         workload.name + (f" ({workload.copies} copies)" if workload.copies > 1 else ""),
-        f"{size}, {model.experts} experts" if model.experts else size,
+        f"{size}, at {workload.gpu_tflops:g} TFLOP/s" if workload.gpu_tflops else size,
         f"{workload.weight:g}",
         *(f"{number:,}" for number in (workload.gpus, *sizes, workload.global_batch)),
     ]

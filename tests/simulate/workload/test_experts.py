@@ -91,9 +91,63 @@ def test_a_token_crosses_once_to_each_server_of_its_experts(experts, top_k, serv
     assert top_k * copies_kept(model, 1 / servers) == pytest.approx(reached, rel=0.01)
 
 
-@pytest.mark.parametrize(("dispatcher", "copies"), [("deepep", 4), ("alltoall", 8)])
+def routed_at_random(experts, top_k, groups, kept):
+    """DeepSeek-V3's router: the groups whose best experts score most, and the best among those."""
+    scores = np.random.default_rng(0).random((3000, groups, experts // groups))
+    of_groups = np.sort(scores)[..., -max(1, top_k // kept) :].sum(axis=-1)
+    scores[of_groups < np.sort(of_groups)[:, [-kept]]] = 0
+    return np.argsort(scores.reshape(-1, experts))[:, -top_k:]
+
+
+@pytest.mark.parametrize("servers", [2, 4, 8, 16, 32])
+@pytest.mark.parametrize(
+    ("router", "tolerance"),
+    [
+        ((256, 8, 8, 4), 0.015),
+        ((160, 6, 8, 3), 0.02),
+        ((384, 8, 1, 1), 0.01),
+        ((256, 8, 8, 8), 0.01),
+        ((256, 8, 8, 6), 0.06),
+    ],
+)
+def test_a_routers_groups_are_not_servers(router, tolerance, servers):
+    shape = dict(zip(["experts", "top_k", "expert_groups", "top_groups"], router, strict=True))
+    model = workload_and_cluster(8, TINY | shape, {})[0].model
+    tokens = routed_at_random(*router) * servers // model.experts
+    reached = np.mean([len(set(token)) for token in tokens.tolist()])
+    assert model.top_k * copies_kept(model, 1 / servers) == pytest.approx(reached, rel=tolerance)
+
+
+@pytest.mark.parametrize(("ep", "gb"), [(32, 31.9), (64, 47.1), (128, 73.2), (256, 90.5)])
+def test_deepseek_v3_sends_what_its_router_would(ep, gb):
+    summary = summarize(*workload_and_cluster(ep, "deepseek-v3", {"ep": ep}))
+    sent_gb = summary.fabric_bytes["all_to_all"] / summary.micro_batches / 1e9
+    assert sent_gb == pytest.approx(gb, rel=0.015)
+
+
+def test_narrowed_tokens_cross_at_their_own_width():
+    """Nemotron 3 Super has 120 billion weights, and takes 85 GFLOP a token."""
+    model = {"layers": 88, "moe_layers": 40, "hidden": 4096, "seq_len": 8192, "ffn_hidden": 2688}
+    model |= {
+        "kv_ratio": 1 / 16,
+        "vocab": 131_072,
+        "experts": 512,
+        "top_k": 22,
+        "shared_experts": 2,
+    }
+    wide, narrow = (
+        summarize(*workload_and_cluster(64, model | {"moe_latent": width}, {"ep": 64}))
+        for width in (None, 1024)
+    )
+    assert narrow.fabric_bytes["all_to_all"] == pytest.approx(wide.fabric_bytes["all_to_all"] / 4)
+    assert narrow.weights == pytest.approx(120e9, rel=0.01)
+    assert narrow.token_flops == pytest.approx(85e9, rel=0.04)
+
+
+@pytest.mark.parametrize(("dispatcher", "copies"), [("deepep", 3), ("alltoall", 8)])
 def test_a_node_limit_caps_the_copies_that_cross(dispatcher, copies):
-    job = workload_and_cluster(64, "deepseek-v3", {"ep": 64}, dispatcher=dispatcher)
+    model = {"preset": "deepseek-v3", "node_limit": 3}
+    job = workload_and_cluster(64, model, {"ep": 64}, dispatcher=dispatcher)
     sent_bytes = 58 * 4 * (4096 * 7168 * 2) * copies * 7 / 8
     assert summarize(*job).fabric_bytes["all_to_all"] == pytest.approx(sent_bytes)
 

@@ -64,6 +64,40 @@ def test_a_token_costs_the_published_flops(model, gflop):
     costs = workload_costs(question.workloads[0], question.cluster)
     step_s = (costs.forward_s + costs.backward_s).sum()
     assert step_s * 500e12 / 4096 / 1e9 == pytest.approx(gflop, rel=0.005)
+    summary = summarize(question.workloads[0], question.cluster)
+    assert summary.token_flops == pytest.approx(step_s * 500e12 / 4096)
+
+
+@pytest.mark.parametrize(
+    ("model", "billions"),
+    [
+        ("gpt3-175b", 175),
+        ("llama3-70b", 70.6),
+        ("llama3-405b", 405),
+        ("mixtral-8x22b", 141),
+        ("qwen3-235b", 235),
+        ("deepseek-v3", 671),
+    ],
+)
+def test_a_preset_has_its_published_weights(model, billions):
+    question = campaign({"gpus": 8, "gpu": "h100"}, model=model, global_batch=8)
+    weights = summarize(question.workloads[0], question.cluster).weights
+    assert weights / 1e9 == pytest.approx(billions, rel=0.005)
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+def test_a_workloads_own_rate_stands_for_the_clusters(stage):
+    job = {"model": "llama3-70b", "parallel": {"tp": 8, "pp": 2}, "global_batch": 16}
+    cluster = {"gpus": 64, "gpu": "h100"}
+    usual, of_cluster, own = (
+        packed_and_scattered_s(question, "fat-tree", stage)
+        for question in (
+            campaign(cluster, **job),
+            campaign(cluster | {"gpu_tflops": 900}, **job),
+            campaign(cluster | {"gpu_tflops": 100}, **job, gpu_tflops=900),
+        )
+    )
+    assert own == of_cluster and own[0] < 0.7 * usual[0]
 
 
 @pytest.mark.parametrize(("etp", "servers"), [(1, 1), (4, 4)])

@@ -42,24 +42,36 @@ class Costs(NamedTuple):
         return 2 if backward and self.recomputed else 1
 
 
+def model_weights(model: Model) -> int:
+    """All of them, with an embedding and an output layer of its own."""
+    dense, one_expert = _weights(model, model.layers, model.moe_layers)
+    experts = model.moe_layers * model.experts * one_expert
+    return round(float(dense + experts + 2 * model.hidden * model.vocab))
+
+
+def token_flops(model: Model) -> float:
+    """Forward and backward, with nothing computed again."""
+    dense, one_expert = _weights(model, model.layers, model.moe_layers)
+    met = dense + model.moe_layers * model.top_k * one_expert + model.hidden * model.vocab
+    return float(3 * (2 * met + model.layers * _scores_flops(model)))
+
+
+def sustained_tflops(workload: Workload, cluster: Cluster) -> float:
+    """What each GPU sustains while it computes for this workload."""
+    return workload.gpu_tflops or cluster.gpu_tflops
+
+
 def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
-    """A weight costs 2 FLOPs a token forward and 4 backward. Causal attention scores cost 2 s a."""
+    """A weight costs 2 FLOPs a token forward and 4 backward."""
     model, parallel = workload.model, workload.parallel
     layers, moe = layers_of_chunks(model, parallel.pp * parallel.virtual_stages)
     tokens = workload.micro_batch * model.seq_len / (parallel.tp * parallel.cp)
-    flop_s = tokens / (cluster.gpu_tflops * 1e12)
-    width = (3.0 if model.gated else 2.0) * model.hidden
-    expert_weights = width * model.expert_hidden
-    projections = (2 + 2 * model.kv_ratio) * model.hidden * model.attention_hidden
-    dense_weights = (
-        layers * float(model.attention_weights or projections)
-        + (layers - moe) * (width * model.ffn_hidden)
-        + moe * (model.hidden * model.experts + model.shared_experts * expert_weights)
-    )
+    flop_s = tokens / (sustained_tflops(workload, cluster) * 1e12)
+    dense_weights, expert_weights = _weights(model, layers, moe)
     embedding, head = np.zeros((2, len(layers)))
     embedding[0] = head[-1] = model.hidden * model.vocab
 
-    scores_flops = (2.0 if model.causal else 4.0) * model.seq_len * model.attention_hidden
+    scores_flops = _scores_flops(model)
     scores_s = layers * (scores_flops * flop_s)
     layers_s = 2 * flop_s * (dense_weights + moe * (model.top_k * expert_weights)) + scores_s
     head_s = 2 * flop_s * head
@@ -67,6 +79,7 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
 
     dense_held = _by_stage(dense_weights + embedding + head, parallel.pp) / parallel.tp
     experts_held = _by_stage(moe * expert_weights, parallel.pp) * (model.experts // parallel.ep)
+    routed_width = model.moe_latent or model.hidden
     key_value_width = 2 * model.kv_ratio * model.attention_hidden
     mean_bytes = (workload.gradient_bytes + workload.gather_bytes) / 2
     return Costs(
@@ -78,7 +91,7 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
         dense_gradient_bytes=dense_held * mean_bytes,
         expert_gradient_bytes=experts_held / parallel.etp * mean_bytes,
         activation_bytes=tokens * model.hidden * workload.activation_bytes,
-        routed_bytes=tokens * model.top_k * model.hidden * workload.token_bytes,
+        routed_bytes=tokens * model.top_k * routed_width * workload.token_bytes,
         key_value_bytes=tokens * key_value_width * workload.activation_bytes,
         scores_s=scores_flops * flop_s,
     )
@@ -99,6 +112,29 @@ def layers_of_chunks(model: Model, chunks: int) -> tuple[NDArray[np.int64], NDAr
     layers[[*range(1, chunks - 1), 0][:left_over]] += 1
     moe_so_far = np.cumsum(layers) * model.moe_layers // model.layers
     return layers, np.diff(moe_so_far, prepend=0)
+
+
+def _weights(model: Model, layers: Any, moe_layers: Any) -> tuple[Any, float]:
+    """The weights that every token meets in so many layers, and those of one routed expert.
+
+    Tokens that are narrowed for the experts pass one projection down and one up. The router and
+    the shared experts see them at full width.
+    """
+    matrices = 3.0 if model.gated else 2.0
+    width = matrices * model.hidden
+    projections = (2 + 2 * model.kv_ratio) * model.hidden * model.attention_hidden
+    routing = model.hidden * (model.experts + 2 * (model.moe_latent or 0))
+    dense = (
+        layers * float(model.attention_weights or projections)
+        + (layers - moe_layers) * (width * model.ffn_hidden)
+        + moe_layers * (routing + model.shared_experts * (width * model.expert_hidden))
+    )
+    return dense, matrices * (model.moe_latent or model.hidden) * model.expert_hidden
+
+
+def _scores_flops(model: Model) -> float:
+    """Of one token's attention scores in one layer, forward."""
+    return (2.0 if model.causal else 4.0) * model.seq_len * model.attention_hidden
 
 
 def _by_stage(of_chunks: Floats, stages: int) -> Floats:

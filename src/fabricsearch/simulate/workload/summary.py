@@ -8,7 +8,7 @@ from msgspec import Struct
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.workload import Workload
-from fabricsearch.simulate.workload.costs import Floats
+from fabricsearch.simulate.workload.costs import Floats, model_weights, token_flops
 from fabricsearch.simulate.workload.job import Job, place_job
 from fabricsearch.simulate.workload.traffic import Gpus, Traffic, most_sent
 
@@ -22,10 +22,13 @@ class Group(Struct, frozen=True):
 
 
 class Summary(Struct, frozen=True):
-    """One workload's layout, traffic and batch."""
+    """One workload's model, layout, traffic and batch."""
 
     name: str
     gpus: int
+    weights: int
+    token_flops: float
+    """Forward and backward, with nothing computed again."""
     gpus_used_per_server: int
     groups: dict[str, Group]
     """By field of `parallel`, for those above 1. The tightest come first."""
@@ -42,6 +45,8 @@ def summarize(workload: Workload, cluster: Cluster) -> Summary:
     return Summary(
         name=workload.name,
         gpus=workload.gpus,
+        weights=model_weights(workload.model),
+        token_flops=token_flops(workload.model),
         gpus_used_per_server=gpus_used_per_server(workload, cluster),
         groups=_groups(job),
         fabric_bytes=_fabric_bytes(job),

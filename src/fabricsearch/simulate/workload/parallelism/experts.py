@@ -1,6 +1,6 @@
 """Expert parallelism: the all-to-alls that take tokens to their experts and back."""
 
-import math
+from math import inf, prod
 
 import numpy as np
 
@@ -54,11 +54,33 @@ def copies_kept(model: Model, share: float) -> float:
     """Of a token's copies for a server with this share of the experts, the part that one replaces.
 
     The server expects `top_k` x share copies. It gets one if any of the token's experts is there,
-    and a node limit of m caps that chance at m x share.
+    which is no likelier for a router that keeps only some groups. A node limit of m caps that
+    chance at m x share.
     """
-    elsewhere = model.experts * (1 - share)
-    missed = math.prod(max(0.0, elsewhere - i) / (model.experts - i) for i in range(model.top_k))
-    return min((1 - missed) / share, model.node_limit or model.top_k) / model.top_k
+    chance = min(
+        _chance_of_a_visit(model, share, groups=1, kept=1),
+        _chance_of_a_visit(model, share, model.expert_groups, min(model.top_groups, model.top_k)),
+    )
+    return min(chance / share, model.node_limit or inf) / model.top_k
+
+
+def _chance_of_a_visit(model: Model, share: float, groups: int, kept: int) -> float:
+    """That a token goes to any of a run of consecutive experts, which is this share of them all.
+
+    A router keeps the groups that have the best experts. So each kept group is taken to get one of
+    the token's visits, and the other visits to fall at random among those groups. The run holds
+    some whole groups, and part of one more.
+    """
+    whole, part = divmod(share * groups, 1)
+    size = model.experts / groups
+    whole_missed = _missed(whole, groups, kept)
+    part_missed = (1 - part) * _missed(part * size, kept * (size - 1), model.top_k - kept)
+    return 1 - whole_missed * (1 - kept / (groups - whole) * (1 - part_missed))
+
+
+def _missed(some: float, total: float, draws: int) -> float:
+    """The chance that draws without replacement take none of `some`."""
+    return prod(max(0.0, total - some - i) / max(1.0, total - i) for i in range(draws))
 
 
 def _least_share(servers: Gpus) -> float:
