@@ -17,6 +17,10 @@ class Front(Struct, frozen=True, kw_only=True):
     stage: Stage
     simulator: str
     upto: int
+    cursor: str | None = None
+    """Names that prefix. None if a release before 0.6.0 archived it."""
+    after: int = 0
+    """Members that were saved up to this position are left out."""
     saved: int
     """That stage's results in the prefix, failed ones included."""
     failed: int = 0
@@ -64,6 +68,8 @@ class Status(Struct, frozen=True, kw_only=True):
     rechecks_per_s: float | None = None
     core_seconds: dict[str, float] = {}
     """Evaluators' time on saved results of each stage, and on `unsaved` ones. Faults lose some."""
+    cursor: str | None = None
+    """Names the prefix that the counts are of."""
     archived: bool = False
     final_position: int | None = None
     submitted_at: float = 0

@@ -9,13 +9,15 @@ from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.leaks import drop_leaked_summaries
 from fabricsearch.service.log.records import Control, decode, stand_in
 from fabricsearch.service.log.writes import landed
+from fabricsearch.service.reader.prefix import Place, position_of
+from fabricsearch.service.reader.restores import check_same
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View
 from fabricsearch.service.reuse.heirs import no_running_heir
 from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction, prefix
 
 
-async def try_archiving(context: Context, view: View, upto: int) -> bool:
+async def try_archiving(context: Context, view: View, upto: Place) -> bool:
     """False if the campaign has yet to be repacked, or has changed meanwhile."""
     await view.refresh()
     control, campaign = view.control, view.campaign
@@ -55,8 +57,9 @@ async def clear_old_leaks(store: Store) -> None:
         await drop_leaked_summaries(store, layout.name_in(entry.key))
 
 
-def _check_copied(view: View, upto: int) -> None:
+def _check_copied(view: View, copied: Place) -> None:
     """Refuse a copy that lacks results, or that was not read from this log."""
+    upto = position_of(copied)
     if upto > max(view.tally.position, view.cursor.revision):
         raise Conflict(
             f"this cluster has not given out position {upto}, so that copy is of another's results:"
@@ -68,6 +71,8 @@ def _check_copied(view: View, upto: int) -> None:
             f"campaign {view.campaign} has results after position {upto}, which that copy lacks:"
             f" {advice}"
         )
+    if view.tally.prefix or not view.control.archived:
+        check_same(copied, view.tally.prefix)
 
 
 async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) -> bool:

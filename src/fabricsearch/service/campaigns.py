@@ -37,6 +37,7 @@ from fabricsearch.service.log.records import (
 )
 from fabricsearch.service.log.writes import PAUSE_S, Ratchet, landed
 from fabricsearch.service.reader.index import Wanted
+from fabricsearch.service.reader.prefix import Place
 from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.restores import check_covers
 from fabricsearch.service.reader.view import View, Views
@@ -231,7 +232,7 @@ class Campaigns(Readers):
         once = Once(campaign, team or "", idempotency_key, "cancel")
         return await self._change(team, once, cancelled)
 
-    async def archive(self, team: str | None, campaign: str, upto: int) -> Status:
+    async def archive(self, team: str | None, campaign: str, upto: Place) -> Status:
         """Drop the results, of which the caller has a copy up to `upto`. The fronts stay."""
         view = View(self._store, campaign, await self.header(team, campaign))
         check_covers(self._context.settings.jumps, upto)

@@ -11,12 +11,13 @@ from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
 from fabricsearch.service.common.versions import is_older
+from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.service.system.files import atomic_path, pretty_json
 from fabricsearch.simulate.result import SIMULATOR, STAGES
 
 
-def write_archive(source: Source, path: Path) -> int:
-    """Put a checked copy in a new file, and return the last position that was read back from it."""
+def write_archive(source: Source, path: Path) -> str:
+    """Put a checked copy in a new file, and return the cursor of the results read back from it."""
 
     def refuse(_: Path) -> NoReturn:
         raise InputError(f"{path} exists already. Name another file.")
@@ -39,13 +40,13 @@ def write_archive(source: Source, path: Path) -> int:
                 f"Campaign {status.id} is of a later release, whose results may have fields that"
                 " this one would leave out. Upgrade it first."
             )
-    return _last_position(path, status.id)
+    return _checked_cursor(path, status.id)
 
 
-def _last_position(path: Path, campaign: str) -> int:
+def _checked_cursor(path: Path, campaign: str) -> str:
     saved = Saved(path)
     found = audit(saved)
     problems = found.problems if found.campaign == campaign else ["It holds another campaign."]
     if problems:
         raise Failure("\n".join([f"Nothing was dropped, as {path} fails its audit:", *problems]))
-    return max((result.position for result in saved.results()), default=0)
+    return Prefix().plus_results(saved.results()).cursor

@@ -23,7 +23,7 @@ from fabricsearch.cli.client.transport import Broken, Request, Transport
 from fabricsearch.cli.errors import ServiceError
 from fabricsearch.fabric.design import Design
 from fabricsearch.report.records import Front, Proposal, Status
-from fabricsearch.service.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken
+from fabricsearch.service.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken, Streamed
 from fabricsearch.service.api.tokens import Grant
 from fabricsearch.service.log.token_records import Role, Token
 from fabricsearch.simulate.result import Result, Stage
@@ -35,7 +35,7 @@ _log = logging.getLogger(__name__)
 _POLL_S = 0.25
 _SLOW_TIMEOUT_S = 20
 _REVOKING_S = 10
-_RESULT = msgspec.json.Decoder(Result)
+_RESULT, _STREAMED = msgspec.json.Decoder(Result), msgspec.json.Decoder(Streamed)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
 
 
@@ -143,12 +143,19 @@ class Remote(Source):
     def status(self) -> Status:
         return _decode(self._get(""), type=Status)
 
-    def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
+    def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
         """The current front is kept, and a later call fetches only its new members."""
         if upto is not None:
             return _decode(self._get("/front", stage=stage, upto=upto), type=Front)
-        front = self._brought_up_to_date(self._fronts[stage]) if stage in self._fronts else None
-        front = self._fronts[stage] = front or _decode(self._get("/front", stage=stage), type=Front)
+        held = self._fronts.get(stage)
+        cursor = held.cursor if held else None
+        front = _decode(self._get("/front", stage=stage, after=cursor), type=Front)
+        if held and front.after:
+            from fabricsearch.search.front import front_of
+
+            members = front_of([*held.members, *front.members]) if front.members else held.members
+            front = msgspec.structs.replace(front, after=0, members=members)
+        self._fronts[stage] = front
         return msgspec.structs.replace(front, members=list(front.members))
 
     def marked(self, stage: Stage = "fine") -> list[Result]:
@@ -175,15 +182,17 @@ class Remote(Source):
     def cable_list(self, sha256: str) -> str:
         return self._get(f"/cables/{_segment(sha256)}").decode()
 
-    def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
-        """Each result once, in position order. A broken stream resumes on another server."""
+    def stream(
+        self, stage: Stage | None = None, after: int | str = 0
+    ) -> Iterator[tuple[list[Result], str]]:
+        """A broken one resumes on another server, which refuses if its log has other results."""
         retries = self._transport.retries()
         while True:
             request = Request("GET", f"{self._path}/results", {"stage": stage, "after": after})
             try:
-                for together in _whole_positions(self._transport.attempt(request, retries)):
-                    yield from together
-                    after, retries = together[0].position, self._transport.retries()
+                for together, cursor in _whole_positions(self._transport.attempt(request, retries)):
+                    yield together, cursor
+                    after, retries = cursor, self._transport.retries()
                 return
             except Broken as error:
                 self._transport.fail_over(retries, error)
@@ -251,23 +260,10 @@ class Remote(Source):
             was_there = error.status != HTTPStatus.NOT_FOUND
         self._transport.send(Request("DELETE", self._path, was_there=was_there))
 
-    def _brought_up_to_date(self, held: Front) -> Front | None:
-        """None if its position was lost in a restore, or the server is one of 0.3.0."""
-        from fabricsearch.search.front import front_of
-
-        try:
-            new = _decode(self._get("/front", stage=held.stage, after=held.upto), type=Front)
-        except (InputError, ServiceError) as error:
-            if isinstance(error, ServiceError) and error.status != HTTPStatus.CONFLICT:
-                raise
-            return None
-        members = front_of([*held.members, *new.members]) if new.members else held.members
-        return msgspec.structs.replace(new, members=members)
-
     def _get(self, path: str, **query: str | int | None) -> bytes:
         return self._transport.send(Request("GET", self._path + path, query))
 
-    def _post(self, path: str, **body: int) -> Status:
+    def _post(self, path: str, **body: int | str) -> Status:
         request = Request("POST", self._path + path, {}, _encode(_plain(body)), _once())
         return _decode(self._transport.send(request), type=Status)
 
@@ -279,21 +275,24 @@ def default_name(file: Path) -> str | None:
     return file.name.encode(errors="replace").decode()[:MAX_PROPOSAL_NAME]
 
 
-def _whole_positions(chunks: Iterable[bytes]) -> Iterator[list[Result]]:
-    """The results of each position, once the stream has shown that there are no more of them."""
+def _whole_positions(chunks: Iterable[bytes]) -> Iterator[tuple[list[Result], str]]:
+    """The results of each position and their cursor, once the stream has no more of them."""
     together: list[Result] = []
-    rest = b""
+    rest, cursor = b"", ""
     for chunk in chunks:
         lines, _, rest = (rest + chunk).rpartition(b"\n")
-        for result in _RESULT.decode_lines(lines):
+        for line in lines.splitlines():
+            result = _RESULT.decode(line)
             if together and result.position != together[0].position:
-                yield together
+                yield together, cursor
                 together = []
+            if not together:
+                cursor = _STREAMED.decode(line).cursor
             together.append(result)
     if rest:
         raise Broken("the results ended in the middle of a line")
     if together:
-        yield together
+        yield together, cursor
 
 
 def _read_campaign(path: Path) -> bytes:

@@ -7,6 +7,8 @@ import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
+from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, TypeVar
 
@@ -17,6 +19,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import Source
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front, Proposal, Status
+from fabricsearch.service.reader.prefix import Place, Prefix, place_in, position_of
 from fabricsearch.service.system.files import pretty_json
 from fabricsearch.simulate.result import STAGES, Result, Stage
 
@@ -75,36 +78,36 @@ class Saved(Source):
         self._keep_to(data, strictly=self._as_one and self._has_given_records)
         return self._decode(STATUS, data, Status)
 
-    def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
+    def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
         _check_stage(stage)
         last = self._decode(FRONTS[stage], self._read(FRONTS[stage]), Front)
         if upto is None:
             return last
-        if upto > last.upto:
-            raise InputError(f"Position {upto} is in the future: the last is {last.upto}.")
         from fabricsearch.search.front import front_of
 
-        prefix = [result for result in self.results(stage) if result.position <= upto]
-        failed = sum(result.outcome == "failed" for result in prefix)
+        position = position_of(place := place_in(upto))
+        covered = [result for result in self._every_result() if result.position <= position]
+        self._check_place(place, prefix := Prefix().plus_results(covered), last.upto)
+        own = [result for result in covered if result.stage == stage]
+        counts = {"saved": len(own), "failed": sum(result.outcome == "failed" for result in own)}
         return msgspec.structs.replace(
-            last, upto=upto, saved=len(prefix), failed=failed, members=front_of(prefix)
+            last, upto=position, cursor=prefix.cursor, members=front_of(own), **counts
         )
 
-    def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
+    def stream(
+        self, stage: Stage | None = None, after: int | str = 0
+    ) -> Iterator[tuple[list[Result], str]]:
         if stage is not None:
             _check_stage(stage)
-        last = count = 0
-        with self._open(RESULTS) as lines:
-            status = self._status and self._decode(STATUS, self._status, Status)
-            for line in lines:
-                result = self._decode(RESULTS, line, Result)
-                last, count = max(last, result.position), count + 1
-                if stage in (None, result.stage) and result.position > after:
-                    yield result
-        if status and count < (saved := sum(status.saved.values())):
-            raise self._damaged(RESULTS, f"it has {count:,} of the {saved:,} results of {STATUS}")
-        if after > last:
-            raise InputError(f"Position {after} is in the future: the last is {last}.")
+        position, prefix = position_of(place := place_in(after)), Prefix()
+        for at, results in groupby(self._every_result(), attrgetter("position")):
+            if prefix.position <= position < at:
+                self._check_place(place, prefix, at)
+            prefix = prefix.plus_results(together := list(results))
+            if at > position and (wanted := [r for r in together if stage in (None, r.stage)]):
+                yield wanted, prefix.cursor
+        if prefix.position <= position:
+            self._check_place(place, prefix, prefix.position)
 
     def marked(self, stage: Stage = "fine") -> list[Result]:
         _check_stage(stage)
@@ -140,6 +143,24 @@ class Saved(Source):
 
     def _has_store(self) -> bool:
         return (self._path / STORE).is_file()
+
+    def _every_result(self) -> Iterator[Result]:
+        count = 0
+        with self._open(RESULTS) as lines:
+            status = self._status and self._decode(STATUS, self._status, Status)
+            for line in lines:
+                count += 1
+                yield self._decode(RESULTS, line, Result)
+        if status and count < (saved := sum(status.saved.values())):
+            raise self._damaged(RESULTS, f"it has {count:,} of the {saved:,} results of {STATUS}")
+
+    def _check_place(self, place: Place, own: Prefix, last: int) -> None:
+        if isinstance(place, Prefix) and place != own:
+            raise InputError(
+                f"The cursor {place.cursor} names other results than {self._path} has."
+            )
+        if position_of(place) > last:
+            raise InputError(f"Position {place} is in the future: the last is {last}.")
 
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[IO[bytes]]:

@@ -38,12 +38,14 @@ class Source(ABC):
         """How far it has got."""
 
     @abstractmethod
-    def front(self, stage: Stage = "fine", upto: int | None = None) -> Front:
-        """The front, now or as it was at a position."""
+    def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
+        """The front, now or as it was at a cursor or a position."""
 
     @abstractmethod
-    def results(self, stage: Stage | None = None, after: int = 0) -> Iterator[Result]:
-        """The results of one stage or both, in position order."""
+    def stream(
+        self, stage: Stage | None = None, after: int | str = 0
+    ) -> Iterator[tuple[list[Result], str]]:
+        """The results of each position, in order, with the cursor to resume from after them."""
 
     @abstractmethod
     def marked(self, stage: Stage = "fine") -> list[Result]:
@@ -56,6 +58,11 @@ class Source(ABC):
     @abstractmethod
     def cable_list(self, sha256: str) -> str:
         """The text of a user's cable list."""
+
+    def results(self, stage: Stage | None = None, after: int | str = 0) -> Iterator[Result]:
+        """The results of one stage or both, in position order, after a cursor or a position."""
+        for together, _ in self.stream(stage, after):
+            yield from together
 
     def has_results(self) -> bool:
         """Whether its fronts and results can be asked for yet."""

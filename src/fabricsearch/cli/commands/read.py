@@ -47,7 +47,9 @@ def status(source: SourceArgument, json: JsonOption = False) -> None:
 def front(
     source: SourceArgument,
     stage: StageOption = "fine",
-    upto: Annotated[int | None, typer.Option(min=0, help="As it was at this position.")] = None,
+    upto: Annotated[
+        str | None, typer.Option(metavar="CURSOR", help="As it was at this cursor or position.")
+    ] = None,
     max_cost: MaxCost = None,
     max_step_time: MaxStepTime = None,
     min_resilience: MinResilience = None,
@@ -140,17 +142,22 @@ def _firmness(overview: "Overview", filters: "Filters") -> "Section":
 def results(
     source: SourceArgument,
     stage: Annotated[StageName | None, typer.Option(help="Default: both.")] = None,
-    after: Annotated[int, typer.Option(min=0, help="Leave out positions up to this one.")] = 0,
+    after: Annotated[
+        str, typer.Option(metavar="CURSOR", help="Leave out results up to this cursor or position.")
+    ] = "0",
     json: JsonOption = False,
 ) -> None:
     """Print every saved result, as JSON lines or one --json array."""
     from msgspec.json import encode
 
-    saved = open_source(source).results(stage, after)
+    from fabricsearch.service.reader.prefix import with_cursor
+
+    saved = open_source(source).stream(stage, after)
     first = list(islice(saved, 1))
-    for result in first:
-        _note_if_outdated(result.simulator)
-    lines, out = map(encode, chain(first, saved)), sys.stdout.buffer
+    for together, _ in first:
+        _note_if_outdated(together[0].simulator)
+    lines = (with_cursor(encode(r), at) for together, at in chain(first, saved) for r in together)
+    out = sys.stdout.buffer
     if json:
         out.write(b"[" + next(lines, b""))
         out.writelines(b",\n" + line for line in lines)

@@ -37,9 +37,11 @@ from fabricsearch.service.api.shapes import (
     FrontQuery,
     ResultsQuery,
     StageQuery,
+    Streamed,
     SubmitQuery,
 )
 from fabricsearch.service.common.errors import Conflict, NoWorker
+from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
@@ -86,15 +88,17 @@ async def front(call: Call) -> web.StreamResponse:
     """The front, now or as it was.
 
     It is exactly the non-dominated set of the results up to its `upto`. With `after`, only the
-    members that are newer are listed. A position in the future is refused.
+    members that are newer are listed, or all if that cursor names other results than the campaign
+    has. A position in the future is refused.
     """
     query, request = call.query(FrontQuery), call.request
-    wanted = call.team, call.id, query.stage, query.upto, query.after
-    if query.upto is not None:
+    upto, after = None if query.upto is None else place_in(query.upto), place_in(query.after)
+    wanted = call.team, call.id, query.stage, upto, after
+    if upto is not None:
         async with request.app[ANSWERS].hold(request, _LOG_READER_BYTES):
             return reply_with(request, await call.campaigns.edition(*wanted))
     edition = await call.campaigns.edition(*wanted)
-    if query.after:
+    if after:
         return reply_with(request, edition)
     return await request.app[FRONTS].send_current(request, edition)
 
@@ -124,7 +128,7 @@ async def results(call: Call) -> web.StreamResponse:
     query = call.query(ResultsQuery)
     if call.request.version < (1, 1):
         raise web.HTTPVersionNotSupported(text="HTTP/1.0 could not show a broken stream.")
-    pages = call.campaigns.results(call.team, call.id, query.stage, query.after)
+    pages = call.campaigns.results(call.team, call.id, query.stage, place_in(query.after))
     async with (
         call.request.app[ANSWERS].hold(call.request, _LOG_READER_BYTES) as hold,
         contextlib.aclosing(pages),
@@ -250,9 +254,9 @@ async def cancel(call: Call) -> web.Response:
 async def archive(call: Call) -> web.Response:
     """Drop a finished campaign's results, and keep its input and fronts.
 
-    Download the results first. It is refused if any is newer than `upto`.
+    Download the results first. It is refused unless `upto` covers them all.
     """
-    upto = (await call.body(Archival)).upto
+    upto = place_in((await call.body(Archival)).upto)
     return reply(await call.campaigns.archive(call.team, call.id, upto))
 
 
@@ -275,7 +279,7 @@ OPERATIONS = [
     Operation("GET", f"{_ONE}/marked", marked, list[Result], StageQuery),
     Operation("GET", f"{_ONE}/contenders", contenders, list[Result], StageQuery),
     Operation("GET", f"{_ONE}/proposals", proposals, list[Proposal]),
-    Operation("GET", f"{_ONE}/results", results, Result, ResultsQuery, media_type=_JSON_LINES),
+    Operation("GET", f"{_ONE}/results", results, Streamed, ResultsQuery, media_type=_JSON_LINES),
     Operation("GET", f"{_ONE}/results/{{key}}", result, Result, StageQuery),
     Operation("GET", f"{_ONE}/cables/{{sha256}}", cable_list, str, media_type="text/csv"),
     Operation("POST", f"{_ONE}/evaluations", evaluate, Evaluated, body=Evaluation, headers=ONCE),

@@ -21,17 +21,17 @@ class _Press:
     def __init__(self, coding: Coding) -> None:
         self._encoder = Encoder(coding)
         self._wanted: Edition | None = None
-        self._upto, self._body = -1, b""
+        self._upto, self._tag, self._body = -1, "", b""
         self._rest_until_s = 0.0
         self._catch_up = Coalesced(self._encode_the_newest)
 
-    async def at_least(self, edition: Edition) -> tuple[int, bytes]:
-        """The `upto` and the body of this edition, or of a later one."""
+    async def at_least(self, edition: Edition) -> tuple[str, bytes]:
+        """The tag and the body of this edition, or of a later one."""
         if self._wanted is None or edition.upto > self._wanted.upto:
             self._wanted = edition
         if self._upto < edition.upto:
             await self._catch_up()
-        return self._upto, self._body
+        return self._tag, self._body
 
     async def _encode_the_newest(self) -> None:
         """It rests for as long as it has worked, so that a busy front takes half a core at most."""
@@ -40,7 +40,7 @@ class _Press:
             await asyncio.sleep(self._rest_until_s - time.monotonic())
             edition = self._wanted
             body, worked_s = await asyncio.to_thread(self._encode, edition)
-            self._upto, self._body = edition.upto, body
+            self._upto, self._tag, self._body = edition.upto, _tag(edition), body
             self._rest_until_s = time.monotonic() + worked_s
 
     def _encode(self, edition: Edition) -> tuple[bytes, float]:
@@ -58,18 +58,15 @@ class Fronts:
         """The whole front as it is now."""
         if _is_held(request, edition):
             return _unchanged(edition)
-        upto, parts, coding = edition.upto, edition.parts, None
+        tag, parts, coding = _tag(edition), edition.parts, None
         if codings := codings_for(request):
             coding = codings[0]
-            upto, body = await self._press(edition.campaign, edition.stage, coding).at_least(
-                edition
-            )
+            tag, body = await self._press(edition.campaign, edition.stage, coding).at_least(edition)
             parts = [body]
-        headers = _headers(edition.stage, upto) | {hdrs.CONTENT_TYPE: "application/json"}
+        headers = _headers(tag) | {hdrs.CONTENT_TYPE: "application/json"}
         if coding:
             headers[hdrs.CONTENT_ENCODING] = coding
-        name = edition.campaign, edition.stage, upto, coding
-        return await send_shared(request, name, parts, headers)
+        return await send_shared(request, (edition.campaign, tag, coding), parts, headers)
 
     @staticmethod
     def _new_press(campaign: str, stage: Stage, coding: Coding) -> _Press:
@@ -83,23 +80,23 @@ def reply_with(request: web.Request, edition: Edition) -> web.Response:
     """For a past front or a front's new members, which few callers share."""
     if _is_held(request, edition):
         return _unchanged(edition)
-    headers = _headers(edition.stage, edition.upto)
+    headers = _headers(_tag(edition))
     return web.Response(body=edition.whole(), content_type="application/json", headers=headers)
 
 
 def _is_held(request: web.Request, edition: Edition) -> bool:
     held = {tag.value for tag in request.if_none_match or ()}
-    return bool(held & {"*", _tag(edition.stage, edition.upto)})
+    return bool(held & {"*", _tag(edition)})
 
 
 def _unchanged(edition: Edition) -> web.Response:
-    return web.Response(status=304, headers=_headers(edition.stage, edition.upto))
+    return web.Response(status=304, headers=_headers(_tag(edition)))
 
 
-def _tag(stage: Stage, upto: int) -> str:
+def _tag(edition: Edition) -> str:
     """A prefix has one front, so every server gives it the same tag."""
-    return f"{stage}-{upto}"
+    return f"{edition.stage}-{edition.cursor or edition.upto}"
 
 
-def _headers(stage: Stage, upto: int) -> dict[str, str]:
-    return {hdrs.ETAG: f'W/"{_tag(stage, upto)}"', hdrs.VARY: hdrs.ACCEPT_ENCODING}
+def _headers(tag: str) -> dict[str, str]:
+    return {hdrs.ETAG: f'W/"{tag}"', hdrs.VARY: hdrs.ACCEPT_ENCODING}

@@ -8,6 +8,7 @@ from fabricsearch.service.log.token_records import Role
 from fabricsearch.simulate.result import Result, Stage
 
 Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+CursorOrPosition = Position | str
 MAX_PROPOSAL_NAME = 80
 Label = Annotated[str, Meta(min_length=1, max_length=200)]
 
@@ -38,15 +39,21 @@ class StageQuery(_Input, frozen=True):
 class FrontQuery(StageQuery, frozen=True):
     """One stage's front, now or as it was."""
 
-    upto: Annotated[Position | None, Meta(description="The last position. Default: now.")] = None
-    after: Annotated[Position, Meta(description="Leave out members up to this position.")] = 0
+    upto: Annotated[CursorOrPosition | None, Meta(description="Default: now.")] = None
+    after: Annotated[CursorOrPosition, Meta(description="Leave out members up to here.")] = 0
 
 
 class ResultsQuery(_Input, frozen=True):
     """A stretch of the log."""
 
     stage: Annotated[Stage | None, Meta(description="Default: both.")] = None
-    after: Annotated[Position, Meta(description="Leave out positions up to this one.")] = 0
+    after: Annotated[CursorOrPosition, Meta(description="Leave out results up to here.")] = 0
+
+
+class Streamed(Result, frozen=True, kw_only=True):
+    """A result, with the cursor of the prefix that ends at its position."""
+
+    cursor: str
 
 
 class Evaluation(_Input, frozen=True):
@@ -70,9 +77,9 @@ class Extension(_Input, frozen=True):
 
 
 class Archival(_Input, frozen=True):
-    """The last position of which the caller has a safe copy."""
+    """The cursor, or the last position, of which the caller has a safe copy."""
 
-    upto: Position
+    upto: CursorOrPosition
 
 
 class NewToken(_Input, frozen=True):

@@ -117,8 +117,6 @@ class Cursor:
         self.marks = marks
         self.revision = 0
         """The store's revision when the last `catch_up` began."""
-        self.newest_read = 0
-        """The greatest position that it has read, which it may not have handed out yet."""
         self.control: Control
         """As of that revision, unless the campaign has been archived since."""
         self.control_guard: Guard
@@ -153,6 +151,11 @@ class Cursor:
                 self._check_length()
                 return
             await self._read(self._lagging(), is_first=False, at_a_glance=True)
+
+    @property
+    def ahead(self) -> Rows:
+        """What it has read and not yet handed out."""
+        return self._held.rows
 
     def nothing_newer(self) -> list[Guard] | None:
         """Guards that hold while the log ends with what was handed out, or None if it does not."""
@@ -200,7 +203,6 @@ class Cursor:
             mark.next_sequence = lane.next_sequence
             mark.complete_to = new[-1].position if lane.has_more else snapshot.revision
             if new:
-                self.newest_read = max(self.newest_read, new[-1].position)
                 mark.repeated = new[-1].batch.repeated
                 mark.disagreements = new[-1].batch.disagreements
         if landed:

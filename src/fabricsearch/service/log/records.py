@@ -133,6 +133,8 @@ class Counts(Struct, frozen=True, kw_only=True):
     spent: int = 0
     repeated: int = 0
     disagreements: int = 0
+    cursor: str | None = None
+    """Releases before 0.6.0 wrote none."""
 
 
 class Inheritance(Struct, frozen=True, kw_only=True):

@@ -37,15 +37,14 @@ class Weigher:
             if part.weighed_to >= upto:
                 return
             question = await self._question()
-            cursor = self._tails.cursor(self._campaign, len(tally.marks), part.weighed_to)
-            async for page in cursor.catch_up():
+            pages = self._tails.pages(self._campaign, len(tally.marks), part.weighed_to)
+            async for page, _ in pages:
                 rows = page.rows
                 wanted = (rows["stage"] == STAGES.index(self._stage)) & ~np.isnan(rows["cost"])
-                if new := page[wanted & (rows["position"] > part.weighed_to)]:
+                if new := page[wanted]:
                     merged = await asyncio.to_thread(_merged, part, new.lines(), question)
                     part.contenders, part.contender_table = merged
                 part.weighed_to = int(rows["position"].max(initial=part.weighed_to))
-            self._tails.remember(cursor)
 
     async def _question(self) -> Campaign:
         [entries] = (await self._store.read(Span(layout.campaign_input(self._campaign)))).spans

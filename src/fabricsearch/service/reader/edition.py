@@ -13,6 +13,7 @@ class Edition(NamedTuple):
     stage: Stage
     upto: int
     parts: Sequence[bytes]
+    cursor: str | None = None
 
     def whole(self) -> bytes:
         """A `Front` as JSON."""

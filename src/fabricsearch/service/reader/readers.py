@@ -20,7 +20,8 @@ from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
 from fabricsearch.service.reader.edition import Edition
 from fabricsearch.service.reader.index import Wanted, find_in_store
-from fabricsearch.service.reader.restores import check_covers, check_kept
+from fabricsearch.service.reader.prefix import Place, Prefix, position_of, with_cursor
+from fabricsearch.service.reader.restores import check_covers, check_kept, check_same
 from fabricsearch.service.reader.tails import Tails
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View, Views, read_header
@@ -121,38 +122,43 @@ class Readers:
         team: str | None,
         campaign: str,
         stage: Stage,
-        upto: int | None = None,
-        after: int = 0,
+        upto: Place | None = None,
+        after: Place = 0,
     ) -> Edition:
-        """The same, less the members that were saved by position `after`.
+        """The same, less the members that were saved by `after`, unless that is a wrong cursor.
 
         A member was one in every shorter prefix that holds it, so the front at `after` had those.
         """
         view = await self._fresh_view(team, campaign)
-        tally = view.tally
-        for name, position in (("upto", upto or 0), ("after", after)):
-            check_kept(self._context.settings.jumps, position)
-            if position > max(tally.position, view.cursor.revision):
+        for name, place in (("upto", upto or 0), ("after", after)):
+            check_kept(self._context.settings.jumps, place)
+            if isinstance(place, int) and place > max(view.tally.position, view.cursor.revision):
                 raise InputError(
-                    f"{name}={position} is in the future: the last result is at {tally.position}"
+                    f"{name}={place} is in the future: the last result is at {view.tally.position}"
                 )
-        if upto is None:
-            upto = tally.position
-        elif upto < tally.position:
-            tally = await self._tally_upto(view, upto)
-        part = tally.stages[stage]
+        if isinstance(after, Prefix):
+            async with self._noting_damage(campaign):
+                after = after.position if after == await view.prefix_at(after.position) else 0
+        tally = view.tally
+        last = tally.position if upto is None else position_of(upto)
+        if last < tally.position:
+            tally = await self._tally_upto(view, last)
+        check_same(upto or 0, tally.prefix)
+        part, cursor = tally.stages[stage], tally.prefix.cursor if tally.prefix else None
         front = Front(
             campaign=campaign,
             stage=stage,
             simulator=view.header.simulators[stage],
-            upto=upto,
+            upto=last,
+            cursor=cursor,
+            after=after,
             saved=part.saved,
             failed=part.failed,
             members=[],
         )
         head, _, tail = msgspec.json.encode(front).partition(b"[]")
         members = part.members_after(after) if after else part.members()
-        return Edition(campaign, stage, upto, [head + b"[", *members, b"]" + tail])
+        return Edition(campaign, stage, last, [head + b"[", *members, b"]" + tail], cursor)
 
     async def marked(self, team: str | None, campaign: str, stage: Stage) -> bytes:
         """The textbook designs and users' own wirings, as a JSON list of results."""
@@ -166,22 +172,19 @@ class Readers:
             return await view.contenders(stage)
 
     async def results(
-        self, team: str | None, campaign: str, stage: Stage | None, after: int = 0
+        self, team: str | None, campaign: str, stage: Stage | None, after: Place = 0
     ) -> AsyncGenerator[bytes, None]:
-        """JSON lines in position order, in pages that end at whole positions."""
+        """JSON lines with cursors, in position order, in pages that end at whole positions."""
         header = await self.header(team, campaign)
         check_covers(self._context.settings.jumps, after)
-        cursor = self._tails.cursor(campaign, header.partitions, after)
         async with self._noting_damage(campaign):
-            async for page in cursor.catch_up():
-                wanted = page.rows["position"] > after
+            async for page, steps in self._tails.pages(campaign, header.partitions, after):
                 if stage is not None:
-                    wanted &= page.rows["stage"] == STAGES.index(stage)
-                if wanted.any():
-                    yield b"\n".join([*page[wanted].lines(), b""])
-        self._tails.remember(cursor)
-        if after > cursor.revision:  # Later results would be saved below it, and be skipped.
-            raise InputError(f"after={after} is in the future: read the results from the start")
+                    page = page[page.rows["stage"] == STAGES.index(stage)]
+                if page:
+                    cursors = {step.position: step.cursor for step in steps}
+                    each = map(cursors.__getitem__, page.rows["position"].tolist())
+                    yield b"\n".join([*map(with_cursor, page.lines(), each), b""])
 
     async def lookup(self, team: str | None, campaign: str, stage: Stage, key: str) -> bytes | None:
         """The saved result as JSON."""
@@ -208,7 +211,7 @@ class Readers:
             controls, notes, added_to = (await self._store.read(*map(Span, keys))).spans
             for entry in controls:
                 control, progress = decode(entry, Control), _progress(notes)
-                if _is_final(control, progress, bool(added_to)):
+                if _is_final(control, progress, bool(added_to)) and not _lacks_cursor(progress):
                     return self._status(campaign, header, control, progress)
         view = await self._fresh_view(None, campaign)
         progress = msgspec.structs.replace(
@@ -324,6 +327,7 @@ class Readers:
             screens_per_s=progress.screens_per_s if running and not stall else None,
             rechecks_per_s=progress.rechecks_per_s if running and not stall else None,
             core_seconds=progress.core_seconds,
+            cursor=counts.cursor,
             final_position=final_position,
             archived=control.archived,
             idle_s=control.idle_s,
@@ -347,6 +351,11 @@ def _reusing(inheritance: Inheritance | None, running: bool, can_resume: bool) -
     return (
         f"It stopped before it had reused all of {results}." + " Extend it to go on." * can_resume
     )
+
+
+def _lacks_cursor(progress: Progress) -> bool:
+    """Whether they are notes from before 0.6.0, of a log that can be read."""
+    return not progress.damage and progress.counts is not None and progress.counts.cursor is None
 
 
 def _is_final(control: Control, progress: Progress, added_to: bool) -> bool:

@@ -10,6 +10,7 @@ from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
+from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.simulate.result import STAGES, Stage
 
 _RUN_ENDS_BELOW = 6
@@ -114,13 +115,18 @@ class Tally(Struct):
     searched_to: int = 0
     """That of the newest result that is not a user's own."""
     spent: int = 0
+    prefix: Prefix | None = None
+    """None in a summary from before 0.6.0."""
 
     @classmethod
     def empty(cls, partitions: int) -> "Tally":
         marks = [LaneMark() for _ in range(partitions)]
-        return cls(marks, {stage: StageTally() for stage in STAGES})
+        return cls(marks, {stage: StageTally() for stage in STAGES}, prefix=Prefix())
 
-    def add(self, page: Page) -> None:
+    def add(self, page: Page) -> list[Prefix]:
+        """Returns the prefix at each of the page's positions."""
+        if steps := self.prefix.steps(page.rows) if self.prefix else []:
+            self.prefix = steps[-1]
         positions = page.rows["position"]
         self.position = int(positions.max(initial=self.position))
         searched = positions[page.rows["source"] != SOURCES.index("user")]
@@ -130,6 +136,7 @@ class Tally(Struct):
         for number, stage in enumerate(STAGES):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part)
+        return steps
 
     def saved(self) -> int:
         return sum(stage.saved for stage in self.stages.values())
@@ -141,4 +148,5 @@ class Tally(Struct):
             spent=self.spent,
             repeated=sum(mark.repeated for mark in self.marks),
             disagreements=sum(mark.disagreements for mark in self.marks),
+            cursor=self.prefix.cursor if self.prefix else None,
         )

@@ -17,6 +17,7 @@ from fabricsearch.service.log.summaries import Draft, write_draft
 from fabricsearch.service.reader.coalesced import Coalesced
 from fabricsearch.service.reader.contenders import Weigher
 from fabricsearch.service.reader.index import Index
+from fabricsearch.service.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.simulate.result import STAGES, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store
@@ -58,12 +59,17 @@ class View:
         self.wanted_at_s = -math.inf
         self._store = store
         self._summary: str | None = None
+        self._prefixes = Prefixes(Prefix())
+        """Since the summary that it started from."""
+        self._earlier = Prefixes(Prefix())
+        """Those that the summary covers, as far as they have been read."""
+        self._earlier_to, self._reading_earlier = 0, asyncio.Lock()
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in STAGES}
 
     async def follow(self, at_a_glance: bool = False) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
         async for page in self.cursor.catch_up(at_a_glance=at_a_glance):
-            self.tally.add(page)
+            self._prefixes.extend(self.tally.add(page))
             if self.index:
                 self.index.add(page)
             if self.untold is not None:
@@ -77,6 +83,12 @@ class View:
         while (guards := self.cursor.nothing_newer()) is None:
             await self.refresh()
         return guards
+
+    async def prefix_at(self, position: int) -> Prefix | None:
+        """That of the tallied results up to a position. None if it went with an archived log."""
+        if self.tally.prefix is None:
+            return None
+        return self._prefixes.at(position) or await self._earlier_prefix(position)
 
     async def contenders(self, stage: Stage) -> list[bytes]:
         """Those that could be the pick. Empty if a release that kept none has archived them."""
@@ -132,9 +144,27 @@ class View:
     async def _start_from(self, summary: str | None) -> None:
         if summary is not None and summary != self._summary:
             data = await read_blob(self._store, self.campaign, summary)
-            self.tally = decode(Entry(summary.encode(), data, 0), Tally)
+            tally = decode(Entry(summary.encode(), data, 0), Tally)
+            with contextlib.suppress(Damaged):  # Its fronts are worth keeping alone.
+                tally.prefix = tally.prefix or await self._earlier_prefix(tally.position)
+            self.tally, self._prefixes = tally, Prefixes(tally.prefix or Prefix())
             self.cursor = Cursor(self._store, self.campaign, self.tally.marks, self.tally.saved())
             self._summary = summary
+
+    async def _earlier_prefix(self, position: int) -> Prefix | None:
+        """A summary holds only its own, so the log is read, once."""
+        async with self._reading_earlier:
+            if position > self._earlier_to:
+                cursor = Cursor.at_start(self._store, self.campaign, self.header.partitions)
+                earlier = Prefixes(prefix := Prefix())
+                try:
+                    async for page in cursor.catch_up():
+                        earlier.extend(steps := prefix.steps(page.rows))
+                        prefix = steps[-1]
+                except Archived:
+                    return None
+                self._earlier, self._earlier_to = earlier, cursor.revision
+        return self._earlier.at(position)
 
 
 class Views:
