@@ -4,6 +4,7 @@ import asyncio
 import json
 from random import Random
 
+import msgspec
 import pytest
 
 from fabricsearch.fabric.design import CableList
@@ -14,8 +15,9 @@ from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, encode
 from fabricsearch.service.log.repack import repack
 from fabricsearch.service.reader.coalesced import Coalesced
+from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.service.reader.tails import Tails
-from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.simulate.result import SIMULATOR, Result
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from tests.service.simulation.loop import run_virtually
 from tests.service.simulation.pool import Physics
@@ -61,16 +63,17 @@ async def keep_reading(store, link, random, begin_s):
 
 async def keep_tailing(store, tails, random):
     """Asks from where it, or anyone, had got to. Returns how many results it was spared."""
-    after = spared = 0
+    given, spared = [Prefix()], 0
     for _ in range(20):
-        saved_before, cursor = len(store.results["c"]), tails.cursor("c", LANES, after)
-        seen = [json.loads(line) async for page in cursor.catch_up() for line in page.lines()]
-        tails.remember(cursor)
-        old = [r for r in store.results["c"] if r["position"] <= after]
-        new = [r for r in seen if r["position"] > after]
+        del given[max(1, len(given) - random.choice([0, 0, 1, 9])) :]
+        saved_before, after, new = len(store.results["c"]), given[-1], []
+        spared += tails._nearest("c", LANES, after.position)[0].passed
+        async for page, steps in tails.pages("c", LANES, random.choice([after, after.position])):
+            new += map(json.loads, page.lines())
+            given += steps
+        old = [r for r in store.results["c"] if r["position"] <= after.position]
         assert old + new == store.results["c"][: max(saved_before, len(old + new))]
-        spared += len(old + new) - len(seen)
-        after = max(0, max([after] + [r["position"] for r in new]) - random.choice([0, 0, 1, 9]))
+        assert given[-1] == Prefix().plus_results(msgspec.convert(old + new, list[Result]))
         await asyncio.sleep(random.uniform(0, 0.1))
     return spared
 

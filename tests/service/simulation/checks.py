@@ -73,7 +73,9 @@ def _check_exact(world, campaign, stage, front):
 async def all_results(world, campaign, stage=None, after=0):
     async def read(api):
         pages = [page async for page in api.results(None, campaign, stage, after)]
-        return [json.loads(line) for page in pages for line in page.splitlines()]
+        results = [json.loads(line) for page in pages for line in page.splitlines()]
+        require(all(r.pop("cursor").startswith(f"{r['position']}-") for r in results), "cursors")
+        return results
 
     return await world.call(read)
 
