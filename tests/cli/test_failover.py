@@ -12,6 +12,7 @@ import pytest
 from fabricsearch.client import Client, InputError, ServiceError, Unreachable
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Status
+from fabricsearch.service.reader.prefix import with_cursor
 from fabricsearch.simulate.result import Result
 
 STATUS = msgspec.json.encode(
@@ -76,9 +77,14 @@ def error(status, text):
 
 def stream(cut_at=None):
     def respond(handler):
-        after = int(parse_qs(urlsplit(handler.path).query)["after"][0])
-        body = msgspec.json.Encoder().encode_lines(r for r in RESULTS if r.position > after)
-        body = body[:cut_at]
+        [after] = parse_qs(urlsplit(handler.path).query)["after"]
+        after = 0 if after == "0" else int(after.removeprefix("cursor-"))
+        lines = (
+            with_cursor(msgspec.json.encode(r), f"cursor-{r.position}") + b"\n"
+            for r in RESULTS
+            if r.position > after
+        )
+        body = b"".join(lines)[:cut_at]
         handler.send_response(200)
         handler.send_header("Transfer-Encoding", "chunked")
         handler.send_header("Connection", "close")
