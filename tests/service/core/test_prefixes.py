@@ -141,7 +141,7 @@ def test_a_cursor_keeps_its_meaning_from_release_to_release():
     assert Prefix().plus_results([result]).cursor == "7-88288836299a6e44e68a273bb7c51ebd"
 
 
-@pytest.mark.parametrize("text", ["", "-1", "7-", "7-abc", "7-" + "G" * 32, "٧", "7\n", "9" * 20])
+@pytest.mark.parametrize("text", ["", "-1", "7-", "7-abc", "7-" + "G" * 32, "1e3", "7\n", "9" * 20])
 def test_what_is_neither_a_cursor_nor_a_position_is_refused(text):
     with pytest.raises(InputError, match="neither a cursor nor a position"):
         place_in(text)
