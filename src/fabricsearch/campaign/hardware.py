@@ -22,6 +22,8 @@ from fabricsearch.campaign.presets import GPUS, TRAY_GPUS, GpuName
 MAX_GPUS = 131_072
 MAX_PARTS = 64
 
+Protocol = Annotated[Name, AnyCase] | None
+
 
 def _host_gpus(given: dict[str, Any]) -> int:
     server, most = given.get("gpus_per_server", 1), TRAY_GPUS.get(given.get("gpu", ""), 8)
@@ -93,7 +95,7 @@ class Switch(Section):
         dict[Gbps, Annotated[int, Field(ge=1, le=4096)]], Field(min_length=1, max_length=16)
     ]
     """For each speed in Gbps, its ports if all run at that speed. Speeds mix by whole cages."""
-    protocol: Annotated[Name, AnyCase] | None = None
+    protocol: Protocol = None
     """Any word, such as ethernet or infiniband. A wiring's switches all have the same one."""
 
 
@@ -109,6 +111,8 @@ class Nic(Section):
     """Of one card."""
     watts: Watts = 0
     """Without optics."""
+    protocol: Protocol = None
+    """That of the switches with which it works. Default: any."""
 
 
 class Cable(Section):
@@ -125,6 +129,8 @@ class Cable(Section):
     """Added for each metre."""
     watts: Watts = 0
     """Both ends together."""
+    protocol: Protocol = None
+    """That of the switches with which it works. Default: any."""
 
 
 class Hardware(Section):
@@ -135,3 +141,17 @@ class Hardware(Section):
     cables: Annotated[tuple[Cable, ...], Field(min_length=1, max_length=MAX_PARTS)]
     price_per_watt: Annotated[float, Field(ge=0, le=10_000)] = 0
     """Price of one watt over the fabric's life."""
+
+    def by_protocol(self) -> list["Hardware"]:
+        """For each protocol of the switches, the parts that work together, if any."""
+        return [
+            self.model_copy(
+                update={
+                    kind: tuple(
+                        part for part in getattr(self, kind) if part.protocol in (name, None)
+                    )
+                    for kind in ("switches", "nics", "cables")
+                }
+            )
+            for name in sorted({switch.protocol for switch in self.switches}, key=str)
+        ]

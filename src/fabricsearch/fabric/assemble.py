@@ -52,10 +52,13 @@ def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     """Raise if `assemble` would. The switches are ordered and placed only if that could matter."""
     limits = campaign.limits
     if not limits.survive_any_switch and limits.max_cost is limits.max_watts is None:
-        compact, _, switches = _connected(design, campaign, catalogue)
+        compact, gpus, switches = _connected(design, campaign, catalogue)
         longest = most_steps(compact.tier, floor_of(campaign.cluster))
         speeds = {gbps for ports in switches.ports for gbps, _ in ports}
-        if all(any(reach >= longest for _, reach in catalogue.cables[gbps]) for gbps in speeds):
+        if any(
+            all(any(reach >= longest for _, reach in each.cables[gbps]) for gbps in speeds)
+            for each in catalogue.protocols_for(switches.ports, gpus.ports)
+        ):
             if 0 < limits.lossless_classes <= most_valleys(compact):
                 _check_deadlock(canonical_wiring(compact).compact, limits.lossless_classes)
             return
@@ -89,9 +92,7 @@ def compact_of_design(design: Design, campaign: Campaign) -> Compact:
 
 def _fitted_devices(compact: Compact, catalogue: Catalogue) -> tuple[Tally, Tally]:
     gpus, switches = tally_ports(compact, catalogue)
-    for ports, _ in gpus.devices():
-        catalogue.nics_for(ports)
-    catalogue.protocols_for(ports for ports, _ in switches.devices())
+    catalogue.protocols_for(dict(switches.devices()), dict(gpus.devices()))
     return gpus, switches
 
 

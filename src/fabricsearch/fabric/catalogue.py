@@ -5,7 +5,7 @@ includes the price of power; ties go to fewer watts, and then to the first name.
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from decimal import Decimal
 from functools import cache, cached_property, lru_cache, partial
 from math import lcm
@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.campaign.hardware import Cable, Nic, Switch
+from fabricsearch.campaign.hardware import Cable, Hardware, Nic, Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import STEPS_PER_M
@@ -103,14 +103,14 @@ def describe_ports(ports: Ports) -> str:
 class Catalogue:
     """A campaign's parts. Each choice is remembered, and raises Unbuildable if nothing will do.
 
-    A wiring is bought from one of its `protocols`, each a catalogue of one protocol's switches.
+    A wiring is bought from one of its `protocols`, each a catalogue of parts that work together.
     """
 
     def __init__(
-        self, campaign: Campaign, switches: Sequence[Switch] = (), premiums: Premiums = NO_PREMIUMS
+        self, campaign: Campaign, hardware: Hardware | None = None, premiums: Premiums = NO_PREMIUMS
     ) -> None:
-        hardware = campaign.hardware
-        switches = switches or hardware.switches
+        hardware = hardware or campaign.hardware
+        switches = hardware.switches
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.switches = [(self._part(switch, premiums.switch), switch) for switch in switches]
@@ -122,39 +122,56 @@ class Catalogue:
             part = self._part(cable, premiums.cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
         self.copper = {cable.name for cable in hardware.cables if cable.max_m <= COPPER_REACH_M}
-        self.speeds = np.array(sorted(self.cables), np.int32)
+        self.speeds = np.array(sorted({cable.gbps for cable in campaign.hardware.cables}), np.int32)
+        """Those of the whole quote, so that a plan's trunks serve each protocol."""
         self.switch_for = cache(self._switch_for)
         self.cages_for = cache(self._cages_for)
         self.nics_for = cache(self._nics_for)
         self.cable_for = cache(self._cable_for)
         self.cable_for_all = cache(self._cable_for_all)
         self._cards = cache(self._sets_of_cards)
-        self.under = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, switches))
+        self.under = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, hardware))
         """The same parts, chosen under some premiums."""
-        names = sorted({switch.protocol for switch in switches}, key=str)
-        self.protocol = names[0] if len(names) == 1 else None
+        groups = hardware.by_protocol()
+        self.protocol = switches[0].protocol if len(groups) == 1 else None
         self.protocols: list[Catalogue] = [self]
-        if len(names) > 1:
-            groups = ([switch for switch in switches if switch.protocol == name] for name in names)
+        if len(groups) > 1:
             self.protocols = [Catalogue(campaign, group, premiums) for group in groups]
 
-    def protocols_for(self, switches: Iterable[Ports]) -> list["Catalogue"]:
-        """The protocols that have a switch for each of these sets of ports; at least one."""
-        fitting, lacks = [], []
-        wanted = list(switches)
-        for ports in wanted:
-            self.switch_for(ports)
+    def protocols_for(
+        self,
+        switches: Iterable[Ports],
+        gpus: Iterable[Ports] = (),
+        cables: Iterable[tuple[int, int]] = (),
+    ) -> list["Catalogue"]:
+        """The protocols that have parts for all of these; at least one.
+
+        Each of the `cables` is a speed and a length. Every port of a switch needs a cable too.
+        """
+        switches, gpus = list(switches), list(gpus)
+        cables = [*{(gbps, 0): None for ports in switches for gbps, _ in ports}, *cables]
+
+        def check(catalogue: Catalogue) -> None:
+            for ports in gpus:
+                catalogue.nics_for(ports)
+            for ports in switches:
+                catalogue.switch_for(ports)
+            for gbps, steps in cables:
+                catalogue.cable_for(gbps, steps)
+
+        check(self)
+        if len(self.protocols) == 1:
+            return self.protocols
+        fitting, lacks = [], {}
         for each in self.protocols:
             try:
-                for ports in wanted:
-                    each.switch_for(ports)
+                check(each)
                 fitting.append(each)
-            except Unbuildable:
-                lacks.append(f"no {each.protocol} switch has {describe_ports(ports)}")
+            except Unbuildable as lack:
+                lacks[each.protocol] = lack
         if not fitting:
-            raise Unbuildable(
-                "switch_ports", "a wiring's switches have one protocol, and " + "; ".join(lacks)
-            )
+            reasons = "; ".join(f"for {name}, {lack}" for name, lack in lacks.items())
+            raise Unbuildable("protocol", f"a wiring's parts have one protocol: {reasons}")
         return fitting
 
     def _part(self, model: Switch | Nic | Cable, premium: int) -> Part:
@@ -237,7 +254,7 @@ class Catalogue:
         return np.array([end for ends in each for end in ends], np.int32)
 
     def _band_ends(self, gbps: int) -> list[int]:
-        reaches = [reach for _, reach in self.cables[gbps]]
+        reaches = [reach for _, reach in self.cables.get(gbps, ())] or [0]
         ends = [0]
         for reach in sorted(at for at in reaches + _USUAL_REACH_STEPS if at <= max(reaches)):
             while lengths := range(ends[-1] + 1, reach + 1):

@@ -7,9 +7,9 @@ class Unbuildable(InputError):
     """The design breaks a limit, or the catalogue cannot build it.
 
     `limit` is a field of the campaign's limits, or one of `genome`, `cable_list`, `size`,
-    `switch_ports`, `nic_ports`, `cable_reach` and `connectivity`. A search may also give a wiring
-    up as `beaten`, or hand it back for its `effort`. `excess` is the share by which a total is over
-    its limit.
+    `switch_ports`, `nic_ports`, `cable_reach`, `protocol` and `connectivity`. A search may also
+    give a wiring up as `beaten`, or hand it back for its `effort`. `excess` is the share by which a
+    total is over its limit.
     """
 
     def __init__(self, limit: str, problem: str, excess: float = 0) -> None:

@@ -21,10 +21,21 @@ MOST_SERVER_PAIRS = 2**24
 def feasibility_problems(campaign: Campaign) -> Iterator[Problem]:
     """Why nothing can be built from the catalogue, or which limits no wiring can meet."""
     yield from _wide_expert_groups(campaign)
+    quotes = campaign.hardware.by_protocol()
+    each = [list(_quote_problems(campaign.model_copy(update={"hardware": q}))) for q in quotes]
+    for quote, problems in zip(quotes, each, strict=True) if all(each) else ():
+        whose = f"for {quote.switches[0].protocol}, " if len(quotes) > 1 else ""
+        yield from (Problem(path, whose + text) for path, text in problems)
+
+
+def _quote_problems(campaign: Campaign) -> Iterator[Problem]:
+    """For a campaign whose parts all work together."""
     hardware = campaign.hardware
     nic_speeds = {nic.gbps for nic in hardware.nics}
     switch_speeds = {gbps for switch in hardware.switches for gbps in switch.ports}
-    if not (speeds := nic_speeds & switch_speeds):
+    if not nic_speeds:
+        yield Problem(("hardware", "nics"), "no NIC works with the switches; add one")
+    elif not (speeds := nic_speeds & switch_speeds):
         yield Problem(
             ("hardware", "switches"),
             f"no switch has ports at a NIC's speed ({_listed(nic_speeds)}), so nothing can be "

@@ -33,6 +33,11 @@ class Needs(NamedTuple):
     switches: Devices
     bands: tuple[Band, ...]
 
+    def protocols(self, catalogue: Catalogue) -> list[Catalogue]:
+        """Those that have all the parts. Raises Unbuildable if none has."""
+        cables = ((band.gbps, band.longest) for band in self.bands)
+        return catalogue.protocols_for(dict(self.switches), dict(self.gpus), cables)
+
     def copper(self, catalogue: Catalogue) -> int:
         """The links with no optics, if each has the catalogue's choice of cable."""
         return sum(

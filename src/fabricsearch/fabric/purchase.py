@@ -51,8 +51,8 @@ def purchase(
         return Purchase(protocol, upgrades, bill, own, amounts)
 
     cheapest_cables = bands_of(plan, catalogue)
-    protocols = catalogue.protocols_for(ports for ports, _ in needs.switches)
-    offers = [offer(protocol, cheapest_cables) for protocol in protocols]
+    protocols = needs._replace(bands=cheapest_cables.bands).protocols(catalogue)
+    offers = [offer(each, cheapest_cables if each is catalogue else None) for each in protocols]
     if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in offers], limits):
         for hot in [each for each in offers if each.bill.watts > most]:
             offers += (cooler := [*_cooler(hot.catalogue, offer, most)])

@@ -33,10 +33,9 @@ class Repricer:
         if not (needs and self._needs_tell):
             return None
         summary = unpacked(needs)
-        switches = [ports for ports, _ in summary.switches]
         # The summary does not say which of the old protocols it was made for.
-        olds, bills = self._old_catalogue.protocols_for(switches), []
-        for new in self._catalogue.protocols_for(switches):
+        olds, bills = summary.protocols(self._old_catalogue), []
+        for new in summary.protocols(self._catalogue):
             holds = has_no_upgrades(summary, new) or (
                 self._had_cheapest and all(same_upgrades(summary, old, new) for old in olds)
             )

@@ -83,13 +83,21 @@ class _Parts(NamedTuple):
 def textbook_builds(campaign: Campaign, family: str | None = None) -> Iterator[Build]:
     """Every build of one family, or of all. Different parts often give the same genome."""
     hardware = campaign.hardware
-    speeds = {cable.gbps for cable in hardware.cables}
     for name in [family] if family else FAMILIES:
         ratios = (1, 2, 4) if name in _CLOS_FAMILIES else (1,)
         for ratio, switch, nic in product(ratios, hardware.switches, hardware.nics):
-            if nic.gbps in speeds and nic.gbps in switch.ports:
+            if _work_together(switch, nic, nic.gbps, campaign):
                 label = f"{name}:{switch.name}:{nic.name}" + (f":{ratio}:1" if ratio > 1 else "")
                 yield from _builds(name, label, _Parts(campaign, switch, nic, ratio))
+
+
+def _work_together(switch: Switch, nic: Nic, gbps: int, campaign: Campaign) -> bool:
+    """Whether they have one protocol, and the switch has ports and cables of that speed."""
+    own = switch.protocol, None
+    cables = (each for each in campaign.hardware.cables if each.protocol in own)
+    return (
+        nic.protocol in own and gbps in switch.ports and any(each.gbps == gbps for each in cables)
+    )
 
 
 def _builds(family: str, name: str, parts: _Parts) -> Iterator[Build]:
@@ -149,8 +157,7 @@ def _multi_plane(parts: _Parts) -> Iterator[Genome]:
 def _hpn(parts: _Parts) -> Iterator[Genome]:
     """Two rail-optimized planes, whose uplinks are twice as fast as the GPUs' ports."""
     up_gbps = 2 * parts.nic.gbps
-    has_cable = any(cable.gbps == up_gbps for cable in parts.campaign.hardware.cables)
-    if parts.gpu_ports >= 2 and has_cable and up_gbps in parts.switch.ports:
+    if parts.gpu_ports >= 2 and _work_together(parts.switch, parts.nic, up_gbps, parts.campaign):
         yield from _clos(parts, parts.rails, copies=2, speed_up=2)
 
 

@@ -53,13 +53,10 @@ def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
 
 def _earlier_quotes(campaign: Campaign) -> list[Campaign]:
     """Each protocol alone. Up to 0.4.0, `max_watts` chose one of them, and never cooler parts."""
-    switches = campaign.hardware.switches
-    protocols = sorted({switch.protocol for switch in switches}, key=str)
-    if len(protocols) < 2 or campaign.limits.max_watts is None:
+    quotes = campaign.hardware.by_protocol()
+    if len(quotes) < 2 or campaign.limits.max_watts is None:
         return []
     limits = campaign.limits.model_copy(update={"max_watts": None})
-    groups = (tuple(each for each in switches if each.protocol == name) for name in protocols)
-    quotes = (campaign.hardware.model_copy(update={"switches": group}) for group in groups)
     return [campaign.model_copy(update={"hardware": each, "limits": limits}) for each in quotes]
 
 
