@@ -22,7 +22,9 @@ def built_job(seed, order=STAGES_APART, size=8, routing="spray", light=False):
             workload, radix = _workload(random, gpus, size, order), random.choice([16, 32, 64])
             if light:
                 _lighten(random, workload)
-            campaign = small_campaign(gpus, workload, radix, routing, scattered_share=0, **cluster)
+            campaign = small_campaign(
+                gpus, workload, radix, routing, scattered_share=0, drained_share=0, **cluster
+            )
             genome = random.choice([*textbook_builds(campaign)]).genome
             Evaluator(campaign).prepare(genome)
         except (InputError, Unbuildable, IndexError):

@@ -20,6 +20,7 @@ def heavy_case(seed):
         "gpu_tflops": random.choice([500, 2000, 8000]),
         "scale_up_gbps": random.choice([900, 3600, 14400]),
         "scattered_share": 0,
+        "drained_share": 0,
     }
     while True:
         try:

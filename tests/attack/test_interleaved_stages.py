@@ -14,7 +14,7 @@ def test_the_stages_agree_however_many_pipeline_stages_share_thin_uplinks(stages
     parallel = {"tp": 8, "pp": 8, "order": ["tp", "pp", "dp"]}
     model = DENSE | {"seq_len": 16_384}
     workload = {"name": "job", "model": model, "global_batch": 32, "parallel": parallel}
-    cluster = {"gpus": 256, "scattered_share": 0, "gpu_tflops": 100}
+    cluster = {"gpus": 256, "scattered_share": 0, "drained_share": 0, "gpu_tflops": 100}
     evaluator = Evaluator(campaign_of(cluster, workload | {"gradient_bytes": 8}, routing="spray"))
     leaves = Attached(400, 8 * stages_a_leaf)
     thin = evaluator.prepare(Genome((leaves, Upper(0, 200, uplinks=1, switches=1))))
@@ -28,7 +28,7 @@ def stages_gap(family, parallel):
     parallel = parallel | {"pp": 4, "order": ["tp", "pp", "dp"]}
     model = {"layers": 32, "hidden": 4096, "seq_len": 4096}
     workload = {"model": model, "parallel": parallel, "global_batch": batch}
-    campaign = small_campaign(256, workload, 40, "spray", scattered_share=0)
+    campaign = small_campaign(256, workload, 40, "spray", scattered_share=0, drained_share=0)
     evaluator, candidate = Evaluator(campaign), named_baseline(family, campaign).candidate
     screen, fine = (evaluator.score(candidate, stage).step_time_s for stage in ("screen", "fine"))
     return fine / screen

@@ -26,7 +26,9 @@ SMALL = {
     "no usable copper": campaign(32, {"tp": 8}, {"cable_slack_m": 4}, FEW_PORTS),
     "one server": SHAPES["one-server"],
     "no fabric traffic": campaign(32, {"tp": 8}, (), FEW_PORTS, {"copies": 4}),
-    "never scattered": campaign(32, {"pp": 2}, {"scattered_share": 0}, FEW_PORTS),
+    "never scattered": campaign(
+        32, {"pp": 2}, {"scattered_share": 0, "drained_share": 0}, FEW_PORTS
+    ),
     "always scattered": campaign(32, {"pp": 2}, {"scattered_share": 1}, FEW_PORTS),
 }
 

@@ -28,7 +28,9 @@ NOISY = Attached(200, 384, copies=2, dimensions=(Dimension("ring", 200, 12, 2, l
 def on_racks(gpus, radix, routing="ecmp"):
     parallel = {"tp": 8, "pp": 6, "virtual_stages": 2}
     workload = {"model": "llama3-405b", "parallel": parallel, "global_batch": gpus // 4}
-    campaign = small_campaign(gpus, workload, radix, routing, gpu="gb200", scattered_share=0)
+    campaign = small_campaign(
+        gpus, workload, radix, routing, gpu="gb200", scattered_share=0, drained_share=0
+    )
     limits = campaign.limits.model_copy(update={"lossless_classes": 0})
     return campaign.model_copy(update={"limits": limits})
 

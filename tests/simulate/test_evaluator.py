@@ -114,14 +114,16 @@ def test_names_and_row_order_change_no_bit_and_a_failure_never_helps(seed):
 def test_the_objectives_follow_from_the_workloads():
     dense = MOE | {"name": "dense", "weight": 3, "parallel": {"tp": 8}}
     dense["model"] = {"layers": 8, "hidden": 4096, "seq_len": 2048}
-    campaign = campaign_of(RELAYING | {"scattered_share": 0.2}, MOE, workloads=[MOE, dense])
+    campaign = campaign_of(
+        RELAYING | {"scattered_share": 0.2, "drained_share": 0.3}, MOE, workloads=[MOE, dense]
+    )
     result = scored(campaign, RAILS)
     moe, dense = result.workloads.values()
-    packed_s, scattered_s, failure_s = (
+    packed_s, scattered_s, failure_s, drained_s = (
         a**0.25 * b**0.75 for a, b in zip(*map(msgspec.structs.astuple, (moe, dense)), strict=True)
     )
     moe_s, dense_s = (place_job(w, campaign.cluster).program.least_s for w in campaign.workloads)
-    assert result.step_time_s == pytest.approx(packed_s**0.8 * scattered_s**0.2)
+    assert result.step_time_s == pytest.approx(packed_s**0.5 * scattered_s**0.2 * drained_s**0.3)
     assert result.resilience == pytest.approx(moe_s**0.25 * dense_s**0.75 / failure_s)
     assert result.failure_slowdown == pytest.approx(failure_s / packed_s)
 
@@ -133,8 +135,8 @@ def test_a_switch_that_cuts_gpus_off_makes_resilience_negative():
     assert result.failure_slowdown == moe.failure_s / moe.packed_s > 1
 
 
-def test_with_no_scattered_share_only_the_packed_job_counts():
-    result = scored(campaign_of({"gpus": 64, "scattered_share": 0}, MOE), RAILS)
+def test_with_no_other_share_only_the_packed_job_counts():
+    result = scored(campaign_of({"gpus": 64, "scattered_share": 0, "drained_share": 0}, MOE), RAILS)
     assert result.workloads["moe"].scattered_s is None
     assert result.step_time_s == pytest.approx(result.workloads["moe"].packed_s, rel=1e-15)
 

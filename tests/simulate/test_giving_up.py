@@ -89,7 +89,9 @@ def test_a_rival_may_lose_as_many_servers_but_no_more():
 def test_a_glance_at_the_traffic_shows_most_of_the_delay(stages):
     workload = MOE | {"parallel": {"pp": stages, "ep": 32}, "model": MOE["model"] | {"experts": 32}}
     workload |= {"ep_overlap": 0, "global_batch": 2048}
-    campaign = campaign_of(RELAYING | {"scattered_share": 0}, workload, routing="spray")
+    campaign = campaign_of(
+        RELAYING | {"scattered_share": 0, "drained_share": 0}, workload, routing="spray"
+    )
     evaluator = Evaluator(campaign)
     result, found = best_cases(evaluator, evaluator.prepare(UNEVEN))
     ideal_s, glances = evaluator.placed.ideal_s, len(evaluator.agenda.telling_packed)

@@ -71,7 +71,9 @@ SHAPES = {
     "one-server": campaign(8, {"tp": 4}),
     "64": campaign(64, {"tp": 4, "pp": 2}, hardware={"switches": SMALL_SWITCHES}),
     "no-fabric-traffic": campaign(256, {"tp": 8}, workload={"copies": 32}),
-    "never-scattered": campaign(512, {"tp": 8, "pp": 4}, {"scattered_share": 0}),
+    "never-scattered": campaign(
+        512, {"tp": 8, "pp": 4}, {"scattered_share": 0, "drained_share": 0}
+    ),
     "always-scattered": campaign(512, {"tp": 8, "pp": 4}, {"scattered_share": 1}),
     "forwarding": campaign(1024, {"tp": 8, "pp": 4}, limits={"gpu_forwarding": True}),
 }

@@ -38,7 +38,9 @@ def main():
     parser.add_argument("folder", type=Path)
     folder = parser.parse_args().folder
     evaluator, results = Evaluator(load_campaign(folder / "campaign.json")), rechecked(folder)
-    placements = [evaluator.placed.shuffled(SCATTERED + other) for other in range(1 + FRESH)]
+    placements = [
+        evaluator.placed.drawn("scattered", SCATTERED + other) for other in range(1 + FRESH)
+    ]
     lucks = {result.key: luck(evaluator, placements, result) for result in results}
     fair = {r.key: replace(r, step_time_s=r.step_time_s * lucks[r.key]) for r in results}
     chosen = [fair[member.key] for member in front_of(results)]

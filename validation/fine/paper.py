@@ -44,7 +44,9 @@ def gpt3_campaign(collective, routing):
     parallel = {"tp": 8, "pp": 8, "virtual_stages": 3}
     workload = {"parallel": parallel, "global_batch": 1536, "collective": collective}
     workload |= UNTUNED | {"model": GPT3 | {"causal": False}}
-    return small_campaign(4096, workload, 64, routing, scattered_share=0, nic_failover="server")
+    return small_campaign(
+        4096, workload, 64, routing, scattered_share=0, drained_share=0, nic_failover="server"
+    )
 
 
 def leaf_slowdown(family, collective, routing):

@@ -216,7 +216,12 @@ def pods(gpus):
 
 def predict(group, run, tflops):
     """The step's time on the run's fabric, and on an infinitely fast one."""
-    cluster = {"gpu_tflops": tflops, "scale_up_gbps": group.scale_up_gbps, "scattered_share": 0}
+    cluster = {
+        "gpu_tflops": tflops,
+        "scale_up_gbps": group.scale_up_gbps,
+        "scattered_share": 0,
+        "drained_share": 0,
+    }
     cluster |= dict(group.cluster)
     nics = ((1, group.nic_gbps),)
     campaign = small_campaign(run.gpus, run.workload, group.radix, group.routing, nics, **cluster)

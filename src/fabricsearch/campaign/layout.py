@@ -1,26 +1,41 @@
 """How many of each server's GPUs a job uses, so that its groups stay whole."""
 
 import math
+from typing import Literal, NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.workload import Parallel, Workload
 
+Placement = Literal["packed", "scattered", "drained"]
+
+
+class ServerLayout(NamedTuple):
+    """A job's part of each server."""
+
+    used: int
+    block: int
+    """A server that has hosts out of use gives the job a multiple of so many GPUs."""
+
 
 def gpus_used_per_server(workload: Workload, cluster: Cluster) -> int:
-    """All of them, unless spares let expert groups, or else tensor groups, keep to their servers.
+    """In the packed placement."""
+    return server_layout(workload, cluster).used
+
+
+def server_layout(workload: Workload, cluster: Cluster) -> ServerLayout:
+    """All its GPUs, unless spares let expert groups, or else tensor groups, keep to their servers.
 
     A group that is larger than a server is spread evenly, over servers that it more than half
     fills. So a group of 64 or of 128 uses 64 GPUs of a rack's 72.
     """
     size, parallel = cluster.gpus_per_server, workload.parallel
-    if not workload.align_groups:
-        return size
-    for block in (_expert_block(parallel), parallel.tensor_block):
+    blocks = _expert_block(parallel), parallel.tensor_block
+    for block in blocks if workload.align_groups else ():
         for used in range(size, size // 2, -1):
             whole = used % parallel.tensor_block == 0 and (used % block == 0 or block % used == 0)
             if whole and workload.gpus <= used * (cluster.gpus // size):
-                return used
-    return size
+                return ServerLayout(used, min(block, used))
+    return ServerLayout(size, parallel.tensor_block)
 
 
 def _expert_block(parallel: Parallel) -> int:

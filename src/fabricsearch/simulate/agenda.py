@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.campaign.layout import Placement
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.placed import Placed
@@ -19,7 +20,7 @@ class Kind(NamedTuple):
     So loads of one kind are expected to take the same.
     """
 
-    scattered: bool
+    placement: Placement
     all_to_all: bool
 
 
@@ -29,7 +30,7 @@ class Errand(NamedTuple):
     load: Load
     kind: Kind
     jobs: list[int]
-    """Those whose bounds it can raise, among the packed and then the scattered."""
+    """Those whose bounds it can raise, among the packed and then the moved."""
     pooled: list[Load]
     """Those whose paces follow from its routing."""
 
@@ -38,11 +39,11 @@ class Agenda:
     """The smallest loads come first. The `telling` ones set most of a step, and come twice."""
 
     def __init__(self, placed: Placed) -> None:
-        self.placed, self.jobs = placed, placed.packed + placed.scattered
+        self.placed, self.jobs = placed, placed.packed + placed.moved
         errands: dict[Load, Errand] = {}
         for index, job in enumerate(self.jobs):
             for load in job.loads:
-                errand = Errand(load, Kind(load.shuffled, load.relays), [], [])
+                errand = Errand(load, Kind(job.placement, load.relays), [], [])
                 errands.setdefault(load, errand).jobs.append(index)
             for transfer in job.transfers:
                 if transfer.pooled:
@@ -50,9 +51,9 @@ class Agenda:
         every = [errands[load] for load in sorted(errands, key=_size)]
         telling = {load for job in self.jobs for load in _telling(job)}
         self.packed = [each for each in every if not each.load.shuffled]
-        self.scattered = [each for each in every if each.load.shuffled]
+        self.moved = [each for each in every if each.load.shuffled]
         self.telling_packed = [each for each in self.packed if each.load in telling]
-        self.telling_scattered = [each for each in self.scattered if each.load in telling]
+        self.telling_moved = [each for each in self.moved if each.load in telling]
         self.counts = Counter(each.kind for each in every)
 
 
@@ -78,7 +79,8 @@ class Forecast:
     def left_s(self, failures: float) -> float:
         """For the rest, and for failures that take so many times the packed loads."""
         return sum(
-            self.each_s(kind) * (left if kind.scattered else left + failures * self._counts[kind])
+            self.each_s(kind)
+            * (left + failures * self._counts[kind] * (kind.placement == "packed"))
             for kind, left in self._left.items()
         )
 

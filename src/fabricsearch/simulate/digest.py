@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "5f5a10a019662d2ee7f708afde120a20"
+PROOF = "493c3d59b5c301de7b6363d567bb0a37"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

@@ -2,14 +2,12 @@
 
 from collections.abc import Sequence
 from functools import cached_property, partial
-from itertools import starmap, zip_longest
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.lifelines import lifelines
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.simulate.agenda import Agenda
@@ -27,7 +25,7 @@ from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.stranded import stranded
+from fabricsearch.simulate.stranded import check_routed
 from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.survival import relays
 from fabricsearch.simulate.suspects import suspects
@@ -46,12 +44,7 @@ class Evaluator:
         """Build, check, key and price a design. Raises Unbuildable, also if a job has no route."""
         campaign, candidate = self.campaign, assemble(design, self.campaign, self._catalogue)
         # Where GPUs may forward, they do so if that joins any two.
-        forwarding, jobs = (
-            campaign.limits.gpu_forwarding,
-            self.placed.packed + self.placed.scattered,
-        )
-        if found := stranded(candidate.wiring.compact, campaign.cluster, forwarding, jobs):
-            raise Unbuildable("connectivity", found.problem())
+        check_routed(candidate.wiring.compact, self.placed, campaign.limits.gpu_forwarding)
         return candidate
 
     def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None = None) -> Result:
@@ -73,7 +66,7 @@ class Evaluator:
             job.workload.name: explain_job(screen, job, found, reach.gpus_cut_off)
             for job, found in zip(jobs, failures, strict=True)
         }
-        return Explanation(workloads, routing_needs(screen, jobs + self.placed.scattered))
+        return Explanation(workloads, routing_needs(screen, jobs + self.placed.moved))
 
     def stress(self, candidate: Candidate) -> Stress:
         """Screen it under other scattered placements, the other routing, and with links down."""
@@ -106,8 +99,8 @@ class Evaluator:
         failed_s = [found[0].step_s for found in failures if found]
         race.after_failures(screen, failed_s)
         packed_s = [job.healthy_s for job in jobs]
-        scattered_s = [job.on(screen.pace).healthy_s for job in self.placed.scattered]
-        return list(starmap(WorkloadScore, zip_longest(packed_s, scattered_s, failed_s)))
+        moved_s = [job.on(screen.pace).healthy_s for job in self.placed.moved]
+        return self.placed.scores(packed_s, moved_s, failed_s)
 
     def _recheck(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
         """The screen chooses the switches to fail."""

@@ -7,13 +7,13 @@ counted work, in seconds of a typical core, and so alike on every machine.
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from itertools import starmap, takewhile, zip_longest
+from itertools import takewhile
 from typing import Any
 
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.simulate.agenda import Agenda, Errand, Forecast
+from fabricsearch.simulate.agenda import Agenda, Errand, Forecast, Kind
 from fabricsearch.simulate.pieces import Outcome, Spread
-from fabricsearch.simulate.result import Rivals, WorkloadScore
+from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.scores import mean_step_s, over_workloads
 from fabricsearch.simulate.screen.bounds import least_step_s
 from fabricsearch.simulate.screen.load import Load
@@ -76,7 +76,7 @@ class Race:
         """Route the packed jobs."""
         agenda = self._agenda
         self._route(screen, agenda.telling_packed, glancing=True)
-        for errand in takewhile(lambda _: self._is_dear(), agenda.telling_scattered):
+        for errand in takewhile(lambda _: self._is_dear(), agenda.telling_moved):
             self._route(screen, [errand], glancing=True)
         self._route(screen, agenda.packed)
         self._failures = 0.0
@@ -89,13 +89,13 @@ class Race:
         if self._rivals and self._is_dear():
             self._failed_s, self._unjudged_s = failed_s(), math.inf
         if self._judge_before(0) and left_s > self._patience_s / 2:
-            self._route_scattered(screen)
+            self._route_moved(screen)
             self._judge_before(left_s)
 
     def after_failures(self, screen: Screen, failed_s: list[float]) -> None:
-        """Route the scattered jobs."""
+        """Route the scattered and the drained jobs."""
         self._failures_s, self._failed_s = 0.0, failed_s or self._failed_s
-        self._route_scattered(screen)
+        self._route_moved(screen)
 
     def best_case(self) -> tuple[float, float]:
         """A step time that the wiring cannot beat, and a resilience that it cannot exceed.
@@ -106,15 +106,15 @@ class Race:
         for index in self._stale:
             self._least_s[index] = least_step_s(jobs[index], self._known, self._glimpsed)
         self._stale.clear()
-        packed_s, scattered_s = self._least_s[:count], self._least_s[count:]
-        scores = list(starmap(WorkloadScore, zip_longest(packed_s, scattered_s, [])))
+        packed_s = self._least_s[:count]
+        scores = placed.scores(packed_s, self._least_s[count:])
         failed_s = over_workloads(placed.campaign, map(max, packed_s, self._failed_s))
         resilience = -self._lost if self._lost else min(1.0, placed.ideal_s / failed_s)
         return mean_step_s(placed.campaign, scores), resilience
 
-    def _route_scattered(self, screen: Screen) -> None:
-        self._route(screen, self._agenda.telling_scattered, glancing=True)
-        self._route(screen, self._agenda.scattered)
+    def _route_moved(self, screen: Screen) -> None:
+        self._route(screen, self._agenda.telling_moved, glancing=True)
+        self._route(screen, self._agenda.moved)
 
     def _route(self, screen: Screen, errands: list[Errand], glancing: bool = False) -> None:
         """If `glancing`, the loads that promise much work get only a glance.
@@ -126,7 +126,7 @@ class Race:
             if load in self._known or (glancing and load in self._glimpsed):
                 continue
             is_long = self._judge_before(work_s := forecast.each_s(kind)) and work_s > GLANCE_S
-            is_doubtful = kind.scattered and kind.all_to_all and not forecast.knows(kind)
+            is_doubtful = kind == Kind("scattered", all_to_all=True) and not forecast.knows(kind)
             if glancing and (is_long or is_doubtful):
                 self._glimpsed[load], work_s = screen.router.glance(load)
             else:

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable, Sequence
 
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.simulate.result import WorkloadScore
 
@@ -24,15 +26,29 @@ def over_workloads(campaign: Campaign, values: Iterable[float]) -> float:
     return geometric_mean(zip(values, (w.weight for w in campaign.workloads), strict=True))
 
 
+def placement_shares(cluster: Cluster) -> dict[Placement, float]:
+    """The weight in step time of the packed placement, which may be 0, and of each that has any."""
+    drained = cluster.drained_share if cluster.hosts_out else 0.0
+    others: dict[Placement, float] = {"scattered": cluster.scattered_share, "drained": drained}
+    packed = max(0.0, 1 - cluster.scattered_share - drained)
+    return {"packed": packed, **{kind: share for kind, share in others.items() if share}}
+
+
+def steps_by_placement(score: WorkloadScore) -> dict[Placement, float]:
+    """A placement that was not scored has the packed step."""
+    packed_s = score.packed_s
+    scattered_s, drained_s = score.scattered_s or packed_s, score.drained_s or packed_s
+    return {"packed": packed_s, "scattered": scattered_s, "drained": drained_s}
+
+
 def mean_step_s(campaign: Campaign, scores: Sequence[WorkloadScore]) -> float:
-    """The step time objective: over the workloads, and over both placements."""
-    share = campaign.cluster.scattered_share
-    terms = []
-    for workload, score in zip(campaign.workloads, scores, strict=True):
-        terms.append((score.packed_s, workload.weight * (1 - share)))
-        if score.scattered_s is not None:
-            terms.append((score.scattered_s, workload.weight * share))
-    return geometric_mean(terms)
+    """The step time objective: over the workloads, and over the placements."""
+    shares = placement_shares(campaign.cluster)
+    return geometric_mean(
+        (steps_by_placement(score)[kind], workload.weight * share)
+        for workload, score in zip(campaign.workloads, scores, strict=True)
+        for kind, share in shares.items()
+    )
 
 
 def _ln(value: float) -> float:

@@ -1,6 +1,7 @@
 """Find a message that has no route when only an all-to-all's own members may relay."""
 
 from collections.abc import Iterable
+from itertools import combinations
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -8,6 +9,7 @@ import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.compact import Compact, compact_of
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.jit import kernel
 from fabricsearch.fabric.portable import Int32s
@@ -21,11 +23,17 @@ from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector, 
 from fabricsearch.simulate.screen.kernels.workspace import Lease, Workspace
 from fabricsearch.simulate.screen.load import Motif, Pattern
 from fabricsearch.simulate.screen.loads.circles import circles_of
+from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
 
 _ROUTED: WeakKeyDictionary[ScreenedJob, set[int]] = WeakKeyDictionary()
 """Keys for the ways of touching islands under which a job has all its routes. Few ways recur."""
 _MOST_REMEMBERED = 1000
+_WHERE = {
+    "packed": "",
+    "scattered": ", on scattered servers,",
+    "drained": ", with hosts out of use,",
+}
 
 
 class Stranded(NamedTuple):
@@ -41,7 +49,7 @@ class Stranded(NamedTuple):
         job = self.job
         return (
             f"the {self.traffic} of workload {job.workload.name!r}"
-            f"{', on scattered servers,' if job.shuffled else ''} has no route from "
+            f"{_WHERE[job.placement]} has no route from "
             f"gpu{self.sender} to gpu{self.receiver}: no switches join their ports, and NCCL "
             "relays only through a GPU of the same communicator in the sender's server. Join "
             "their rails, or size the job's groups in whole servers, or set "
@@ -49,16 +57,64 @@ class Stranded(NamedTuple):
         )
 
 
+def check_routed(wiring: Compact, placed: Placed, forwarding: bool) -> None:
+    """Raise Unbuildable if a job has no route, or if some hosts could not stand in for others."""
+    cluster = placed.campaign.cluster
+    if not (islands := _unjoined(wiring, cluster, forwarding)):
+        return
+    if found := _stranded_on(*islands, placed.packed + placed.moved):
+        raise Unbuildable("connectivity", found.problem())
+    if any(job.loads for job in placed.drained) and (pair := _unlike_hosts(*islands, cluster)):
+        raise Unbuildable(
+            "connectivity",
+            f"no switches join gpu{pair[0]} and gpu{pair[1]}, which have the same place in their "
+            "hosts, so a job can have no route once a host is out of use and its ranks shift. "
+            "Join them, or set cluster.drained_share: 0 if ranks never shift",
+        )
+
+
+def may_strand(wiring: Compact | Graph, cluster: Cluster, forwarding: bool) -> bool:
+    """If not, every job has its routes in every placement."""
+    return _unjoined(wiring, cluster, forwarding) is not None
+
+
 def stranded(
     wiring: Compact | Graph, cluster: Cluster, forwarding: bool, jobs: Iterable[ScreenedJob]
 ) -> Stranded | None:
     """The first such message of some jobs. There is none under `nic_failover: server`."""
+    islands = _unjoined(wiring, cluster, forwarding)
+    return _stranded_on(*islands, jobs) if islands else None
+
+
+def _unjoined(
+    wiring: Compact | Graph, cluster: Cluster, forwarding: bool
+) -> tuple[Int32s, Int32s] | None:
+    """`Reach.gpu_islands`, if some message could lack a route."""
     if cluster.nic_failover == "server":
         return None
     reach = Reach(compact_of(wiring, cluster.gpus_per_server), forwarding)
-    if reach.of_gpus.size.max() == cluster.gpus:
-        return None
-    class_of, touched = reach.gpu_islands()
+    return None if reach.of_gpus.size.max() == cluster.gpus else reach.gpu_islands()
+
+
+def _unlike_hosts(class_of: Int32s, touched: Int32s, cluster: Cluster) -> list[int]:
+    """Two GPUs that have the same place in their hosts and share no island, or none.
+
+    A ring that joins two such GPUs is one missing host away, whatever the screen's draw shows.
+    """
+    size, host = cluster.gpus_per_server, cluster.gpus_per_host
+    by_host = _with_stand_ins(touched).reshape(-1, host, touched.shape[2])
+    for place in np.flatnonzero((by_host != by_host[0]).any(axis=(0, 2))).tolist():
+        rows, first = np.unique(by_host[:, place], axis=0, return_index=True)
+        sets = [set(row) - {NONE} for row in rows.tolist()]
+        for one, other in () if set.intersection(*sets) else combinations(range(len(sets)), 2):
+            if sets[one].isdisjoint(sets[other]):
+                kinds, slots = np.divmod(first[[one, other]] * host + place, size)
+                servers = (class_of == kinds[:, None]).argmax(axis=1)
+                return sorted((servers * size + slots).tolist())
+    return []
+
+
+def _stranded_on(class_of: Int32s, touched: Int32s, jobs: Iterable[ScreenedJob]) -> Stranded | None:
     key = hash((touched.shape, class_of.tobytes(), touched.tobytes()))
     for job in jobs:
         if key not in (routed := _ROUTED.setdefault(job, set())):

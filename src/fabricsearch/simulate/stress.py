@@ -106,4 +106,4 @@ class StressTest:
 
     @cached_property
     def _placements(self) -> list[list[ScreenedJob]]:
-        return [self._placed.shuffled(SCATTERED + other) for other in range(1 + _DRAWS)]
+        return [self._placed.drawn("scattered", SCATTERED + other) for other in range(1 + _DRAWS)]

@@ -47,7 +47,7 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
 
 
 def test_seeds_are_added_until_the_error_is_small_and_the_error_is_honest():
-    campaign = small_campaign(64, PIPELINED, radix=8, scattered_share=0)
+    campaign = small_campaign(64, PIPELINED, radix=8, scattered_share=0, drained_share=0)
     results = fine_times(campaign, "fat-tree", range(0, 20_000, 1000))
     errors = np.array([times.relative_error for times in results])
     packed_s = np.array([times.workloads[0].packed_s for times in results])
@@ -65,7 +65,9 @@ def test_spraying_has_no_luck_in_it():
 
 
 def test_a_failure_never_helps_and_a_leaf_hurts():
-    campaign = small_campaign(32, PIPELINED, radix=8, scattered_share=0, gpus_per_server=4)
+    campaign = small_campaign(
+        32, PIPELINED, radix=8, scattered_share=0, drained_share=0, gpus_per_server=4
+    )
     switches = textbook("rail-optimized", campaign).graph.switches
     for node in (0, switches - 1):
         score = fine_times(campaign, "rail-optimized", [1], [node])[0].workloads[0]

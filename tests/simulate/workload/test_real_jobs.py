@@ -123,7 +123,8 @@ def test_qwen3_is_predicted_from_deepseek_v3_on_the_same_racks():
 
 def test_through_pcie_5_the_examples_800g_fabric_gains_little_on_a_400g_zcube():
     example = load_campaign(Path(__file__).parents[3] / "examples" / "16k.yaml")
-    evaluator = Evaluator(example)
+    undrained = example.cluster.model_copy(update={"drained_share": 0})
+    evaluator = Evaluator(example.model_copy(update={"cluster": undrained}))
     zcube, rails = (
         evaluator.score(evaluator.prepare(named_baseline(name, example).candidate.design), "screen")
         for name in ("zcube:51.2T:2x200G", "rail-optimized:51.2T:1x800G")

@@ -24,7 +24,7 @@ def least_step_s(
 ) -> float:
     """From the healthy paces of some loads, and of parts of others.
 
-    With all it is exact, but for a scattered job's `floor`.
+    With all it is exact, but for a moved job's `floor`.
     """
     if all(load in known for load in job.loads):
         return job.on(lambda load: known.get(load, _UNROUTED)).healthy_s

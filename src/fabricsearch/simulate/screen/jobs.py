@@ -28,13 +28,13 @@ class ScreenedJob:
     """
 
     def __init__(self, job: Job, transfers: list[Transfer], whole: Whole | None) -> None:
-        self.workload, self.program, self.shuffled = job.workload, job.program, job.shuffled
+        self.workload, self.program, self.placement = job.workload, job.program, job.placement
         self.collectives = [one._replace(rounds=()) for one in job.collectives]
         self.transfers = transfers
         self.together = list(dict.fromkeys(transfer.load for transfer in transfers))
         """The loads that are neither a lone stage's nor the whole step's."""
         self.whole = [whole.load] if whole else []
-        """The whole step's, if it needs one. A scattered job routes it only on demand."""
+        """The whole step's, if it needs one. A moved job routes it only on demand."""
         lone = (one.load for transfer in transfers for one in transfer.alone)
         listed = [] if job.shuffled else self.whole
         self.loads = list(dict.fromkeys([*self.together, *lone, *listed]))

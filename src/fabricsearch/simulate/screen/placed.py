@@ -1,27 +1,41 @@
-"""A campaign's workloads in its two placements, ready for the screen."""
+"""A campaign's workloads in each placement, ready for the screen."""
 
+from collections.abc import Sequence
+from itertools import zip_longest
+
+from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.simulate.scores import over_workloads
+from fabricsearch.simulate.result import WorkloadScore
+from fabricsearch.simulate.scores import over_workloads, placement_shares
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.workload.job import place_job
 
 
 class Placed:
-    """Each list has a job for each workload, but `scattered` is empty if it has no weight."""
+    """Each list has a job for each workload, or none if its placement has no weight."""
 
     def __init__(self, campaign: Campaign) -> None:
         self.campaign, self.loads = campaign, Loads(campaign)
-        self.packed: list[ScreenedJob] = []
-        self.scattered: list[ScreenedJob] = []
+        jobs: dict[Placement, list[ScreenedJob]] = {"packed": [], "scattered": [], "drained": []}
         for workload in campaign.workloads:
             job = place_job(workload, campaign.cluster)
-            self.packed.append(self.loads.screened(job))
-            if campaign.cluster.scattered_share:
-                self.scattered.append(self.loads.screened(job.scattered()))
+            for kind in placement_shares(campaign.cluster):
+                jobs[kind].append(self.loads.screened(job.placed(kind)))
+        self.packed, self.scattered, self.drained = jobs.values()
+        self.moved = self.scattered + self.drained
+        """The jobs under which no switch is failed."""
         self.ideal_s = over_workloads(campaign, (job.program.least_s for job in self.packed))
         """The step time on an infinitely fast fabric."""
 
-    def shuffled(self, shuffle: int) -> list[ScreenedJob]:
-        """The jobs on the servers of any shuffle."""
-        cluster, workloads = self.campaign.cluster, self.campaign.workloads
-        return [self.loads.screened(place_job(w, cluster, shuffle)) for w in workloads]
+    def drawn(self, kind: Placement, draw: int) -> list[ScreenedJob]:
+        """The jobs under any draw of a placement."""
+        packed = (place_job(one, self.campaign.cluster) for one in self.campaign.workloads)
+        return [self.loads.screened(job.placed(kind, draw)) for job in packed]
+
+    def scores(
+        self, packed_s: Sequence[float], moved_s: Sequence[float], failed_s: Sequence[float] = ()
+    ) -> list[WorkloadScore]:
+        """From each job's step. A drained one never counts as faster than the packed one."""
+        scattered_s, drained_s = moved_s[: len(self.scattered)], moved_s[len(self.scattered) :]
+        rows = zip_longest(packed_s, scattered_s, failed_s, map(max, drained_s, packed_s))
+        return [WorkloadScore(*row) for row in rows]

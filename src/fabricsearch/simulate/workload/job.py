@@ -6,10 +6,13 @@ from itertools import product
 from typing import TYPE_CHECKING
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.costs import Costs, Floats, scale_up_s, workload_costs
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW, drained_placement, missing_hosts
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
 from fabricsearch.simulate.workload.parallelism.context import Context
 from fabricsearch.simulate.workload.parallelism.data import Data
@@ -21,6 +24,7 @@ from fabricsearch.simulate.workload.schedule import pipeline_schedule
 from fabricsearch.simulate.workload.step import START, Draft, Moment, Step, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
     Collective,
+    Gpus,
     Traffic,
     bytes_within_servers,
     placement,
@@ -33,12 +37,12 @@ if TYPE_CHECKING:
 
 KINDS: tuple[type[Parallelism], ...] = Tensor, Context, Pipeline, Experts, Shards, Data
 """Each adds to the step as the ones before it left it. Their order also salts the flows' hashes."""
-SCATTERED = 0
-"""The shuffle that scores use."""
+SCATTERED = SCREEN_DRAW
+"""The shuffle that the screen uses."""
 
 
 class Program:
-    """A workload's step, which is the same in every placement. It holds no traffic."""
+    """A workload's step, for one division of its ranks among servers. It holds no traffic."""
 
     def __init__(
         self,
@@ -125,7 +129,12 @@ class Job:
     cluster: Cluster
     program: Program
     collectives: tuple[Collective, ...]
-    shuffled: bool = False
+    placement: Placement = "packed"
+
+    @property
+    def shuffled(self) -> bool:
+        """Whether it has left the packed placement. No switch is failed under it then."""
+        return self.placement != "packed"
 
     def collective(self, name: str) -> Collective:
         """The one of that name."""
@@ -135,20 +144,41 @@ class Job:
         """Of one round of a collective."""
         return self.collective(name).rounds[place].traffic
 
-    def scattered(self, shuffle: int = SCATTERED) -> "Job":
-        """A packed job, moved to servers in a fixed random order."""
+    def placed(self, kind: Placement, draw: int = SCREEN_DRAW) -> "Job":
+        """A packed job, under a numbered draw of a placement."""
         assert not self.shuffled
-        gpus = shuffled_gpus(self.cluster, shuffle)
+        if kind == "scattered":
+            return self._moved(kind, shuffled_gpus(self.cluster, draw))
+        return self.drained(missing_hosts(self.cluster, draw)) if kind == "drained" else self
+
+    def drained(self, missing: NDArray[np.intp]) -> "Job":
+        """A packed job, with these hosts out of use.
+
+        If other ranks then share servers, it has other rings, and so a program of its own.
+        """
+        workload, cluster = self.workload, self.cluster
+        before = placement(workload, cluster)[: workload.gpus]
+        after = drained_placement(workload, cluster, missing)
+        breaks = (np.diff(gpus // cluster.gpus_per_server) != 0 for gpus in (before, after))
+        if not np.array_equal(*breaks):
+            return replace(_job_on(workload, cluster, after), placement="drained")
+        gpus = np.zeros(cluster.gpus, np.int32)
+        gpus[before] = after
+        return self._moved("drained", gpus)
+
+    def _moved(self, kind: Placement, gpus: Gpus) -> "Job":
         moved = tuple(one.moved_to(gpus) for one in self.collectives)
-        return replace(self, collectives=moved, shuffled=True)
+        return replace(self, collectives=moved, placement=kind)
 
 
 def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) -> Job:
     """The job packed (None), or on shuffled servers. Build it once a campaign."""
-    costs, grid = (
-        workload_costs(workload, cluster),
-        rank_grid(workload, placement(workload, cluster)),
-    )
+    job = _job_on(workload, cluster, placement(workload, cluster))
+    return job if shuffle is None else job.placed("scattered", shuffle)
+
+
+def _job_on(workload: Workload, cluster: Cluster, gpu_of_rank: Gpus) -> Job:
+    costs, grid = workload_costs(workload, cluster), rank_grid(workload, gpu_of_rank)
     kinds = [kind(workload, cluster, costs, grid) for kind in KINDS]
     collectives = tuple(one for kind in kinds for one in kind.collectives())
     for each in kinds:
@@ -159,5 +189,4 @@ def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) 
             sent_bytes = bytes_within_servers(traffic, len(grid), cluster.gpus_per_server)
             within_s[one.name] += steps * scale_up_s(sent_bytes, cluster)
     program = Program(costs, kinds, within_s, workload.micro_batches)
-    job = Job(workload, cluster, program, collectives)
-    return job if shuffle is None else job.scattered(shuffle)
+    return Job(workload, cluster, program, collectives)

@@ -1,0 +1,50 @@
+"""The drained placement: some hosts are out of use, and a job's ranks skip them."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layout import server_layout
+from fabricsearch.campaign.workload import Workload
+from fabricsearch.simulate.workload.traffic import Gpus
+
+SCREEN_DRAW = 0
+"""The draw of each placement that the search sees. Later stages use the others."""
+_GOLDEN = 0.3819660112501051
+
+
+def missing_hosts(cluster: Cluster, draw: int) -> NDArray[np.intp]:
+    """At least one, unless `hosts_out` is 0. Every draw but the screen's is uniform.
+
+    The screen has only one, which must not be lucky. So it has a host in each of so many equal
+    stretches of the cluster, at offsets that share no period with any wiring. The first is its
+    server's first host, which shifts all of that server's ranks.
+    """
+    hosts = cluster.gpus // cluster.gpus_per_host
+    count = max(1, round(hosts * cluster.hosts_out)) if cluster.hosts_out else 0
+    if draw != SCREEN_DRAW or not count:
+        # Unlike a Generator's, this stream is the same in every release of NumPy.
+        return np.random.RandomState(draw).permutation(hosts)[:count]
+    starts = np.arange(count + 1) * hosts // count
+    offsets = np.arange(1, count + 1) * _GOLDEN % 1 * np.diff(starts)
+    missing: NDArray[np.intp] = starts[:-1] + offsets.astype(np.intp)
+    missing[0] -= missing[0] % (cluster.gpus_per_server // cluster.gpus_per_host)
+    return missing
+
+
+def drained_placement(workload: Workload, cluster: Cluster, missing: NDArray[np.intp]) -> Gpus:
+    """The GPU of each rank. The job keeps its size, and the groups that it kept in servers.
+
+    A missing host moves to the end of its server. Where the job then needs it, the later ranks
+    shift towards the spares at the end of the cluster. If those are too few, the job must use the
+    missing hosts too, so their servers move to the end of the cluster whole.
+    """
+    size, (used, block) = cluster.gpus_per_server, server_layout(workload, cluster)
+    is_out = np.isin(np.arange(cluster.gpus) // cluster.gpus_per_host, missing).reshape(-1, size)
+    gpus = np.argsort(is_out, axis=1, kind="stable") + size * np.arange(len(is_out))[:, None]
+    usable = np.minimum(used, (size - is_out.sum(axis=1)) // block * block)
+    if usable.sum() >= workload.gpus:
+        ranked = gpus[np.arange(size) < usable[:, None]]
+    else:
+        ranked = gpus[np.argsort(usable < used, kind="stable"), :used].ravel()
+    return np.asarray(ranked[: workload.gpus], np.int32)
