@@ -17,6 +17,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
+from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.placing import most_steps, place
 from fabricsearch.fabric.purchase import purchase
 from fabricsearch.fabric.reach import Reach, connectivity
@@ -73,6 +74,8 @@ def _connected(
     check_limit(limits, "max_switches", compact.switch_count)
     gpus, switches = _fitted_devices(compact, catalogue)
     check_limit(limits, "max_tiers", int(compact.tier.max()))
+    if limits.max_oversubscription:
+        check_oversubscription(oversubscription(compact), limits)
     _check_reach(compact, limits.gpu_forwarding)
     return compact, gpus, switches
 

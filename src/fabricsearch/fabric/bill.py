@@ -79,6 +79,7 @@ _WHAT = {
     "max_switches": "has {} switches",
     "max_watts": "draws {} W",
     "max_cost": "costs {}",
+    "max_oversubscription": "has a leaf that is oversubscribed {}:1",
 }
 
 

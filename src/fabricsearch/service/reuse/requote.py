@@ -12,6 +12,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.needs import unpacked
+from fabricsearch.fabric.oversubscription import check_oversubscription
 from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.simulate.result import SIMULATOR, Result
 
@@ -62,6 +63,7 @@ class Requote:
             raise Unbuildable("stale", "it might score differently now")
         if result.gpus_cut_off and self._new.limits.survive_any_switch:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
+        check_oversubscription(result.oversubscription, self._new.limits)
         bill = self._repricer.price(result.needs)
         if bill and self._same_textbook:
             known_as = result.known_as
