@@ -9,5 +9,6 @@ UNTUNED = {
     "ep_overlap": 0,
     "tp_overlap": 0,
     "pp_overlap": True,
+    "flows_per_pair": 1,
 }
 """A plain all-reduce after the step, a plain all-to-all, and only the pipeline's sends hidden."""

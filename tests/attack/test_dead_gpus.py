@@ -48,13 +48,14 @@ def test_a_leaf_with_up_to_half_a_rack_at_most_doubles_the_step(seed, stage):
     random = Random(seed)
     group, tp = random.choice([6, 9, 12, 18]), random.choice([1, 2, 4])
     model = {"layers": 8, "hidden": 4096, "seq_len": 1024}
-    workload = {"model": model, "parallel": {"tp": tp}, "global_batch": 144 // tp}
+    workload = {"model": model, "parallel": {"tp": tp}, "global_batch": 144 // tp, "dp_overlap": 0}
     cluster = {
         "gpus_per_server": 36,
         "nic_failover": "server",
         "scattered_share": 0,
         "drained_share": 0,
     }
+    cluster["scale_up_gbps"] = 36_000  # So that the NICs set the all-reduce's pace.
     evaluator = Evaluator(small_campaign(144, workload, 144, "spray", **cluster))
     graph = build_graph(Genome((Attached(400, group), Upper(0, 400, 2 * group, 3))), 144)
     result = evaluator.score(evaluator.prepare(CableList(cable_list(graph))), stage)

@@ -48,7 +48,7 @@ def test_racks_that_straddle_leaves_reduce_through_every_nic():
         for group in (32, 24)
     )
     reduce = evaluator.explain(straddling).workloads["llama"].bottlenecks[0]
-    assert (reduce.phase, reduce.phase_s) == ("all_reduce", pytest.approx(0.085, rel=0.01))
+    assert (reduce.phase, reduce.phase_s) == ("all_reduce", pytest.approx(0.110, rel=0.01))
     for stage in STAGES:
         step_s = evaluator.score(aligned, stage).step_time_s
         assert evaluator.score(straddling, stage).step_time_s == pytest.approx(step_s, rel=1e-4)

@@ -90,6 +90,7 @@ def workloads(gpus):
 
 def build_case(setting, length):
     workload, shuffle = workloads(setting.gpus)[setting.traffic]
+    workload = workload | {"flows_per_pair": 1}  # Single flows collide hardest.
     campaign = small_campaign(setting.gpus, workload, radix=8 if setting.gpus == 64 else 16)
     case = Case(campaign, textbook(setting.family, campaign).graph, shuffle, seed=setting.seed)
     if setting.traffic == "all-to-all":

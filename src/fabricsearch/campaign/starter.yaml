@@ -63,7 +63,7 @@ workloads: # each is simulated alone; several combine by weighted geometric mean
     # ep_overlap: 1 # the same for expert all-to-alls
     # token_bytes: 2 # to and from experts; 1.5 for FP8 out and BF16 back
     # dispatcher: deepep # a token crosses once to each server; alltoall, once to each expert
-    # flows_per_pair: 1 # queue pairs; under ecmp, more of them collide less
+    # flows_per_pair: 2 # queue pairs; under ecmp, more of them collide less
 
 routing: ecmp # each flow hashed to one path; or spray
 

@@ -151,8 +151,8 @@ class Workload(Section):
     """Share of the tensor-parallel time on the scale-up links that computation hides."""
     pp_overlap: bool = Field(default_factory=_interleaved)
     """False makes a stage wait for each of its sends. Default: true if virtual_stages is over 1."""
-    flows_per_pair: Annotated[int, Field(ge=1, le=64)] = 1
-    """Flows between two GPUs on each pair of ports. ECMP hashes each on its own."""
+    flows_per_pair: Annotated[int, Field(ge=1, le=64)] = 2
+    """Flows between two GPUs on each pair of ports, hashed apart. NCCL opens at least two."""
 
     @property
     def micro_batches(self) -> int:

@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "493c3d59b5c301de7b6363d567bb0a37"
+PROOF = "ee1b3cd226645d3dec015ea2e56a5cb5"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

@@ -78,6 +78,8 @@ def test_a_scattered_run_is_within_the_tolerance_of_the_short_cuts(coarse_replay
 @pytest.mark.parametrize("build", ["fat-tree:25.6T:2x400G", "fat-tree:51.2T:1x800G"])
 def test_the_error_covers_pools_that_hide_collisions_and_so_correct_nothing(build):
     campaign = cut(*EXPERTS)
+    single_flows = campaign.workloads[0].model_copy(update={"flows_per_pair": 1})
+    campaign = campaign.model_copy(update={"workloads": (single_flows,)})
     miss, error = miss_and_error(Case(campaign, textbook(build, campaign).graph))
     assert miss / 3 < error < miss
 

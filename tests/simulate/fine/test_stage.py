@@ -39,10 +39,10 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     score = times.workloads[0]
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
-        "0x1.10d7c734d0445p-3",
-        "0x1.36c5bfacbb539p-3",
-        "0x1.23dca2f5efaf2p-3",
-        "0x1.dafab056169f9p-11",
+        "0x1.10543ead2d892p-3",
+        "0x1.385999e6b4144p-3",
+        "0x1.254c040f04e4dp-3",
+        "0x1.db088186fbd24p-11",
     ]
 
 

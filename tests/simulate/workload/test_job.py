@@ -94,7 +94,7 @@ def test_the_bubble_is_the_textbook_one(pp, virtual, micro_batches):
 @pytest.mark.parametrize("algorithm", ["ring", "halving-doubling"])
 def test_an_all_reduce_sends_the_least_possible_and_reaches_everyone(size, algorithm):
     members = np.arange(size, dtype=np.int32).reshape(1, size)
-    rounds = all_reduce_rounds([[members]], np.array([1.0]), algorithm)
+    rounds = all_reduce_rounds([[members]], np.array([1.0]), algorithm, size)
     sent = sum(one.steps * one.traffic.message_bytes for one in rounds)
     assert sent == pytest.approx(2 * (size - 1) / size)
     heard = np.eye(size, dtype=bool)
@@ -120,7 +120,7 @@ def test_replicas_in_one_server_each_send_their_own_share():
     ((traffic, steps),) = place_job(workload, cluster).collective("all_reduce").rounds
     held_bytes = workload_costs(workload, cluster).dense_gradient_bytes[0]
     assert sorted(pairs(traffic)) == [(gpu, (gpu + 8) % 32) for gpu in range(32)]
-    assert steps * traffic.message_bytes == pytest.approx(2 * 3 / 4 * held_bytes / 8)
+    assert steps * traffic.message_bytes == pytest.approx(2 * 31 / 32 * held_bytes / 8)
 
 
 @pytest.mark.parametrize("algorithm", ["ring", "halving-doubling"])
@@ -138,7 +138,8 @@ def test_a_group_sends_on_as_many_nics_as_its_emptiest_server_has_members(algori
             assert (own.senders // 8 != own.receivers // 8).all()
             sent_bytes[own.senders.ravel()] += steps * own.message_bytes
         assert np.count_nonzero(sent_bytes) == nics * servers
-        each_bytes = 2 * (servers - 1) / servers * held_bytes[stage] / nics
+        parts = 19 if algorithm == "ring" else servers
+        each_bytes = 2 * (parts - 1) / parts * held_bytes[stage] / nics
         assert sent_bytes[sent_bytes > 0] == pytest.approx(each_bytes)
 
 

@@ -121,12 +121,13 @@ def test_qwen3_is_predicted_from_deepseek_v3_on_the_same_racks():
         assert fine_s == pytest.approx(run.measured_s, rel=TOLERANCE)
 
 
-def test_through_pcie_5_the_examples_800g_fabric_gains_little_on_a_400g_zcube():
+def test_through_pcie_5_the_examples_800g_fabric_gains_little_on_a_400g_one():
     example = load_campaign(Path(__file__).parents[3] / "examples" / "16k.yaml")
+    example = example.model_copy(update={"routing": "spray"})
     undrained = example.cluster.model_copy(update={"drained_share": 0})
     evaluator = Evaluator(example.model_copy(update={"cluster": undrained}))
-    zcube, rails = (
+    slower, faster = (
         evaluator.score(evaluator.prepare(named_baseline(name, example).candidate.design), "screen")
-        for name in ("zcube:51.2T:2x200G", "rail-optimized:51.2T:1x800G")
+        for name in ("hpn:51.2T:2x200G", "rail-optimized:51.2T:1x800G")
     )
-    assert zcube.step_time_s == pytest.approx(rails.step_time_s, rel=0.02)
+    assert slower.step_time_s == pytest.approx(faster.step_time_s, rel=0.02)

@@ -9,6 +9,7 @@ import numpy as np
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.costs import Costs, Floats, scale_up_s
+from fabricsearch.simulate.workload.step import Send, Stretch
 from fabricsearch.simulate.workload.traffic import (
     Gpus,
     Round,
@@ -17,6 +18,9 @@ from fabricsearch.simulate.workload.traffic import (
     rings_across_servers,
     spaced_groups,
 )
+
+SCALE_UP_EFFICIENCY = 20.6 / 25
+"""The share of the scale-up link that a reduction reaches: NCCL's figure for an H100's NVLink."""
 
 Held = tuple[Gpus, Floats]
 """Groups by stage, group and member, and by stage the bytes that each member contributes."""
@@ -56,25 +60,36 @@ def replicas(workload: Workload, costs: Costs, grid: Gpus) -> list[Replicas]:
 
 
 class Reduction:
-    """An all-reduce. Members that share a server reduce there, and each sends its share onward."""
+    """An all-reduce, which moves its chunks within servers and between them at once.
 
-    def __init__(self, held: list[Held], cluster: Cluster) -> None:
-        self._held, self._cluster = held, cluster
+    A `ring` goes through every member, as NCCL's does. So in a group of n, each NIC that it uses
+    and each scale-up link carries 2 (n - 1) / n of its rings' bytes. In `halving-doubling`, members
+    that share a server reduce there, and each sends its share onward.
+    """
 
-    def rounds(self, algorithm: str) -> tuple[Round, ...]:
+    def __init__(self, held: list[Held], algorithm: str, cluster: Cluster) -> None:
+        self._held, self._algorithm, self._cluster = held, algorithm, cluster
+
+    def rounds(self) -> tuple[Round, ...]:
         """Those between servers, for one kind of weights after the other."""
         rounds: list[Round] = []
         for groups, held_bytes in self._held:
             split = (rings_across_servers(own, self._cluster.gpus_per_server) for own in groups)
             rings, fewest = zip(*split, strict=True)
-            rounds += all_reduce_rounds(rings, held_bytes / fewest, algorithm)
+            members = groups.shape[2]
+            rounds += all_reduce_rounds(rings, held_bytes / fewest, self._algorithm, members)
         return tuple(rounds)
+
+    def stretch(self, stage: int, send: Send, repeats: int = 1) -> Stretch:
+        """It lasts as long as the rounds or the part within servers, whichever is slower."""
+        return Stretch(send.share * self.within_s[stage], send, 1.0, repeats)
 
     @cached_property
     def within_s(self) -> list[float]:
-        """By stage: the part that comes before and after the rounds."""
+        """By stage: the time on the scale-up links."""
         within_s = np.zeros(len(self._held[0][0]))
         for groups, held_bytes in self._held:
             most = most_in_a_server(groups, self._cluster.gpus_per_server).max(axis=1)
-            within_s += scale_up_s(held_bytes * (2 * (most - 1) / most), self._cluster)
-        return [*within_s.tolist()]
+            passed = np.where(most > 1, groups.shape[2], 1) if self._algorithm == "ring" else most
+            within_s += scale_up_s(held_bytes * (2 * (passed - 1) / passed), self._cluster)
+        return [*(within_s / SCALE_UP_EFFICIENCY).tolist()]

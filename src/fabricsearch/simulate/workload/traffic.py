@@ -148,15 +148,16 @@ def rings_across_servers(groups: Gpus, gpus_per_server: int) -> tuple[list[Gpus]
 
 
 def all_reduce_rounds(
-    rings: Sequence[Sequence[Gpus]], stage_bytes: Floats, algorithm: str
+    rings: Sequence[Sequence[Gpus]], stage_bytes: Floats, algorithm: str, members: int
 ) -> list[Round]:
     """The rounds of an all-reduce of `stage_bytes` in each of each stage's `rings`.
 
-    Where their lengths differ, a round has the steps of the longest, and within a stage the bytes
-    of the one that sends most.
+    A group has so many `members`, of which each of its rings lists one a server. Where their
+    lengths differ, a round has the steps of the longest, and within a stage the bytes of the one
+    that sends most.
     """
     by_stage = [
-        [_exchanges(array, algorithm) if stage_bytes[stage] else [] for array in arrays]
+        [_exchanges(array, algorithm, members) if stage_bytes[stage] else [] for array in arrays]
         for stage, arrays in enumerate(rings)
     ]
     rounds = []
@@ -182,27 +183,28 @@ class _Exchange(NamedTuple):
     steps: int
 
 
-def _exchanges(rings: Gpus, algorithm: str) -> list[_Exchange]:
+def _exchanges(rings: Gpus, algorithm: str, members: int) -> list[_Exchange]:
     """The rounds in rings of one length.
 
-    Halving-doubling pairs members by exclusive or, nearest first. If the size is not a power of
-    two, members send to the one that is ceil(n/2), ceil(n/4), ... 1 ahead, which moves as many
-    bytes in as many steps.
+    A ring's steps within servers are folded into those between them. Halving-doubling pairs
+    members by exclusive or, nearest first. If the size is not a power of two, members send to the
+    one that is ceil(n/2), ceil(n/4), ... 1 ahead, which moves as many bytes in as many steps.
     """
     size = rings.shape[1]
     member = np.arange(size)
 
-    def towards(partner: NDArray[np.int64], blocks: int, steps: int) -> _Exchange:
+    def towards(partner: NDArray[np.int64], share: float, steps: int) -> _Exchange:
         receivers = rings[:, partner].reshape(-1, 1)
-        return _Exchange(rings.reshape(-1, 1), receivers, blocks / size, steps)
+        return _Exchange(rings.reshape(-1, 1), receivers, share, steps)
 
     if algorithm == "ring" and size > 1:
-        return [towards((member + 1) % size, 1, 2 * (size - 1))]
+        share = (members - 1) / (members * (size - 1))
+        return [towards((member + 1) % size, share, 2 * (size - 1))]
     rounds, blocks = [], size
     while blocks > 1:
         kept = (blocks + 1) // 2
         partner = (member + kept) % size if size & (size - 1) else member ^ (size // blocks)
-        rounds.append(towards(partner, blocks - kept, 2))
+        rounds.append(towards(partner, (blocks - kept) / size, 2))
         blocks = kept
     return rounds
 

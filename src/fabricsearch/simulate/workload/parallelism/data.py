@@ -4,7 +4,7 @@ from functools import cached_property
 
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
 from fabricsearch.simulate.workload.replicas import Reduction, replicas
-from fabricsearch.simulate.workload.step import START, Draft, Moment, Send, Stretch, Work
+from fabricsearch.simulate.workload.step import START, Draft, Moment, Send, Work
 from fabricsearch.simulate.workload.traffic import Collective, Gpus, Timing
 
 _NAME = "all_reduce"
@@ -20,8 +20,7 @@ class Data(Parallelism):
 
     def collectives(self) -> tuple[Collective, ...]:
         """The dense gradients' rounds, then the experts'."""
-        rounds = self._reduction.rounds(self.workload.collective)
-        return (Collective(_NAME, "all-reduce", rounds, Timing.AFTER_PASSES),)
+        return (Collective(_NAME, "all-reduce", self._reduction.rounds(), Timing.AFTER_PASSES),)
 
     def around_passes(self, draft: Draft, passes: Passes) -> None:
         """The share `dp_overlap` starts with the last micro-batch's backward pass.
@@ -49,21 +48,16 @@ class Data(Parallelism):
         send = Send(
             _NAME, "gradients", share * (2 * (1 - later) if later else 1), "scatter", moment
         )
-        stretches = [Stretch(send.share * self._reduction.within_s[stage], send)]
-        if not later:
-            stretches += self._gather(stage, send)
-        own = tuple(stretches) if share else ()
+        sends = [send] if later else [send, send._replace(half="gather")]
+        own = tuple(self._reduction.stretch(stage, each) for each in sends if share)
         return Work(stage, own, "beside passes" if moment == Moment.LAST else "other")
 
     def _weights(self, stage: int, share: float) -> Work:
-        send = Send(_NAME, "weights", share * 2 * self.workload.gather_share, moment=Moment.FIRST)
-        return Work(stage, self._gather(stage, send) if share else ())
-
-    def _gather(self, stage: int, send: Send) -> tuple[Stretch, Stretch]:
-        send = send._replace(half="gather")
-        return Stretch(0.0, send), Stretch(send.share * self._reduction.within_s[stage])
+        size = share * 2 * self.workload.gather_share
+        send = Send(_NAME, "weights", size, "gather", Moment.FIRST)
+        return Work(stage, (self._reduction.stretch(stage, send),) if share else ())
 
     @cached_property
     def _reduction(self) -> Reduction:
-        held = replicas(self.workload, self.costs, self.grid)
-        return Reduction([one.of_each_shard() for one in held], self.cluster)
+        held = [one.of_each_shard() for one in replicas(self.workload, self.costs, self.grid)]
+        return Reduction(held, self.workload.collective, self.cluster)

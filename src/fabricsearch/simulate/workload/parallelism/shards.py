@@ -25,8 +25,7 @@ class Shards(Parallelism):
         """A scatter and a gather of a stage's average layer."""
         if self.workload.parallel.fsdp == 1:
             return ()
-        rounds = self._reduction.rounds(self.workload.collective)
-        return (Collective(_NAME, "sharded weights", rounds, Timing.IN_PASSES),)
+        return (Collective(_NAME, "sharded weights", self._reduction.rounds(), Timing.IN_PASSES),)
 
     def note(self, collectives: tuple[Collective, ...]) -> None:
         """What each one in the passes puts on the busiest NIC."""
@@ -48,15 +47,15 @@ class Shards(Parallelism):
             sends.append(Send(_NAME, "gradients", size, "scatter"))
         share = sum(send.share for send in sends)
         beside = math.floor(workload.dp_overlap * layers + _ROUNDING)
-        within_s = share * self._reduction.within_s[chunk % len(self.grid)]
+        stage, reduction = chunk % len(self.grid), self._reduction
+        within_s = share * reduction.within_s[stage]
         compute_s = float((self.costs.backward_s if backward else self.costs.forward_s)[chunk])
         stretches = _held_back(stretches, compute_s, beside * within_s)
         kept = self._kept(stretches, beside * share * self._sent_bytes[_NAME])
         taken_s = max(0.0, _whole_s(stretches) - _whole_s(kept))
         return [
             *kept,
-            Stretch((layers - beside) * within_s),
-            *(Stretch(0.0, send, 0.0, layers - beside) for send in sends if layers > beside),
+            *(reduction.stretch(stage, send, layers - beside) for send in sends if layers > beside),
             *(Stretch(taken_s * s.share / share / beside, s, 1.0, beside) for s in sends if beside),
         ]
 
@@ -99,7 +98,8 @@ class Shards(Parallelism):
         layers = np.reshape(self._layers, (-1, len(self.grid))).sum(axis=0)
         share = self._mean_bytes / self.workload.gradient_bytes / layers
         held = (one.of_each_copy() for one in replicas(self.workload, self.costs, self.grid))
-        return Reduction([(groups, share * size) for groups, size in held], self.cluster)
+        of_layer = [(groups, share * size) for groups, size in held]
+        return Reduction(of_layer, self.workload.collective, self.cluster)
 
 
 def _whole_s(stretches: list[Stretch]) -> float:
