@@ -3,13 +3,13 @@
 import asyncio
 import json
 import time
-from contextlib import suppress
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import aiohttp
 
 from faults.access import NETWORK_ERRORS
-from faults.record import Backup, Json, Recorder, Resumed, Row
+from faults.record import Backup, Json, Offered, Recorder, Resumed, Row
 
 POLL_S = 0.3
 ACTIVE = ("queued", "running")
@@ -38,14 +38,27 @@ class Restored:
         rows, rest = await self._rows(campaign), await self._rows(campaign, after)
         self.record(Resumed(began, time.time(), campaign, rows, after, rest))
 
+    async def offer(self, campaign: str, cursors: Iterable[str]) -> None:
+        """Comes back with cursors of the first cluster, of which some name results that it lost."""
+        for cursor in cursors:
+            sent, accepted = time.time(), True
+            try:
+                await self._call("GET", f"/{campaign}/results?after={cursor}", ends_on=409)
+            except aiohttp.ClientResponseError:
+                accepted = False
+            self.record(Offered(sent, time.time(), self.server, campaign, cursor, accepted, True))
+
     async def _rows(self, campaign: str, after: int = 0) -> list[Row]:
         lines = await self._call("GET", f"/{campaign}/results?after={after}")
         return [Row.of(json.loads(line)) for line in lines.splitlines()]
 
-    async def _call(self, method: str, tail: str) -> bytes:
+    async def _call(self, method: str, tail: str, ends_on: int = 0) -> bytes:
         url = f"{self.server}/v1/campaigns{tail}"
         while True:
-            with suppress(*NETWORK_ERRORS):
+            try:
                 async with self.session.request(method, url, raise_for_status=True) as response:
                     return await response.read()
+            except NETWORK_ERRORS as error:
+                if isinstance(error, aiohttp.ClientResponseError) and error.status == ends_on:
+                    raise
             await asyncio.sleep(POLL_S)

@@ -8,7 +8,7 @@ from itertools import groupby
 from urllib.parse import urlsplit
 
 from faults.fronts import is_beaten, non_dominated, uncovered
-from faults.history import BUDGETED, History
+from faults.history import BUDGETED, History, Log
 from faults.record import (
     Acknowledged,
     Attempt,
@@ -25,6 +25,8 @@ from faults.record import (
     Listing,
     Lookup,
     Marked,
+    Named,
+    Offered,
     Outsider,
     Page,
     Refusal,
@@ -201,6 +203,27 @@ def whole_streams(history: History) -> Iterator[str]:
             yield f"{_name(stream)} has {len(rows)} of {len(expected)} in ({stream.after}, {end}]"
 
 
+def true_cursors(history: History) -> Iterator[str]:
+    """A cursor names one prefix, and is accepted exactly where the log begins with that."""
+    ends: dict[tuple[str, str], int] = {}
+    for named in history.all(Named):
+        if ends.setdefault((named.campaign, named.cursor), named.upto) != named.upto:
+            yield f"{named}, but earlier for {ends[named.campaign, named.cursor]}"
+    for status in history.all(Status):
+        upto, log = ends.get((status.campaign, status.cursor or "")), history.logs[status.campaign]
+        if upto is not None and any(status.saved[s] != log.count(s, upto) for s in STAGES):
+            yield f"{status}, but its cursor ends at {upto}"
+    restored_logs = {each.campaign: Log(each.rows) for each in history.all(Resumed)}
+    for offer in history.all(Offered):
+        upto, log = ends.get((offer.campaign, offer.cursor)), history.logs[offer.campaign]
+        is_same = upto is not None
+        if upto and offer.to_restored:
+            is_same = restored_logs[offer.campaign].between(0, upto) == log.between(0, upto)
+        is_gone = offer.answered > history.removed_at(offer.campaign, deleting=False)
+        if offer.accepted != is_same and (offer.accepted or offer.to_restored or not is_gone):
+            yield f"{offer}, but its prefix is {'the same' if is_same else 'another'}"
+
+
 def one_campaign(history: History) -> Iterator[str]:
     """An idempotency key makes one campaign, which lasts until it is deleted, and none after."""
     made = {(created.campaign, created.name) for created in history.all(Created)}
@@ -252,6 +275,8 @@ def stays_removed(history: History) -> Iterator[str]:
     """No server brings back a deleted campaign, or an archived one's results."""
     for event in history.all(Exchange):
         if isinstance(event, Attempt | Refusal) or (isinstance(event, Lookup) and not event.row):
+            continue
+        if isinstance(event, Offered) and event.to_restored:
             continue
         if event.sent > history.removed_at(event.campaign, deleting=True, confirmed=True):
             yield f"{_name(event)} came after its deletion"
@@ -449,7 +474,7 @@ def same_scores(history: History) -> Iterator[str]:
 Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, true_pages,
-    exact_counts, whole_streams, one_campaign, same_input, reuses, stays_removed,
+    exact_counts, whole_streams, true_cursors, one_campaign, same_input, reuses, stays_removed,
     backed_up, restored, complete, nothing_left_out, baselines, private, refuses, resumes,
 )  # fmt: skip
 

@@ -65,6 +65,8 @@ class Api:
     """The screens of each campaign, by its latest status."""
     fronts: dict[tuple[str, str], tuple[str, events.Front]] = field(default_factory=dict)
     """The ETag and the front that were last read, by campaign and stage."""
+    cursors: dict[str, dict[int, str]] = field(default_factory=lambda: defaultdict(dict))
+    """Those that fronts and streams have given, by campaign and position."""
 
     async def call(
         self, server: str, campaign: str, request: str, accept: int = 200, **options: Any
@@ -147,12 +149,12 @@ class Api:
     async def front(
         self, server: str, campaign: str, stage: str, upto: int | None = None
     ) -> Reply | None:
-        """Some requests name the last front read, by its ETag or its position, or by both."""
+        """Some requests name the last front read, by its ETag, cursor or position."""
         query = {"stage": stage} | ({"upto": str(upto)} if upto else {})
         etag, held = self.fronts.get((campaign, stage), ("", None))
         headers = {"If-None-Match": etag} if etag and random.random() < 0.5 else {}
         if held and not upto and random.random() < 0.5:
-            query["after"] = str(held.upto)
+            query["after"] = self._place(campaign, held.upto)
         reply = await self.call(server, campaign, "GET front", params=query, headers=headers)
         if not reply:
             return None
@@ -162,8 +164,11 @@ class Api:
             fields = reply.json()
             counts = fields["upto"], fields["saved"], fields["failed"]
             members = [Row.of(member) for member in fields["members"]]
+            self._record_cursors(reply, {fields["upto"]: fields["cursor"]})
             if held and "after" in query and held.upto:
-                members = with_changes(held.members, members)
+                is_partial = query["after"].isdecimal() or bool(fields["after"])
+                members = with_changes(held.members, members) if is_partial else members
+                self._record_offer(reply, query["after"], is_partial)
         front = events.Front(*reply.when, stage, upto, *counts, members)
         self.record(front)
         self.fronts[campaign, stage] = reply.etag, front
@@ -183,16 +188,41 @@ class Api:
     async def results(
         self, server: str, campaign: str, after: int = 0, final: bool = False
     ) -> list[Json] | None:
-        options: Json = {"params": {"after": after}} | ({"timeout": WHILE_FLOWING} if final else {})
+        """Some requests name their place by its cursor, and a few by a wrong one."""
+        place = self._place(campaign, after)
+        options: Json = {"params": {"after": place}} | ({"timeout": WHILE_FLOWING} if final else {})
+        options["accept"] = 200 if place.isdecimal() else 409
         if not (reply := await self.call(server, campaign, "GET results", **options)):
             return None
+        if reply.whole or reply.body:
+            self._record_offer(reply, place, reply.status == 200)
+        if reply.status != 200:
+            return None
         results = [msgspec.json.decode(line) for line in reply.body.split(b"\n")[:-1]]
+        self._record_cursors(reply, {each["position"]: each["cursor"] for each in results})
         rows = [Row.of(result) for result in results]
         if final and reply.whole:
             self.record(events.FinalLog(*reply.when, rows))
         else:
             self.record(events.Stream(*reply.when, after, rows, reply.whole))
         return results if reply.whole else None
+
+    def _place(self, campaign: str, position: int) -> str:
+        cursor, kind = self.cursors[campaign].get(position), random.random()
+        if not (position and cursor) or kind < 0.4:
+            return str(position)
+        return cursor if kind < 0.95 else cursor[:-1] + "01"[cursor[-1] == "0"]
+
+    def _record_offer(self, reply: Reply, place: str, accepted: bool) -> None:
+        if not place.isdecimal():
+            self.record(events.Offered(*reply.when, place, accepted))
+
+    def _record_cursors(self, reply: Reply, given: dict[int, str]) -> None:
+        known = self.cursors[reply.when[3]]
+        for upto, cursor in given.items():
+            if known.get(upto) != cursor:
+                known[upto] = cursor
+                self.record(events.Named(*reply.when, cursor, upto))
 
     async def lookup(self, server: str, campaign: str, stage: str, key: str) -> None:
         request, query = f"GET results/{key}", {"stage": stage}
@@ -341,7 +371,7 @@ class Clients:
         else:
             while not (await self.persist(self.api.status, campaign)).archived:
                 if results := await self.api.results(self._server(), campaign, final=True):
-                    body = {"upto": results[-1]["position"]}
+                    body = {"upto": results[-1][random.choice(("cursor", "position"))]}
                     await self.api.call(self._server(), campaign, "POST archive", json=body)
                 await asyncio.sleep(POLL_S)
         self.api.record(events.Removal(time.time(), time.time(), campaign, deleting, True))

@@ -46,7 +46,7 @@ def partition_of(campaign: str, key: str, partitions: int) -> int:
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True):
-    """A result as the API showed it. The digest covers all of its fields."""
+    """A result as the API showed it. The digest covers all of its fields but a stream's cursor."""
 
     stage: str
     key: str
@@ -59,7 +59,8 @@ class Row(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, result: Json) -> "Row":
         name = result["stage"], result["key"], result["position"]
-        digest = zlib.crc32(msgspec.json.encode(result, order="sorted"))
+        fields = {field: value for field, value in result.items() if field != "cursor"}
+        digest = zlib.crc32(msgspec.json.encode(fields, order="sorted"))
         return cls(
             *name, scores_of(result), result["source"], f"{digest:08x}", result.get("known_as")
         )
@@ -146,6 +147,7 @@ class Status(Exchange):
     failed: int
     search: Search | None = None
     archived: bool = False
+    cursor: str | None = None
 
 
 class Extended(Exchange):
@@ -179,6 +181,21 @@ class Stream(Exchange):
     after: int
     rows: list[Row]
     whole: bool
+
+
+class Named(Exchange):
+    """A front or a line of a stream gave this cursor for the prefix that ends at `upto`."""
+
+    cursor: str
+    upto: int
+
+
+class Offered(Exchange):
+    """A request's `after` was this cursor. A front that refuses one is sent whole."""
+
+    cursor: str
+    accepted: bool
+    to_restored: bool = False
 
 
 class FinalLog(Exchange):
@@ -272,7 +289,7 @@ class Stall(Entry):
 Event = (
     Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
     | Marked | Lookup | Evaluation | Refusal | Outsider | Removal | Listing | Fault | Stall
-    | Backup | Resumed | Input | Unscored | Note | Page
+    | Backup | Resumed | Input | Unscored | Note | Page | Named | Offered
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
 _WINDOW_BITS = 30

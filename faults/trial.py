@@ -13,6 +13,7 @@ from faults.rig import PATIENCE_S, Rig, StalledError
 from faults.scenarios import Scenario
 
 FINAL_RESULTS_PER_S = 2000
+CURSORS_OFFERED = 8
 FIRST_RESULT_S = 600
 """Real agents may have to compile their kernels first."""
 
@@ -51,7 +52,7 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: i
 
 
 async def _restore(rig: Rig, api: Api, taken: tuple[float, float]) -> None:
-    """Readers come back with the position of the last front that the first cluster gave them."""
+    """Readers come back with positions and cursors that the first cluster gave them."""
     await rig.restore()
     async with rig.access.session(REQUEST_TIMEOUT_S) as session:
         restored = Restored(session, rig.access.servers[0], api.record)
@@ -62,3 +63,5 @@ async def _restore(rig: Rig, api: Api, taken: tuple[float, float]) -> None:
             for status in active:
                 held = api.fronts.get((status["id"], "screen"))
                 await restored.follow(status, held[1].upto if held else 0)
+                given = [cursor for _, cursor in sorted(api.cursors[status["id"]].items())]
+                await restored.offer(status["id"], given[:: -1 - len(given) // CURSORS_OFFERED])
