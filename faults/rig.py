@@ -139,6 +139,7 @@ class Rig:
         self._deploy("restore", str(self._backup), f"--servers={self.shape.servers}")
         for node in self.nodes:
             node.start()
+        await self._operate("found")
 
     def add_unrecorded_worker(self) -> None:
         """For a restored cluster, whose results the first one's log does not have."""

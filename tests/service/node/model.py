@@ -42,8 +42,8 @@ def member(name):
 class Model:
     """`history` has the voters after each entry. A repeat is a write, and any other a change."""
 
-    def __init__(self, history, decide=steps.decide):
-        self.history, self._decide = history, decide
+    def __init__(self, history, decide=steps.decide, bad_disks=1):
+        self.history, self._decide, self._bad_disks = history, decide, bad_disks
         self.names = sorted({*"".join(history)})
         self._kinds = [[name in voters for voters in history] for name in self.names]
         self._is_large = len(self.names) > 3 and len({*history}) > 1
@@ -61,7 +61,7 @@ class Model:
         return Roster(length, tuple(map(member, self.history[max(length, 1) - 1])))
 
     def _outages(self):
-        """By how much was saved: all disks that a run can leave, with one harmed or none."""
+        """By how much was saved: all disks that a run can leave, with up to `bad_disks` harmed."""
         found, lengths = defaultdict(set), range(1, len(self.history) + 1)
         for logs in itertools.product(lengths, repeat=len(self.names)):
             saved = self._saved(logs)
@@ -69,7 +69,7 @@ class Model:
                 continue
             for lag, is_stale in itertools.product((0, 1), {True, self._is_large}):
                 nodes = [_node(length, saved, lag, is_stale) for length in logs]
-                for disks in self._harmed(nodes, saved):
+                for disks in self._harmed(nodes, saved, self._bad_disks):
                     found[saved].update(map(self._canonical, self._as_they_return(disks)))
         return found
 
@@ -84,15 +84,17 @@ class Model:
             saved += 1
         return saved
 
-    def _harmed(self, nodes, saved):
+    def _harmed(self, nodes, saved, most, first=0):
         yield nodes
         voters = self.history[saved - 1]
-        for at, node in enumerate(nodes):
+        for at in range(first, len(nodes)) if most else ():
             others = (n for i, n in enumerate(nodes) if i != at and self.names[i] in voters)
-            if any(other.length >= saved for other in others):
-                harmed = [Node(0, 0, 0, harm=EMPTY), node._replace(harm=DAMAGED)]
-                harmed += [Node(old, old, old, harm=OLD) for old in range(1, node.length)]
-                yield from ([*nodes[:at], each, *nodes[at + 1 :]] for each in harmed)
+            if any(other.length >= saved and not other.harm for other in others):
+                harmed = [Node(0, 0, 0, harm=EMPTY), nodes[at]._replace(harm=DAMAGED)]
+                harmed += [Node(old, old, old, harm=OLD) for old in range(1, nodes[at].length)]
+                for each in harmed:
+                    disks = [*nodes[:at], each, *nodes[at + 1 :]]
+                    yield from self._harmed(disks, saved, most - 1, at + 1)
 
     def _as_they_return(self, nodes):
         """All held with any two late, or all that can be proven running with any one late."""
@@ -136,10 +138,12 @@ class Model:
         return len(seen), list(filter(self._must_recover, seen - recovers))
 
     def _must_recover(self, state):
+        """With a node away, the others go on if all but one of them can prove their disks."""
         is_steady_five = {*map(len, self.history)} == {5}
+        spare = is_steady_five and sum(node.mode == HELD for node in state) <= 1
         is_lone = any(len(self.history[x.committed - 1]) == 1 for x in state if x.length)
         may_be_only_copy = is_lone and any(node.harm for node in state)
-        return sum(node.mode == OFF for node in state) <= is_steady_five and not may_be_only_copy
+        return sum(node.mode == OFF for node in state) <= spare and not may_be_only_copy
 
     def _check_safe(self, state, saved):
         """A node that is late may yet come with its proof."""

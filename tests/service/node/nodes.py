@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
@@ -14,6 +15,7 @@ from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
@@ -68,6 +70,12 @@ class Nodes:
                     stderr=log,
                     start_new_session=True,
                 )
+
+    def found(self):
+        """Start a restored cluster, as its operator does."""
+        self.start()
+        with ThreadPoolExecutor() as thread:  # The caller's event loop may be running.
+            thread.submit(Admin(self.folder).found, 120).result()
 
     def signal(self, number, *names):
         for name in names:
@@ -142,6 +150,13 @@ class Nodes:
                 return True
 
         await eventually(is_accepted)
+
+    async def add_roles(self):
+        """As nodes with certificates do."""
+        via = (await self.agreement()).via
+        async with contextlib.aclosing(Remote(self.plan, self.folder)) as remote:
+            ledger = Ledger(remote, self.plan.cluster, via)
+            await patiently(lambda: ledger.note_keys({"n1": 1, "n2": 2, "n3": 3}))
 
     async def grow(self, count):
         for _ in range(count):

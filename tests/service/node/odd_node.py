@@ -9,13 +9,12 @@ import sys
 from itertools import count
 from pathlib import Path
 
-from fabricsearch.service.node.catch_up.donor import Donor
 from fabricsearch.service.node.catch_up.fetch import Fetcher
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.host import withdrawn_keys
 from fabricsearch.service.node.host.etcd_command import TUNING
 from fabricsearch.service.node.host.site import Site
-from fabricsearch.service.node.peers import removal
+from fabricsearch.service.node.peers import remote, removal
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy import decide
 from fabricsearch.service.node.policy.address import Address
@@ -23,7 +22,7 @@ from fabricsearch.service.node.scrub import lone_keys
 from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.service.node.storage.disk import BALLAST_BYTES, SHORT_BYTES
-from fabricsearch.service.node.supervise import member
+from fabricsearch.service.node.supervise import member, supervisor
 from fabricsearch.service.node.supervise.upkeep import Upkeep
 from fabricsearch.service.system.files import write_private
 from fabricsearch.store.base import Unavailable
@@ -36,9 +35,8 @@ def none():
     pass
 
 
-def withholding():
-    """It gives its peers none of its data."""
-    Donor.routes = lambda _: []
+def of_a_later_release():
+    remote.__version__ = supervisor.__version__ = remote.OWN_RELEASE[remote.RELEASE] = "9.0.0"
 
 
 def quiet():

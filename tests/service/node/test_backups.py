@@ -73,7 +73,7 @@ def restored(file):
     nodes, settings = Nodes(file.with_suffix("")), layout.Settings(tls=False, servers=1)
     backup.restore(file, nodes.folder, free_addresses(1, 1), settings)
     try:
-        nodes.start()
+        nodes.found()
         yield nodes
     finally:
         nodes.kill()

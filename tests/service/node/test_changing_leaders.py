@@ -49,7 +49,7 @@ async def test_no_more_tries_hold_up_a_member_that_the_others_need_for_a_leader(
             raise Unavailable("the leader hangs")
 
         async def reports(self, _):
-            return {at[1]: Report(cluster="c", name="n2", roster=roster, held=False)}
+            return {at[1]: Report(cluster="c", name="n2", roster=roster, address=at[1], held=False)}
 
     await change_leader(Leaderless(), SimpleNamespace(via=at[0], roster=roster), [])
     assert asked == at[:1]

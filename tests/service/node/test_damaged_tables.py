@@ -26,6 +26,7 @@ async def garble_a_role(nodes, name):
 
     A node lists the roles just after it begins to serve, and a garbled one would end its member.
     """
+    await nodes.add_roles()
     await eventually((nodes.folder / name / "looked").exists)
     await flush(nodes, name)
     nodes.pause(name)

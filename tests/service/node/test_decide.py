@@ -1,6 +1,7 @@
 """The rule for old and empty disks: by example, and in every state of a small model."""
 
 import dataclasses
+from itertools import combinations, product
 
 import pytest
 from msgspec.structs import replace
@@ -94,6 +95,10 @@ def test_no_outage_loses_a_saved_write_or_lasts_once_enough_nodes_are_back(histo
     assert Model(history.split()).check() > 1000
 
 
+def test_five_nodes_lose_nothing_to_two_bad_disks():
+    assert Model(["abcde", "abcde"], bad_disks=2).check() > 1000
+
+
 def counting_by_remembered_members(view):
     me = replace(view.me, rosters=())
     peers = [replace(each, rosters=()) for each in view.peers]
@@ -155,13 +160,48 @@ def test_a_longer_log_of_an_earlier_term_is_not_the_newest():
     assert Sight([held("a", log=LogEnd(2, 50)), newer, held("c")]).newest is newer
 
 
-def test_four_of_five_wait_a_little_and_then_shut_the_fifth_s_leadership_out():
-    four = [held(name, members=FIVE) for name in "abcd"]
-    assert all("a little for e" in step.reason for step in steps_of(*four))
-    assert steps_of(*four, waited_s=PATIENCE_S) == [Fence(TERMS)] * 4
-    fenced = [replace(each, term=TERMS) for each in four]
-    assert "d has yet to raise" in steps_of(*fenced[:3], four[3])[0].reason
-    assert steps_of(*fenced) == [Vouch(member(name)) for name in "abcd"]
+def test_three_of_four_wait_a_little_and_then_shut_the_fourth_s_leadership_out():
+    four = roster("abcd")
+    three = held("a", members=four), paused("b", members=four), paused("c", members=four)
+    assert all("a little for d" in step.reason for step in steps_of(*three))
+    assert steps_of(*three, waited_s=PATIENCE_S) == [Fence(TERMS)] * 3
+    fenced = [replace(each, term=TERMS) for each in three]
+    assert "c has yet to raise" in steps_of(*fenced[:2], three[2])[0].reason
+    assert steps_of(*fenced)[0] == Vouch(member("a"))
+
+
+@pytest.mark.parametrize("names", ["abc", "abcd", "abcde"])
+def test_no_nodes_go_on_without_a_write_that_an_absent_one_has(names):
+    """A majority confirmed it. Any node is away, proven or rebooted, and any of those disks old."""
+    members, started = roster(names), 0
+    all_modes = product(("away", "proven", "rebooted", "old"), repeat=len(names))
+    for modes, holders in product(all_modes, combinations(names, members.majority)):
+        nodes = dict(zip(names, modes, strict=True))
+        has = {name for name in holders if nodes[name] != "old"}
+        reports = [
+            (paused if mode == "proven" else held)(name, 20 + (name in has), members)
+            for name, mode in nodes.items()
+            if mode != "away"
+        ]
+        if reports and has and ((sight := Sight(reports)).can_elect or sight.is_conclusive):
+            started += 1
+            assert has & sight.nodes.keys(), nodes
+    assert started > 50
+
+
+def test_a_restored_cluster_is_founded_only_on_the_operator_s_command():
+    new = empty("a"), empty("b", needs_founding=True), empty("c")
+    first, second, _ = steps_of(*new, seeded=True, planned="abc")
+    assert first == Found() and "cluster found" in second.reason
+
+
+def test_no_member_runs_beside_another_release_and_the_majority_s_stays():
+    one, two = ({member(name).address: "0.7.0" for name in names} for names in ("b", "bc"))
+    for me in (held("a"), paused("a"), empty("a")):
+        assert "runs fabricsearch 0.7.0" in beside(THREE, me, other_releases=one).reason
+    assert steps_of(running("a"), other_releases=one) == [Pause()]
+    for me in (held("a"), running("a")):
+        assert isinstance(steps_of(me, other_releases=two)[0], Leave)
 
 
 def test_nobody_starts_on_logs_that_lack_what_a_node_has_seen_committed():
@@ -319,7 +359,6 @@ def test_a_node_that_the_majority_needs_takes_entries_and_no_unchecked_copy():
     stuck = {"outrun": True, "short_logs": [at], "waited_s": 3600}
     assert "waits for c" in steps_of(me, leader, **stuck)[0].reason
     assert steps_of(replace(me, trusted=True), leader, **stuck)[0] == Start(takes_copy=True)
-    assert steps_of(me, running("b", 0, address=None), **stuck)[0] == Start(takes_copy=True)
     assert refusal_of_trust(View(me=me, peers=[leader], **stuck)) is None
     assert steps_of(me, leader, held("c"), **stuck)[0] == Extend(member("c").address)
     assert steps_of(me, leader, empty("c"), **stuck)[0] == Hold()
@@ -389,7 +428,6 @@ def test_positions_go_forward_over_jumps_whose_clocks_went_back():
     assert positions[:4] == [1, 2, 3, 7001]
 
 
-@pytest.mark.xfail(strict=True, reason="four logs cannot show that two of them have forgotten")
 def test_four_of_five_never_start_on_logs_that_lack_what_the_fifth_has():
     four = [held(name, members=FIVE, term=TERMS) for name in "abcd"]
     assert all(isinstance(step, Wait) for step in steps_of(*four, waited_s=3600))
@@ -437,38 +475,5 @@ def test_positions_stay_exact_in_javascript_however_many_eras_follow_a_clock_tha
     assert jumps[-1].to - jumps[-2].to == 10**6
 
 
-def starting_beside_an_older_release(*nodes, members=THREE, waited_s=0):
-    """After an outage, node b of 0.4.0 has started alone, and keeps running."""
-    old = running("b", members=members, address=None, log=None, rosters=())
-    _, *steps = steps_of(old, *nodes, waited_s=waited_s)
-    assert all("upgrade" in step.reason for step in steps if isinstance(step, Wait))
-    return "".join(step.member.name for step in steps if isinstance(step, Vouch))
-
-
-def test_an_outage_in_an_upgrade_ends_by_itself():
-    starting = starting_beside_an_older_release
-    assert starting(held("a"), held("c")) == "c"
-    assert starting(held("a", 11), held("c")) == "a"
-    assert starting(held("a"), empty("c")) == "a"
-    rest = [held(name, 10 + at, FIVE) for at, name in enumerate("acde")]
-    assert starting(*rest, members=FIVE) == "de"
-    assert starting(*rest[:3], members=FIVE) == ""
-    assert starting(*rest[:3], members=FIVE, waited_s=PATIENCE_S) == "cd"
-
-
-@pytest.mark.parametrize(
-    "nodes",
-    [
-        [held("a", trusted=True)],
-        [held("a", 11, reached=12), held("c")],
-        [held("a", 11, whole=False), held("c")],
-        [held("a", 11), held("c", roster=roster("abcd", 8))],
-    ],
-    ids=["one is absent", "old", "damaged", "the members have changed"],
-)
-def test_a_disk_in_doubt_does_not_start_beside_an_older_release(nodes):
-    assert not starting_beside_an_older_release(*nodes, waited_s=3600)
-
-
-def test_no_log_is_taken_as_current_while_a_node_of_this_release_has_yet_to_stop():
+def test_no_log_is_taken_as_current_while_a_node_has_yet_to_stop():
     assert isinstance(steps_of(held("c"), running("b"), held("a"))[0], Wait)

@@ -92,6 +92,8 @@ async def test_five_nodes_lose_power_and_two_come_back_on_old_disks(cluster):
     await nodes.check()
     nodes.cut_power()
     nodes.start("n2", "n3", "n4", "n5")
+    await nodes.waits("n2", "logs with n1.")
+    await nodes.trust("n2")
     await nodes.check()
 
 

@@ -205,43 +205,8 @@ async def test_a_stalled_member_keeps_its_data_until_it_has_new(cluster, odd, lo
     assert ("step: Inherit" in since) != loses_a_peer
 
 
-@pytest.mark.parametrize("disk", ["empty", "rebooted"])
-async def test_a_node_gets_a_whole_copy_from_peers_that_give_no_data(cluster, odd, disk):
-    """As those of 0.3.0 do not. It must then be as good a member as any, and as good a leader."""
-    odd("withholding")
-    nodes = await cluster(tls=True)
-    members = (await nodes.agreement()).roster.members
-    nodes.cut_power("n3")
-    if disk == "empty":
-        shutil.rmtree(nodes.data("n3"))
-    await put(nodes, 5, bytes(1_000_000))
-    nodes.start("n3")
-    await nodes.save(100)
-    await nodes.check()
-    assert (await nodes.agreement()).roster.members == members
-    nodes.kill("n1")
-    await nodes.save(100)
-    nodes.kill()
-    nodes.start("n1", "n3")
-    await nodes.check()
-    nodes.cut_power()
-    odd("none")
-    shutil.rmtree(nodes.data("n2"))
-    nodes.start()
-    await nodes.check()
-    assert (await nodes.agreement()).roster.members == members
-
-
-async def test_an_added_node_joins_peers_that_give_no_data(cluster, odd):
-    odd("withholding")
-    nodes = await cluster()
-    await nodes.grow(1)
-    await nodes.check()
-
-
 @pytest.mark.parametrize("hung", ["node", "member"])
-async def test_a_node_gets_that_copy_while_the_first_of_its_peers_hangs(cluster, odd, hung):
-    odd("withholding")
+async def test_an_emptied_node_fetches_while_the_first_of_its_peers_hangs(cluster, hung):
     nodes = await cluster(5)
     nodes.cut_power("n5")
     shutil.rmtree(nodes.data("n5"))

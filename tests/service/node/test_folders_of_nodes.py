@@ -27,15 +27,17 @@ def test_no_changed_bit_gives_other_settings(tmp_path, kind, name):
             assert kind.load(folder) == sound
 
 
-async def test_a_node_adds_the_checksum_that_an_older_release_left_out(cluster):
+async def test_an_older_release_s_folder_gets_a_checksum_and_today_s_format(cluster):
     nodes = await cluster(1)
     path = nodes.folder / "n1/node.json"
     sealed = json.loads(path.read_text())
     nodes.kill()
-    path.write_text(json.dumps({key: sealed[key] for key in sealed.keys() - {"checksum"}}))
+    path.write_text(
+        json.dumps({key: sealed[key] for key in sealed.keys() - {"checksum", "format"}})
+    )
     nodes.start()
     await nodes.serving()
-    assert json.loads(path.read_text())["checksum"] == sealed["checksum"]
+    assert json.loads(path.read_text()) == sealed
 
 
 async def test_a_server_finds_the_nodes_that_came_after_it_started(cluster):

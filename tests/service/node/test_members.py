@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import re
 import shutil
 import socket
 
@@ -180,14 +179,14 @@ async def restored(cluster, tmp_path):
 
 async def test_a_node_whose_seed_was_cut_short_fetches_the_store_instead(restored):
     (restored.folder / "n3/seed").write_bytes(b"")
-    restored.start()
+    restored.found()
     await restored.check()
     assert "step: Inherit" in restored.log("n3")
 
 
 async def test_the_operator_s_seeds_go_once_a_command_has_seen_the_cluster(restored, tmp_path):
     operator = shutil.copytree(restored.folder, tmp_path / "operator")
-    restored.start()
+    restored.found()
     await restored.serving()
     await patiently(lambda: asyncio.to_thread(Admin(operator).agreement))
     assert not [*operator.glob("*/seed")]
@@ -195,7 +194,7 @@ async def test_the_operator_s_seeds_go_once_a_command_has_seen_the_cluster(resto
 
 async def test_seeds_do_not_form_a_cluster_again_on_machines_that_have_served(restored):
     seed = (restored.folder / "n1/seed").read_bytes()
-    restored.start()
+    restored.found()
     await restored.serving()
     restored.cut_power()
     for name in restored.plan.nodes:
@@ -205,21 +204,21 @@ async def test_seeds_do_not_form_a_cluster_again_on_machines_that_have_served(re
     await restored.waits("n1", "no current data on n1, n2, n3")
 
 
-async def form_again(nodes, tmp_path):
-    """On new machines, from a copy of the operator's folder that was made before the first start.
+async def lose_every_disk(nodes, tmp_path):
+    """New machines get copies of the nodes' folders that were made before the first start.
 
-    Returns the last position that the first cluster gave out, once a node has taken a step.
+    Returns the last position that the first cluster gave out.
     """
-    early = shutil.copytree(nodes.folder, tmp_path / "early")
-    nodes.start()
+    shutil.copytree(nodes.folder, tmp_path / "early")
+    nodes.found()
     await nodes.serving()
     await nodes.save(1)
     last = jumped((await nodes.agreement()).jumps, (await own_revision(nodes)))
     nodes.cut_power()
-    shutil.rmtree(nodes.folder)
-    early.rename(nodes.folder)
+    for name in nodes.plan.nodes:
+        shutil.rmtree(nodes.folder / name)
+        shutil.copytree(tmp_path / "early" / name, nodes.folder / name)
     nodes.start()
-    await eventually(lambda: re.search("step: |no data", nodes.log("n1")))
     return last
 
 
@@ -228,16 +227,33 @@ async def own_revision(nodes):
 
 
 async def test_seeds_that_are_used_twice_give_no_position_twice(restored, tmp_path):
-    last = await form_again(restored, tmp_path)
+    """The operator insists, from a copy of the folder that has no record of the first time."""
+    last = await lose_every_disk(restored, tmp_path)
+    await asyncio.to_thread(Admin(tmp_path / "early").found, 120)
     await restored.serving()
     assert was_jumped_over((await restored.agreement()).jumps, last)
-    assert any("formed from its backup" in restored.log(name) for name in restored.processes)
 
 
-@pytest.mark.xfail(strict=True, reason="unused seeds on new disks look just like a first start")
 async def test_a_cluster_that_has_lost_every_disk_stays_down(restored, tmp_path):
-    await form_again(restored, tmp_path)
+    await lose_every_disk(restored, tmp_path)
+    for name in restored.plan.nodes:
+        await restored.reaches(name, lambda x: not x.held or "cluster found" in x.awaiting)
+    with pytest.raises(InputError, match="was founded before"):
+        await asyncio.to_thread(Admin(restored.folder).found, 120)
     assert not any("step: Found" in restored.log(name) for name in restored.processes)
+
+
+async def test_founding_waits_for_all_nodes_and_may_be_asked_for_again(restored):
+    restored.start("n1", "n2")
+    await restored.waits("n1", "start n3")
+    with pytest.raises(Unavailable, match="n3: it does not answer"):
+        await asyncio.to_thread(Admin(restored.folder).found, 0)
+    restored.start("n3")
+    await restored.waits("n3", "cluster found")
+    for timeout_s in (0, 120, 120):  # The first is over before the cluster has formed.
+        with contextlib.suppress(*[Unavailable] * (not timeout_s)):
+            await asyncio.to_thread(Admin(restored.folder).found, timeout_s)
+    await restored.check()
 
 
 @pytest.mark.parametrize("name", ["etcd", "etcd.old", "etcd.new", "etcd.next"])

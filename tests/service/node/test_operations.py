@@ -70,7 +70,7 @@ async def test_a_restore_is_a_new_cluster_with_the_same_revisions(cluster, tmp_p
     assert new.plan.cluster != old.plan.cluster
     new.saved = old.saved
     try:
-        new.start()
+        new.found()
         await new.check()
         await new.save(1)
         new.kill("n1")

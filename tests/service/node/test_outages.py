@@ -7,19 +7,16 @@ import signal
 import subprocess
 from unittest.mock import Mock
 
-import aiohttp
 import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.etcd_log import segments, store_file
 from fabricsearch.service.node.etcd_files.raft_log import read_log
-from fabricsearch.service.node.host.bundle import NodeBundle
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
-from fabricsearch.store.etcd_gateway import Reply
 from fabricsearch.store.jumps import jumped, was_jumped_over
 from tests.service.node.test_fetching import leader_first, own_status, strand_a_write
 from tests.service.node.test_joining import members_of
@@ -52,6 +49,25 @@ async def test_nodes_that_rejoin_still_count_so_two_of_five_save_nothing(cluster
     await refuses(nodes)
     nodes.cut_power()
     nodes.start("n2", "n3", "n4", "n5")
+    await nodes.waits("n2", "logs with n1.")
+    await nodes.trust("n2")
+    await nodes.check()
+
+
+async def test_two_old_disks_wait_for_the_late_node_that_has_the_writes(cluster):
+    nodes = await cluster(5)
+    for name in ("n1", "n2"):
+        nodes.snapshot(name)
+    nodes.cut_power("n4", "n5")
+    await nodes.save()
+    nodes.cut_power()
+    for name in ("n1", "n2"):
+        nodes.swap_disk(name)
+    nodes.start(*(four := ("n1", "n2", "n4", "n5")))
+    for name in four:
+        report = await nodes.reaches(name, lambda x: x.serving or "logs with n3." in x.awaiting)
+        assert report.held
+    nodes.start("n3")
     await nodes.check()
 
 
@@ -261,7 +277,6 @@ async def test_a_lone_node_refuses_a_disk_that_it_knows_is_old_and_else_jumps(cl
     nodes.start()
     await nodes.check()
     assert was_jumped_over((await nodes.agreement()).jumps, lost)
-    assert NodeBundle.load(nodes.folder / "n1").format == 3
 
 
 async def test_a_member_that_is_killed_again_and_again_keeps_its_store(cluster):
@@ -270,46 +285,6 @@ async def test_a_member_that_is_killed_again_and_again_keeps_its_store(cluster):
         members_of(nodes, "n1")[0].kill()
         await eventually(lambda count=count: nodes.log("n1").count("and votes") > count)
     assert "step: Fetch" not in nodes.log("n1")
-
-
-async def with_n1_down_and_not_upgraded(cluster):
-    nodes = await cluster()
-    nodes.kill("n1")
-    role = {"role": f"~knows-eras/{nodes.plan.cluster}/n1"}
-    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
-        via = (await nodes.agreement()).via
-        await remote.etcd(via, "auth/role/delete", role, Reply, 60)
-    return nodes
-
-
-@pytest.mark.xfail(strict=True, reason="a server knows the releases of live servers only")
-async def test_no_first_token_is_revoked_while_an_absent_node_may_be_of_an_older_release(cluster):
-    nodes = await with_n1_down_and_not_upgraded(cluster)
-    nodes.kill("n2")
-    nodes.module = "tests.service.node.whole_node"
-    nodes.start("n2")
-    url, token = nodes.plan.nodes["n2"].url(0, tls=False), nodes.plan.admin_token
-    async with aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {token}"}) as session:
-
-        async def status_of_revoking():
-            with contextlib.suppress(aiohttp.ClientError):
-                tokens = await (await session.get("/v1/tokens", raise_for_status=True)).json()
-                [first] = (each["id"] for each in tokens if each["role"] == "worker")
-                status = (await session.delete(f"/v1/tokens/{first}")).status
-                return status != 503 and status
-
-        assert await eventually(status_of_revoking) == 409
-
-
-async def test_positions_do_not_jump_while_an_absent_node_may_be_of_an_older_release(cluster):
-    nodes = await with_n1_down_and_not_upgraded(cluster)
-    nodes.cut_power("n2")
-    nodes.start("n2")
-    await nodes.trust("n2")
-    await nodes.check()
-    agreement = await nodes.agreement()
-    assert (len(agreement.roster.eras), agreement.jumps) == (1, ())
-    assert NodeBundle.load(nodes.folder / "n2").format == 1
 
 
 async def test_servers_that_start_in_a_full_store_answer_only_until_the_era_is_on_record(cluster):

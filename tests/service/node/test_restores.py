@@ -50,7 +50,7 @@ async def test_every_restore_counts_on_beyond_all_that_came_before(cluster, tmp_
             backup.restore(tmp_path / source, nodes.folder, free_addresses(1, 1), settings)
             stack.callback(shutil.rmtree, nodes.folder)
             stack.callback(nodes.kill)
-            nodes.start()
+            nodes.found()
             nodes.saved = dict(backups[source][0])
             assert await revisions(nodes) == backups[source][1]
             await save()

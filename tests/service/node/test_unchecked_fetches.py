@@ -1,11 +1,11 @@
 """What a node takes from one peer alone never outvotes another node's store."""
 
-import contextlib
-
-import pytest
+import asyncio
+import re
 
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.tables import ROLES
+from fabricsearch.service.node.scrub.audit import WATCH_S
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from tests.service.node.test_audit import BLAME, own_copy
 from tests.service.node.test_damage_in_outages import change_a_bit
@@ -44,11 +44,10 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd):
     assert await own_copy(nodes, witness, KEY) == sound
 
 
-@pytest.mark.xfail(strict=True, reason="copies of one store confirm each other")
 async def test_three_copies_of_one_store_never_outvote_the_fifth_node(cluster):
     """n2, n3 and n4 are as they would be, had they fetched from n1 alone."""
     nodes, copies = await cluster(5), ("n2", "n3", "n4")
-    await with_a_header(nodes)
+    sound = await with_a_header(nodes)
     nodes.kill()
     for name in ("n1", *copies):
         change_the_key(nodes, name)
@@ -56,13 +55,13 @@ async def test_three_copies_of_one_store_never_outvote_the_fifth_node(cluster):
         CopyGate(nodes.data(name) / "etcd").mark()
     nodes.start("n1", *copies)
     await nodes.serving("n1", *copies)
-    with contextlib.suppress(TimeoutError):
-        await eventually(lambda: any(COMPARED in nodes.log(name) for name in copies))
+    for name in copies:
+        await eventually(lambda name=name: re.search(f"{COMPARED}|more nodes", nodes.log(name)))
+    await asyncio.sleep(3 * WATCH_S)  # The others may not have answered at its first try.
     nodes.start("n5")
-    await eventually(lambda: nodes.report("n5"))
-    with contextlib.suppress(TimeoutError):
-        await eventually(lambda: BLAME in nodes.log("n5"))
+    await eventually(lambda: re.search(f"{BLAME}|none has a majority", nodes.log("n5")))
     assert BLAME not in nodes.log("n5")
+    assert await own_copy(nodes, "n5", KEY) == sound
 
 
 async def test_a_store_that_is_fetched_under_trust(cluster):
@@ -80,16 +79,6 @@ async def test_a_store_that_is_fetched_under_trust(cluster):
     await nodes.reaches(emptied, lambda report: not report.copied)
 
 
-async def test_a_store_from_peers_that_give_only_their_whole_file(cluster, odd):
-    odd("withholding")
-    nodes = await cluster()
-    nodes.cut_power("n3")
-    nodes.start("n3")
-    await nodes.check()
-    await nodes.reaches("n3", lambda report: not report.copied)
-    assert COMPARED in nodes.log("n3")
-
-
 def roles_of(nodes, name):
     with store_file(nodes, name).open("rb") as file:
         return dict(tree_in(file).pairs(ROLES))
@@ -97,6 +86,7 @@ def roles_of(nodes, name):
 
 async def test_a_role_that_one_peer_has_lost_comes_from_the_other(cluster, odd):
     nodes = await cluster()
+    await nodes.add_roles()
     await flush(nodes, "n1")
     nodes.cut_power("n3")
     nodes.kill("n1")

@@ -22,7 +22,7 @@ from fabricsearch.service.node.etcd_files.revisions import (
     revision_in,
 )
 from fabricsearch.service.node.etcd_files.tables import tables_in
-from fabricsearch.service.node.peers.remote import NotOffered
+from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.policy.report import LogEnd
 from tests.service.node.test_audit import BLAME
 from tests.service.node.test_fetching import flush, holds_itself, leader_first, strand_a_write
@@ -64,12 +64,12 @@ def store(folder, pairs, end=END, finished=0, scheduled=0, steps=0, hidden=()):
     return store_file(folder)
 
 
-def peers(is_old=False):
+def peers():
     """Their addresses are their files. No log reaches back to a store that is at all behind."""
 
-    async def fetch(path, part, names, *_):
-        if part == "log" or (is_old and part in ("keys", "sums")):
-            raise NotOffered(part)
+    async def fetch(path, part, names, *_, **__):
+        if part == "log":
+            raise Withheld(part)
         with path.open("rb") as file:
             if part == "contents":
                 return contents_of(tree_in(file), Snapshot(LogEnd(1, END), b""))
@@ -80,14 +80,14 @@ def peers(is_old=False):
     return SimpleNamespace(fetch=fetch)
 
 
-async def fetched(folder, pairs, own, donor, witness, is_old=False):
+async def fetched(folder, pairs, own, donor, witness):
     original = OwnStore(store(folder / "own", pairs, **own))
     draft = store(folder / "draft", pairs, **own)
     given, other = (
         store(folder / "donor", pairs, **donor),
         store(folder / "other", pairs, **witness),
     )
-    with contextlib.closing(Fetcher(peers(is_old), folder / "draft", original)) as fetcher:
+    with contextlib.closing(Fetcher(peers(), folder / "draft", original)) as fetcher:
         for _ in range(2):
             await fetcher.go_round(given, [other])
     return OwnStore(draft).contents.sizes.keys()
@@ -116,13 +116,12 @@ async def test_sound_stores_are_never_in_dispute(tmp_path, seed):
     assert names == OwnStore(store_file(tmp_path / "donor")).contents.sizes.keys()
 
 
-@pytest.mark.parametrize("is_old", [False, True])
 @pytest.mark.parametrize(
     "witness", [{"finished": GOAL}, {"finished": 20, "scheduled": GOAL, "steps": 20}, {}]
 )
-async def test_a_lagging_node_keeps_what_the_donor_hides(tmp_path, witness, is_old):
+async def test_a_lagging_node_keeps_what_the_donor_hides(tmp_path, witness):
     pairs, donor = history(random.Random(1)), {"finished": GOAL, "hidden": [name_of(10)]}
-    assert await fetched(tmp_path, pairs, {"end": 12}, donor, witness, is_old) == left(pairs)
+    assert await fetched(tmp_path, pairs, {"end": 12}, donor, witness) == left(pairs)
 
 
 async def test_a_node_that_never_had_it_takes_no_side(tmp_path):

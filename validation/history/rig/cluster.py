@@ -23,6 +23,7 @@ class Cluster:
     def __init__(self, folder, options, private, backup=None):
         """From a backup it has one node, and no workers."""
         self.folder, self.home, self.next_port = folder, folder / "cluster", options.port
+        self.is_restored = bool(backup)
         self.network = Network() if private else None
         self.nodes, self.removed, self.workers = [], [], []
         addresses = [self.new_address() for _ in range(1 if backup else options.nodes)]
@@ -51,6 +52,8 @@ class Cluster:
         try:
             for program in (*self.nodes, *self.workers):
                 program.start()
+            if self.is_restored:
+                self.operate("found").check_returncode()
             until("the cluster to form", self.is_whole, 120)
         except BaseException:
             self.__exit__()

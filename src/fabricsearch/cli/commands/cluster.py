@@ -198,8 +198,21 @@ def restore(
         list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
     )
     _say_how_to_start(data, backup.restore(file, data, addresses, settings))
+    if hosts:
+        say(f"Once all nodes run: fabricsearch cluster found --data {_quoted(data)}")
     if (manifest := backup.read_manifest(file)).doubts:
         note(f"When {file} was made, it was noted that {doubts_in(manifest)}")
+
+
+@cluster.command()
+def found(
+    data: Data,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for it.")] = 600,
+) -> None:
+    """Start a restored cluster from its backup, once all of its nodes run."""
+    with _admin(data) as admin:
+        admin.found(timeout)
+    say("The cluster has formed.")
 
 
 @app.command()

@@ -10,11 +10,11 @@ from typing import TypeVar
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import layout
+from fabricsearch.service.deploy import founding, layout
 from fabricsearch.service.node.host import children
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.peers.ledger import Ledger
-from fabricsearch.service.node.peers.remote import Agreement, Remote
+from fabricsearch.service.node.peers.remote import Agreement, OtherRelease, Remote
 from fabricsearch.service.node.peers.removal import remove_node
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.report import Roster
@@ -76,6 +76,15 @@ class Admin:
             nodes = self.plan.known_nodes | self._run(self._nodes_heard_of)
         layout.check_name(nodes, name)
         self._run(lambda remote: remote.supervisor(nodes[name], "POST", "trust"))
+
+    def found(self, timeout_s: float) -> None:
+        """Have a restored cluster's nodes start from its backup, and wait until they work."""
+        with children.locked(self.folder, LOCK_PATIENCE_S):
+            self._run(lambda remote: founding.found(remote, self.plan, self.folder, timeout_s), 0)
+
+    def found_here(self) -> None:
+        """For `cluster up`, whose nodes keep their disks in this very folder."""
+        self._run(lambda remote: founding.tell(remote, self.plan))
 
     def add(self, address: Address) -> str:
         """Write a new node's folder, and return its name. The node joins when it is started."""
@@ -164,11 +173,13 @@ class Admin:
         layout.update(self.folder, plan, added)
         self.plan = plan
 
-    def _run(self, work: Callable[[Remote], Awaitable[Value]]) -> Value:
+    def _run(
+        self, work: Callable[[Remote], Awaitable[Value]], patience_s: float = PATIENCE_S
+    ) -> Value:
         """Do work that is safe to repeat, and try for long enough to outlast an election."""
 
         async def connected() -> Value:
-            give_up = time.monotonic() + PATIENCE_S
+            give_up = time.monotonic() + patience_s
             async with contextlib.aclosing(Remote(self.plan, self.folder)) as remote:
                 while time.monotonic() < give_up:
                     with contextlib.suppress(Unavailable):
@@ -204,15 +215,13 @@ class Admin:
                 await self._until_withdrawn(remote, name)
 
     async def _until_withdrawn(self, remote: Remote, name: str) -> None:
-        """By each node that works. Any other does so once it serves, and none of 0.4.0 does."""
+        """By each node that works. Any other does so once it serves."""
         via, roster, *_ = await self._agreement(remote, without=name)
         waiting = [each.address for each in roster.voters]
         withdrawn = await Ledger(remote, self.plan.cluster, via).withdrawn_keys(roster)
         while waiting and name in withdrawn.values():
             reports = (await remote.reports(waiting)).items()
-            waiting = [
-                at for at, x in reports if x.run and not x.stopped and name not in x.withdrawn
-            ]
+            waiting = [at for at, x in reports if not x.stopped and name not in x.withdrawn]
             await asyncio.sleep(0.1)
 
     async def _can_stay(self, remote: Remote, name: str, successor: Address) -> bool:
@@ -273,7 +282,11 @@ class Admin:
     async def _node_status(self, remote: Remote, name: str, address: Address) -> NodeStatus:
         node = NodeStatus(name=name, address=str(address))
         with contextlib.suppress(Unavailable):
-            report = await remote.supervisor(address, "GET", "report")
+            try:
+                report = await remote.supervisor(address, "GET", "report")
+            except OtherRelease as error:
+                node.state, node.awaiting = "waiting", f"another release: {error}"
+                return node
             node.state, node.awaiting = "waiting", report.awaiting
             if report.name != name:
                 node.awaiting = f"its own folder: that of {report.name} runs at its address"

@@ -14,7 +14,6 @@ from fabricsearch.service.node.etcd_files.contents import Contents
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy.address import Address
-from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.store.base import Unavailable
 
 _TRIES = 4
@@ -97,8 +96,6 @@ async def _attempt(source: _Source, problems: dict[str, str]) -> Copy | None:
     except Unavailable as error:
         source.failures += 1
         problems[source.name] = f"{source.name}: {error}"
-        if isinstance(error, Withheld):
-            problems[source.name] += ". If it runs release 0.3.0, use that release's command"
         await asyncio.sleep(_PAUSE_S)
         return None
 

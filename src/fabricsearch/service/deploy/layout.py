@@ -17,6 +17,7 @@ from fabricsearch.service.deploy import certificates
 from fabricsearch.service.node.host import children
 from fabricsearch.service.node.host.bundle import (
     DATA,
+    NODE_FORMAT,
     SEED,
     NodeBundle,
     Plan,
@@ -199,9 +200,8 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
     if plan.tls and (is_new or not all((home / x).exists() for x in ("node.pem", "node.key"))):
         certificates.issue(folder, home, name, sorted({plan.nodes[name].host, "127.0.0.1"}))
         shutil.copy(folder / "ca.pem", home)
-    kept = NodeBundle.load(home).format if (home / NodeBundle.FILE).exists() else 1
     whole = msgspec.structs.replace(plan, nodes=plan.known_nodes, replaced={})
-    NodeBundle(format=kept, name=name, plan=whole).save(home)
+    NodeBundle(format=NODE_FORMAT, name=name, plan=whole).save(home)
 
 
 def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:

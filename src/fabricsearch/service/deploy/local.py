@@ -213,6 +213,8 @@ def _wait_for_service(folder: Path, running: Running, timeout_s: float) -> None:
                 " here, and go on with the copy. To go on without that data, use `cluster restore`,"
                 " on a backup or on `cluster backup --from-disk`"
             )
+        if not status.available:
+            admin.found_here()
         answers = status.available and any(node.servers_up for node in status.nodes)
         if answers:
             give_up = min(give_up, time.monotonic() + STRAGGLER_S)

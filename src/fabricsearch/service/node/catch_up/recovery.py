@@ -11,16 +11,14 @@ from collections.abc import AsyncIterator, Sequence
 from fabricsearch.service.node.catch_up.fetch import Fetcher
 from fabricsearch.service.node.catch_up.own_store import OwnStore
 from fabricsearch.service.node.catch_up.second_opinion import Disputed
-from fabricsearch.service.node.catch_up.whole_copy import copy_whole
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.leadership import change_leader
-from fabricsearch.service.node.peers.remote import Agreement, NotOffered, Remote
+from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy.address import Address, Member
 from fabricsearch.service.node.policy.eras import era_of
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.policy.report import LogEnd, Report
-from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.service.node.storage.disk import Disk
 from fabricsearch.store.base import Unavailable
 
@@ -37,8 +35,6 @@ class Recovery:
         self._site, self._remote, self._disk = site, remote, disk
         self._fetcher: Fetcher | None = None
         self._shunned_until: dict[Address, float] = {}
-        self._copy_from: Address | None = None
-        """A peer that offers no parts of its data. All is then copied at once, with the log."""
         self._disputes = 0
         self.is_at_work = False
 
@@ -47,7 +43,7 @@ class Recovery:
         return self._disputes > 1
 
     def is_fresh(self) -> bool:
-        return bool(self._copy_from or (self._fetcher and self._fetcher.is_fresh()))
+        return bool(self._fetcher and self._fetcher.is_fresh())
 
     async def fetch(
         self,
@@ -76,15 +72,11 @@ class Recovery:
             try:
                 await self._fetcher.go_round(donor, helpers, is_outage=not agreement)
             except Withheld as error:
-                if isinstance(error, NotOffered) and agreement:
-                    self._copy_from = donor
-                    return
                 self._shunned_until[donor] = time.monotonic() + SHUNNED_S
                 if isinstance(error, Disputed):
                     self._disputes += 1
                     raise
-                advice = "its data is damaged, or it runs 0.3.0 and must be upgraded too"
-                raise Withheld(f"{error}: {advice}") from error
+                raise Withheld(f"{error}: its data is damaged") from error
 
     def _own_store(self) -> OwnStore | None:
         """In an outage all fetch from one node, so its damage would leave no whole copy."""
@@ -108,10 +100,7 @@ class Recovery:
         assert self._fetcher
         had = self._disk.log.end.position if self._disk.log else 0
         async with self._drafting():
-            if donor := self._copy_from:
-                await self._copy(donor, member, agreement)
-            else:
-                await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
+            await self._fetcher.fetch_log(member.id, self._site.plan.etcd_cluster_id)
             fetched = await asyncio.to_thread(self._disk.read_draft)
             if not (fetched and fetched.tail and fetched.end >= floor):
                 raise Unavailable("the log that was fetched ends too soon")
@@ -123,22 +112,8 @@ class Recovery:
             with contextlib.suppress(Unavailable):
                 await change_leader(self._remote, agreement, peers)
 
-    async def _copy(self, donor: Address, member: Member, agreement: Agreement | None) -> None:
-        self.close()
-        if not agreement:
-            raise Unavailable("the other nodes have lost their majority")
-        self.is_at_work = True
-        folder = await asyncio.to_thread(self._disk.draft, in_place=not self._disk.proven)
-        await asyncio.to_thread(CopyGate(folder).mark)
-        try:
-            before = await self._remote.confirm(donor)
-            await copy_whole(self._site, self._remote, before, folder, member)
-        except Withheld:
-            self._shunned_until[donor] = time.monotonic() + SHUNNED_S
-            raise
-
     def close(self) -> None:
-        self.is_at_work, self._copy_from, self._disputes = False, None, 0
+        self.is_at_work, self._disputes = False, 0
         if self._fetcher:
             self._fetcher.close()
             self._fetcher = None
@@ -159,5 +134,5 @@ class Recovery:
 
 def _of_one_history(donor: Address | None, peers: Sequence[Report]) -> list[Address]:
     """The stopped nodes whose stores can be compared with the donor's."""
-    eras = {x.address: era_of(x.log.term) for x in peers if x.address and x.log and x.whole}
+    eras = {x.address: era_of(x.log.term) for x in peers if x.log and x.whole}
     return [at for at, era in eras.items() if donor and era == eras.get(donor)]

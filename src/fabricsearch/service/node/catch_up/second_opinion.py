@@ -9,21 +9,20 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from functools import partial
-from typing import TypeVar
 
 from msgspec.structs import replace
 
 from fabricsearch.service.node.catch_up.uncompacted import unreplaced
 from fabricsearch.service.node.etcd_files.bolt import Pair
-from fabricsearch.service.node.etcd_files.contents import Contents, Sum, keys_of, sums_of
+from fabricsearch.service.node.etcd_files.contents import Contents, Sum, sums_of
 from fabricsearch.service.node.etcd_files.revisions import (
     is_deletion,
     is_whole_history,
     revision_in,
 )
-from fabricsearch.service.node.peers.remote import NotOffered, Remote
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.store.base import Unavailable
@@ -33,7 +32,6 @@ PATIENCE_S = 20.0
 LATE_S = 2.0
 """The wait for a peer that another can stand in for."""
 _Sizes = Mapping[bytes, int]
-_Digests = TypeVar("_Digests")
 log = logging.getLogger(__name__)
 
 
@@ -81,7 +79,7 @@ async def unexplained(
     found = set[bytes]()
     for peer in lists.keys() - {via}:
         for holder, other in (peer, via), (via, peer):
-            keys = partial(_digests, remote, holder, PATIENCE_S, "keys", list[Pair], keys_of)
+            keys = partial(remote.fetch, holder, "keys", answer=list[Pair], timeout_s=PATIENCE_S)
             found |= await unreplaced(lists[holder], keys, lists[other])
     return found
 
@@ -165,29 +163,12 @@ async def _doubted(remote: Remote, pairs: list[Pair], peers: Sequence[Address]) 
             return sorted(doubted)
         within_s = PATIENCE_S if peer == peers[-1] and not is_answered else LATE_S
         with contextlib.suppress(Unavailable):
-            theirs = await _digests(remote, peer, within_s, "sums", list[Sum], sums_of, [*left])
+            theirs = await remote.fetch(peer, "sums", [*left], list[Sum], within_s)
             doubted += [name for name, checksum in theirs if left.pop(name) != checksum]
             is_answered = True
     if not is_answered:
         raise Unavailable("no second node answers, to check the first against")
     return sorted(doubted)
-
-
-async def _digests(
-    remote: Remote,
-    peer: Address,
-    within_s: float,
-    path: str,
-    answer: type[_Digests],
-    of_values: Callable[[list[Pair]], _Digests],
-    names: list[bytes],
-) -> _Digests:
-    """A node of 0.4.0 gives only the values themselves."""
-    try:
-        return await remote.fetch(peer, path, names, answer, within_s)
-    except NotOffered:
-        pairs = await remote.fetch(peer, "values", names, list[Pair], within_s)
-        return await asyncio.to_thread(of_values, pairs)
 
 
 def _best(name: bytes, values: list[bytes], is_first_own: bool) -> bytes:

@@ -12,6 +12,7 @@ import google_crc32c
 
 from fabricsearch.service.node.etcd_files import etcd_log
 from fabricsearch.service.node.etcd_files.etcd_log import Record, Snapshot, segments
+from fabricsearch.service.node.etcd_files.tables import Tables, place_in
 from fabricsearch.service.node.policy.address import Member
 from fabricsearch.service.node.policy.report import LogEnd, Roster
 
@@ -41,6 +42,8 @@ class RaftLog(NamedTuple):
     """The file, offset and checksum at which it goes on. None if it is garbled."""
     vote: int = 0
     """The member that it has voted for in `term`, if any."""
+    changes: tuple[bytes, ...] = ()
+    """Of the members, after the snapshot."""
 
     def has(self, entry: LogEnd) -> bool:
         """Of the snapshot's entry, or a later one."""
@@ -58,6 +61,21 @@ def read_log(etcd_folder: Path) -> RaftLog | None:
     except (OSError, ValueError, LookupError, TypeError):
         pass
     return None
+
+
+def has_members_of(log: RaftLog, tables: Tables) -> bool:
+    """Whether a store lists the members that its log has at some point, or is ahead of that log."""
+    try:
+        rows = (json.loads(row) for _, row in tables.get(b"members", ()))
+        listed = {row["id"]: _member(row["id"], row) for row in rows}
+    except (ValueError, LookupError, TypeError):
+        return False
+    members = _members_in(log.snapshot) if log.snapshot else {}
+    for change in log.changes:
+        if listed == members:
+            break
+        _apply(members, change)
+    return listed == members or place_in(tables) > log.end.position
 
 
 def raise_term(log: RaftLog, term: int) -> None:
@@ -144,7 +162,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
     term, vote = state[1], state.get(2, 0)
     return RaftLog(
         identity[1], identity[2], last, term, committed, snapshot, firsts, rosters, tail, vote
-    )
+    )._replace(changes=tuple(changes.values()))
 
 
 def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:

@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import ClassVar, Literal, Self
+from typing import ClassVar, Final, Literal, Self
 
 import google_crc32c
 import msgspec
@@ -20,7 +20,8 @@ from fabricsearch.store.tls import Tls
 DATA = "data"
 SEED = "seed"
 """In a first node's folder until its first start: empty, or the snapshot to restore."""
-_STORE_HAS_JUMPS = 3
+NODE_FORMAT: Final = 4
+"""Of a node's folder. Releases before 0.6.0 refuse it, as they could not read its store."""
 
 
 class _File(msgspec.Struct, frozen=True, kw_only=True):
@@ -29,8 +30,8 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
     FILE: ClassVar[str]
     IS_SEALED: ClassVar[bool] = True
     """Whether it is written with a checksum. 0.4.0 wrote none, and ignores it."""
-    format: Literal[1, 2, 3] = 1
-    """2 for a plan with jumps, which 0.3.0 would ignore. 3 for a node whose store has some."""
+    format: Literal[1, 2, 3, 4] = 1
+    """2 for a plan with jumps, which 0.3.0 would ignore. Later ones are of nodes' folders."""
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -138,18 +139,12 @@ class NodeBundle(_File, frozen=True, kw_only=True):
     plan: Plan
 
     @classmethod
-    def seal(cls, folder: Path) -> None:
-        """Give a checksum to a file that has none."""
+    def upgrade(cls, folder: Path) -> None:
+        """Rewrite an older release's file in today's format. A full disk puts that off."""
         with contextlib.suppress(OSError):
-            if "checksum" not in msgspec.json.decode((folder / cls.FILE).read_bytes()):
-                cls.load(folder).save(folder)
-
-    @classmethod
-    def shut_out_older_releases(cls, folder: Path) -> None:
-        """0.4.0 would ignore the jumps in the store, and answer wrongly."""
-        if (bundle := cls.load(folder)).format != _STORE_HAS_JUMPS:
-            with contextlib.suppress(OSError):
-                msgspec.structs.replace(bundle, format=_STORE_HAS_JUMPS).save(folder)
+            fields = msgspec.json.decode((folder / cls.FILE).read_bytes())
+            if fields.get("format") != NODE_FORMAT or "checksum" not in fields:
+                msgspec.structs.replace(cls.load(folder), format=NODE_FORMAT).save(folder)
 
 
 class WorkerBundle(_File, frozen=True, kw_only=True):

@@ -18,12 +18,13 @@ from fabricsearch.service.node.policy.address import ETCD, PEER, Address, Member
 from fabricsearch.service.system.files import sync
 from fabricsearch.store.tls import Tls
 
-OLDEST_PATCHES = {(3, 4): 23, (3, 5): 7, (3, 6): 0}
-"""Of each usable series. An early 3.5 can lose committed writes when it is killed.
+OLDEST_PATCHES = {(3, 4): 23, (3, 5): 7, (3, 6): 5}
+"""Of each usable series. An early 3.5 can lose committed writes when it is killed, and an
+early 3.6 can fail to start after a node has been added and removed.
 
 A node reads etcd's log to decide when it may vote, so a later series has to be checked first.
 """
-_USABLE = "etcd 3.4 (from 3.4.23), 3.5 (from 3.5.7) or 3.6"
+_USABLE = "etcd 3.4 (from 3.4.23), 3.5 (from 3.5.7) or 3.6 (from 3.6.5)"
 STALL_S = 60.0
 TUNING = {
     "heartbeat-interval": 100,
@@ -42,6 +43,8 @@ ENVIRONMENT = {
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",  # The default from 3.5 on.
     # All calls wait while a step rewrites its pages. Much smaller steps would not keep up.
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "500",
+    # 3.6 would keep 5,000 for a member that lags. Earlier series keep up to 15,000 by themselves.
+    "ETCD_SNAPSHOT_CATCHUP_ENTRIES": "15000",
 }
 """Not flags, since etcd ignores a variable that its version lacks, but refuses such a flag.
 

@@ -6,14 +6,13 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from fabricsearch.service.node.peers.remote import CHANGE_S, ERAS, RETIRED, EraRecord, Remote
-from fabricsearch.service.node.policy.address import Address, Member
+from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.eras import jump_target
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
 
-_NAMED, _SUCCEEDED, _KNOWS_ERAS = "~named/", "~succeeded/", "~knows-eras/"
-_KEYS = "~key/"
+_NAMED, _SUCCEEDED, _KEYS = "~named/", "~succeeded/", "~key/"
 
 
 class _Roles(Reply):
@@ -70,25 +69,13 @@ class Ledger:
         noted = (role.partition("/") for role in await self._roles(_KEYS))
         return {int(at): name for name, _, at in noted if name in gone and at.isdecimal()}
 
-    async def note_knows_eras(self, name: str) -> None:
-        if name not in await self._roles(_KNOWS_ERAS):
-            await self._add_role(_KNOWS_ERAS, name)
-
     def era_key(self, number: int) -> bytes:
         return f"{ERAS}{self._cluster}/{number}".encode()
 
-    async def begin_era(self, number: int, kept: int, members: Iterable[Member]) -> None:
-        """The first node to do so sets its jump. A full store takes no record.
-
-        There is none while a node may still be of 0.4.0, whose servers would not follow it.
-        """
-        known = await self._roles(_KNOWS_ERAS)
-        unknown = [each.address for each in members if each.name not in known]
-        reports = await self._remote.reports(unknown)
-        all_follow = all(at in reports and reports[at].run for at in unknown)
-        to = jump_target() if all_follow else 0
+    async def begin_era(self, number: int, kept: int) -> None:
+        """The first node to do so sets its jump. A full store takes no record."""
         key = self.era_key(number)
-        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, to))}
+        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, jump_target()))}
         is_new = {"key": key, "target": "VERSION"}
         with contextlib.suppress(StoreFull):
             await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})

@@ -14,6 +14,7 @@ import aiohttp
 import google_crc32c
 import msgspec
 
+from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.policy.address import (
@@ -37,13 +38,21 @@ CHANGE_S = 3.0
 RETIRED, ERAS = "~retired/", "~era/"
 PASSED_ON = "Passed-On"
 """The header of an answer that came through another node."""
+RELEASE = "Fabricsearch-Release"
+"""The header in which supervisors and their callers name their release."""
+OWN_RELEASE = {RELEASE: __version__}
+UNNAMED_RELEASE = "0.5.0 or earlier"
 
 
 Part = TypeVar("Part")
 
 
-class NotOffered(Withheld):
-    """The node's release has no such call."""
+class OtherRelease(Unavailable):
+    """The node runs another release of fabricsearch."""
+
+    def __init__(self, release: str) -> None:
+        super().__init__(f"it runs fabricsearch {release}, not {__version__}")
+        self.release = release
 
 
 class _Listed(msgspec.Struct):
@@ -109,6 +118,8 @@ class Remote:
         self._gateway = Gateway(plan.etcd_cluster_id, plan.tls_files(folder))
         self._in_reach: set[Address] = set()
         """The nodes that answer when a node calls all of the others."""
+        self.other_releases: dict[Address, str] = {}
+        """Of the nodes that ran another when they were last asked for a report."""
 
     async def aclose(self) -> None:
         await self._gateway.close()
@@ -116,17 +127,24 @@ class Remote:
     async def reports(
         self, addresses: Iterable[Address], caller: Address | None = None
     ) -> dict[Address, Report]:
-        """What each supervisor that answers says, if it is of this cluster and belongs there."""
+        """What each supervisor that answers says, if it is of this cluster and release."""
         found: dict[Address, Report] = {}
         in_reach = self._in_reach if caller else set()
         path = f"report?{urlencode({'caller': str(caller)})}" if caller else "report"
 
         async def ask(address: Address) -> None:
-            with contextlib.suppress(Unavailable):
+            try:
                 report = await self.supervisor(address, "GET", path)
-                if report.address in (None, address):
+            except OtherRelease as error:
+                self.other_releases[address] = error.release
+                return
+            except Unavailable:
+                pass
+            else:
+                if report.address == address:
                     found[address] = report
                     in_reach.add(address)
+            self.other_releases.pop(address, None)
 
         await asyncio.gather(*map(ask, addresses))
         in_reach.intersection_update(found)
@@ -135,10 +153,14 @@ class Remote:
     async def supervisor(self, address: Address, method: str, path: str) -> Report:
         """One call to a supervisor. Each answers with its report, or refuses and says why."""
         url = self._url(address, path)
+        asking = self._gateway.session.request(method, url, headers=OWN_RELEASE)
         try:
-            async with asyncio.timeout(ASK_S), self._gateway.session.request(method, url) as reply:
+            async with asyncio.timeout(ASK_S), asking as reply:
                 if reply.status == HTTPStatus.CONFLICT:
                     raise InputError(await reply.text())
+                release = reply.headers.get(RELEASE, UNNAMED_RELEASE if reply.ok else __version__)
+                if release != __version__:
+                    raise OtherRelease(release)
                 return msgspec.json.decode(await reply.read(), type=Report)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(f"no node of this cluster answers at {address}") from error
@@ -154,8 +176,6 @@ class Remote:
                 status, data = passed_on or await self.post(address, path, body, timeout_s)
             if status == HTTPStatus.OK:
                 return msgspec.msgpack.decode(data, type=answer)
-            if status == HTTPStatus.NOT_FOUND:
-                raise NotOffered(f"the node at {address} does not offer its {path}")
             if HTTPStatus.BAD_REQUEST <= status < HTTPStatus.INTERNAL_SERVER_ERROR:
                 raise Withheld(f"the node at {address} cannot give its {path}")
         raise Unavailable(f"the node at {address} did not give its {path}")
@@ -164,7 +184,9 @@ class Remote:
         self, address: Address, path: str, body: bytes, timeout_s: float
     ) -> tuple[int, bytes]:
         """The status and body of a supervisor's answer."""
-        asking = self._gateway.session.post(self._url(address, path), data=body)
+        asking = self._gateway.session.post(
+            self._url(address, path), data=body, headers=OWN_RELEASE
+        )
         try:
             async with asyncio.timeout(timeout_s), asking as reply:
                 return reply.status, await reply.read()
@@ -174,10 +196,12 @@ class Remote:
     async def _through_another(
         self, address: Address, path: str, body: bytes
     ) -> tuple[int, bytes] | None:
-        """As `post`, for a node that is out of reach. A node of 0.4.0 passes nothing on."""
+        """As `post`, for a node that is out of reach."""
         if self._in_reach and address not in self._in_reach:
             url = self._url(secrets.choice([*self._in_reach]), f"through/{path}")
-            asking = self._gateway.session.post(url, params={"to": str(address)}, data=body)
+            asking = self._gateway.session.post(
+                url, params={"to": str(address)}, data=body, headers=OWN_RELEASE
+            )
             with contextlib.suppress(aiohttp.ClientError, OSError):
                 async with asking as reply:
                     if PASSED_ON in reply.headers:

@@ -11,13 +11,15 @@ covers every commit that it can have had a part in:
 Recovery never changes who votes. Only a node that the operator has added joins, as a learner.
 """
 
-from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 
+from fabricsearch import __version__
 from fabricsearch.service.node.policy.address import Address, Member
 from fabricsearch.service.node.policy.eras import era_of, has_forked, next_era_term
 from fabricsearch.service.node.policy.outage import Sight
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
+from fabricsearch.service.node.policy.versions import refusal_by_peers
 
 PATIENCE_S = 10.0
 """How long to wait for a node that is not strictly needed."""
@@ -33,6 +35,7 @@ CATCHING_UP_S = 60.0
 LEARNER_ABSENT_S = 4.0
 LEARNER_TURN_S = 120.0
 """etcd has one learner at a time, so no added node may keep the next waiting for longer."""
+HOW_TO_UPGRADE = "A cluster runs one release: stop every node, install it, and start them"
 _FOUNDING_TERM = 1
 
 
@@ -43,6 +46,8 @@ class View:
     me: Report
     peers: Sequence[Report] = ()
     """From those that answered."""
+    other_releases: Mapping[Address, str] = field(default_factory=dict)
+    """Of the nodes that run another. They are not among `peers`."""
     agreed: Roster | None = None
     """The cluster, if a majority has just confirmed it by committing a new entry."""
     agreed_term: int = 0
@@ -197,11 +202,39 @@ _FORKED = Wait(
     "with `fabricsearch cluster backup --from-disk`. Then restore that backup, or else empty this "
     "node's data folder to go on with the others"
 )
+_UNFOUNDED = Wait(
+    "this restored cluster starts from its backup on `fabricsearch cluster found`. If it has run "
+    "before, put its disks back or restore a later backup instead"
+)
 _RESTORE = "If a majority has lost its data, use `fabricsearch cluster restore`"
 
 
 def decide(view: View) -> Step:
     """The next step toward being a working member."""
+    if view.other_releases:
+        return _beside_another_release(view)
+    step = _by_disks(view)
+    if isinstance(step, Start | Found | Vouch | Fetch | Extend | Inherit | Join):
+        unseen = Sight([*view.peers, view.me]).unseen
+        if refusal := refusal_by_peers(view.me, view.peers, unseen):
+            return Wait(refusal)
+    return step
+
+
+def _beside_another_release(view: View) -> Step:
+    """The release that a majority of the voters run stays. Until there is one, none starts."""
+    me, others = view.me, view.other_releases
+    address, release = min(others.items(), key=str)
+    reason = (
+        f"the node at {address} runs fabricsearch {release}, and this one {__version__}. "
+        + HOW_TO_UPGRADE
+    )
+    if sum(others.get(each.address) == release for each in me.roster.voters) >= me.roster.majority:
+        return Leave(reason)
+    return Wait(reason) if me.stopped else Pause()
+
+
+def _by_disks(view: View) -> Step:
     me = view.me
     if me.held and not view.at_home:
         return Wait(
@@ -338,9 +371,9 @@ def _without_majority(view: View, sight: Sight) -> Step:
     me = view.me
     if view.seeded and all(map(_is_new, sight.nodes.values())):
         missing = ", ".join(name for name in view.planned if name not in sight.nodes)
-        return (
-            Wait(f"a new cluster needs all of its nodes: start {missing}") if missing else Found()
-        )
+        if missing:
+            return Wait(f"a new cluster needs all of its nodes: start {missing}")
+        return _UNFOUNDED if me.needs_founding else Found()
     if me.stopped and sight.has_forked(me):
         return _FORKED
     if sight.needs_gathering:
@@ -368,10 +401,8 @@ def _when_outrun(view: View, sight: Sight) -> Step:
     recent = [each for each in peers if each.log and era_of(each.log.term) >= era_of(me.term)]
     ahead = [each for each in recent if me.log and each.committed > me.log.position]
     for each in sorted(ahead, key=lambda each: -each.committed):
-        if each.address and each.address not in view.short_logs:
+        if each.address not in view.short_logs:
             return Extend(each.address)
-    if any(each.is_of_older_release and not each.held for each in peers):
-        return Start(takes_copy=True)  # It gives no log, and its servers answer from one copy.
     if not ahead:
         is_early = sight.running and view.waited_s < STEP_DOWN_S
         return Wait("waiting a little for the leader to step down") if is_early else Start()
@@ -393,13 +424,8 @@ def _is_new(node: Report) -> bool:
 def _gather(view: View, sight: Sight) -> Step:
     """Members stay stopped until a majority may start, so no log changes while it is taken."""
     me, newest = view.me, sight.newest
-    if (member := sight.member(me.name)) and _starts_beside_older_release(view, sight, member):
-        return Vouch(member)
     if sight.running:
-        return Wait(
-            f"the logs are compared once {', '.join(sight.running)} has stopped. Nodes of 0.4.0 "
-            "or earlier do not stop for that: if this lasts, upgrade them"
-        )
+        return Wait(f"the logs are compared once {', '.join(sight.running)} has stopped")
     if newest is None or sight.ahead:
         return Wait(_lacking(sight, sight.ahead))
     if strangers := _strangers(view, sight):
@@ -418,33 +444,13 @@ def _gather(view: View, sight: Sight) -> Step:
             names = ", ".join(each.name for each in unfenced)
             return Fence(term) if me in unfenced else Wait(f"{names} has yet to raise its term")
     member = sight.member(me.name)
-    if me.paused or member is None or newest.address is None:
+    if me.paused or member is None:
         return Wait(f"the other nodes are fetching the newest log, from {newest.name}")
     if me.whole and me.log == sight.floor and me.peer_url == member.peer_url:
         return Vouch(member)
     if me.short_of_disk:
         return _FULL
     return Inherit(member, sight.floor) if view.fetched else Fetch(newest.address)
-
-
-def _starts_beside_older_release(view: View, sight: Sight, member: Member) -> bool:
-    """Such a node does not stop, so its own rule applies: the majority with the newest logs starts.
-
-    Whatever write this log has forgotten, the lesser ones lack too. They stay out until a majority
-    works without them, and that includes a member that has the write.
-    """
-    me, (roster, *_) = view.me, sight.rosters
-    if not any(sight.nodes[name].is_of_older_release for name in sight.running):
-        return False
-    if not (me.held and me.log and me.whole and me.peer_url == member.peer_url) or me.is_old:
-        return False
-    known = [each.roster for each in sight.nodes.values() if each.roster.position]
-    lists = {frozenset(x.peer_url for x in each.voters) for each in (*known, *me.rosters, roster)}
-    if len(lists) > 1 or not sight.is_conclusive or (sight.unseen and view.waited_s < PATIENCE_S):
-        return False
-    held = [each for each in view.peers if each.held and each.name in sight.voters]
-    lesser = [each for each in held if not each.log or (each.log, each.name) < (me.log, me.name)]
-    return len(lesser) + len(sight.unseen) >= len(roster.voters) - roster.majority
 
 
 def _strangers(view: View, sight: Sight) -> list[str]:
@@ -469,7 +475,7 @@ def _why_held(me: Report, sight: Sight) -> str:
 def _why_unproven(me: Report, silent: Sequence[str]) -> str:
     return (
         f"this node cannot prove that its disk is current, and waits to compare logs with "
-        f"{', '.join(silent)}. If that cannot be, and this disk was never replaced or "
+        f"{', '.join(silent)}. If that cannot be, and no disk in sight was replaced or "
         f"rolled back, run `fabricsearch cluster trust {me.name}`"
     )
 

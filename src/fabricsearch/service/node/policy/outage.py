@@ -1,8 +1,8 @@
 """What the nodes in sight show, when no majority is at work. No I/O.
 
 A saved write is in the logs of a majority. So if fewer than a majority are out of sight or have a
-bad disk, the newest of the other logs has every saved write. One disk is taken to be bad even if
-none looks so, since an old one need not. That is three nodes of three, or four of five.
+bad disk, the newest of the other logs has every saved write. An old disk need not look bad. So
+while a node is out of sight, every unproven disk counts as bad, and one does in any case.
 """
 
 from collections.abc import Sequence
@@ -85,9 +85,10 @@ class Sight:
     @property
     def is_conclusive(self) -> bool:
         """Whether the newest log has every saved write. A lone node has only its own word."""
+        unproven = [name for name, node in self.nodes.items() if node.held] if self.unseen else []
         return all(
             self._count(roster, self.unseen)
-            + max(self._count(roster, self.lost), len(roster.voters) > 1)
+            + max(self._count(roster, self.lost + unproven), len(roster.voters) > 1)
             < roster.majority
             for roster in self.rosters
         )

@@ -1,4 +1,4 @@
-"""What nodes tell each other and the operator. Nodes of 0.4.0 know only some of the fields."""
+"""What nodes tell each other and the operator."""
 
 from typing import NamedTuple
 
@@ -8,6 +8,8 @@ from fabricsearch.service.node.policy.address import Address, Member
 from fabricsearch.service.node.policy.eras import Era
 
 SLOW_SYNC_S = 0.05
+
+Version = tuple[int, ...]
 
 
 class LogEnd(NamedTuple):
@@ -54,7 +56,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     roster: Roster
     """The latest that this node has seen."""
-    address: Address | None = None
+    address: Address
     """Where it takes itself to be."""
     run: str = ""
     """Tells this process from any other of the same name."""
@@ -84,6 +86,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """A position that this node has seen committed, whether or not its log still has it."""
     may_have_left: bool = False
     """Its member last ran under 0.4.0 or earlier, whose nodes left the cluster to rejoin it."""
+    etcd: Version = ()
+    """The version that is installed."""
+    etcd_ran: Version = ()
+    """The one that last ran on its disk, if any."""
+    needs_founding: bool = False
+    """It is a first node of a restored cluster, and waits for the operator's command."""
     failing: bool = False
     """Its member keeps ending."""
     trusted: bool = False
@@ -104,11 +112,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def stopped(self) -> bool:
         return self.held or self.paused
-
-    @property
-    def is_of_older_release(self) -> bool:
-        """Whether it runs 0.4.0 or earlier."""
-        return self.address is None
 
     @property
     def is_old(self) -> bool:

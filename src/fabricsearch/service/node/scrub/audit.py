@@ -4,7 +4,7 @@ It goes page by page, each at a revision of its own. etcd's hash would hold up e
 ran, and could not say where two stores differ, or which of them passes its checksums.
 
 A store that came as a leader's copy repeats the leader's damage. So it counts against no other
-until it has been compared with a majority besides itself, and is given up if they dispute it.
+until all voters confirm it, or a majority with two unmarked stores. It is given up if disputed.
 But a node that fetches into its own store beside such a copy is marked too. So a store that alone
 holds its version of a page is given up only if unmarked stores outvote it.
 """
@@ -142,9 +142,14 @@ class Audit:
         verdict, agreeing = judge(copies, is_whole), 0
         if verdict and own.member not in verdict.parted:
             agreeing = len(copies) - len(verdict.parted) - 1
-        if agreeing >= min(majority_of(voters), voters - 1):
+        if agreeing == voters - 1:
             return []
+        if verdict and agreeing >= majority_of(voters):  # Marked stores may all repeat one.
+            unmarked = (await self._without_copies(copies))[1:]
+            if sum(each.member not in verdict.parted for each in unmarked) >= 2:
+                return []
         if len(copies) == agreeing + 1:
+            self._say("this node's store is a copy, and more nodes must confirm it", logging.INFO)
             raise Unavailable("too few nodes answer to confirm the leader's copy")
         if all(copy.pages != own.pages for copy in copies[1:]):
             if others := await self._outvoted_by(own, span):
@@ -248,9 +253,9 @@ class Audit:
         """With no guard, so that even a damaged member does as the others do."""
         await self._own.call("Txn", {"success": operations}, repeatable=True)
 
-    def _say(self, finding: str) -> None:
+    def _say(self, finding: str, level: int = logging.ERROR) -> None:
         if finding != self._said:
-            log.error("%s", finding)
+            log.log(level, "%s", finding)
             self._said = finding
 
 

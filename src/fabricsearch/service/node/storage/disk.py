@@ -8,7 +8,6 @@ import shutil
 import struct
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -20,11 +19,18 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_files import bolt
 from fabricsearch.service.node.etcd_files.etcd_log import Record, segments, store_file
 from fabricsearch.service.node.etcd_files.place import mend_place
-from fabricsearch.service.node.etcd_files.raft_log import RaftLog, append, raise_term, read_log
-from fabricsearch.service.node.etcd_files.tables import flaw_of
+from fabricsearch.service.node.etcd_files.raft_log import (
+    RaftLog,
+    append,
+    has_members_of,
+    raise_term,
+    read_log,
+)
+from fabricsearch.service.node.etcd_files.tables import flaw_of, tables_in
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.report import Roster
+from fabricsearch.service.node.policy.report import Roster, Version
+from fabricsearch.service.node.policy.versions import READS_MEMBERS_FROM_STORE, refusal_by_own_disk
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.service.node.storage.proof import MARKS_VARIABLE as MARKS_VARIABLE
 from fabricsearch.service.node.storage.proof import Proof, identity
@@ -33,7 +39,6 @@ from fabricsearch.service.system.files import atomic_path, pretty_json, sync, wr
 SHORT_BYTES = 256 * 2**20
 """With less free space than this, a disk counts as full. etcd ends if a write fails."""
 BALLAST_BYTES = 128 * 2**20
-_LAST_BEFORE_3_6 = (3, 5, 26)
 _MOST_AHEAD = 50_000
 """A store can be some seconds ahead of its log. etcd applies no entry up to the place it notes."""
 _READ_BYTES, _READERS = 8 * 2**20, 4
@@ -46,7 +51,7 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     peer_url: str | None = None
     roster: Roster
-    etcd_version: tuple[int, ...] = ()
+    etcd_version: Version = ()
     """The one that last ran on it. 0.4.0 wrote none."""
     checksum: int | None = None
     """Of the rest. 0.4.0 wrote none."""
@@ -76,7 +81,9 @@ class Disk:
         self.place = 0
         """In the log, by the store as last examined. It is 0 for one that was just fetched."""
         self._examined: list[tuple[int, int]] = []
-        self._etcd_version: tuple[int, ...] = ()
+        self.etcd_version: Version = ()
+        """The one that is installed."""
+        self._ran_before: Version = ()
         self._take_over()
 
     @property
@@ -90,6 +97,11 @@ class Disk:
     @property
     def is_of_older_release(self) -> bool:
         return not self._record.etcd_version
+
+    @property
+    def etcd_ran(self) -> Version:
+        """The one that last ran on its log, if that is known."""
+        return (self._record.etcd_version or self._ran_before) if self.log else ()
 
     def examine(self, *, seal: bool = False, thoroughly: bool = False) -> None:
         """Read the log, and see whether it is proven current. The member must be stopped."""
@@ -114,9 +126,9 @@ class Disk:
         """Take the disk as current from now on."""
         self.proof.renew(self.log.end.position if self.log else 0)
         self.proven = True
-        if self._record.etcd_version != self._etcd_version:
+        if self._record.etcd_version != self.etcd_version:
             with contextlib.suppress(OSError):
-                self._save(replace(self._record, etcd_version=self._etcd_version))
+                self._save(replace(self._record, etcd_version=self.etcd_version))
 
     def doubt(self, *, damaged: bool = False) -> None:
         """Forget the proof. A damaged store is never again started, given out or built on."""
@@ -145,15 +157,23 @@ class Disk:
         if not self.proven:
             raise OSError(errno.EIO, "the log does not read back as it was written")
 
-    def open_for(self, etcd_version: tuple[int, ...]) -> None:
-        """Refuse an etcd that would read the members wrongly."""
-        last = self._record.etcd_version or self._series()
-        if self.log and last and last < _LAST_BEFORE_3_6 and etcd_version >= (3, 6):
-            raise InputError(
-                f"this node last ran etcd {'.'.join(map(str, last))}: run it on 3.5, "
-                "from 3.5.26, before 3.6"
-            )
-        self._etcd_version = etcd_version
+    def open_for(self, etcd_version: Version) -> None:
+        """Refuse an etcd that cannot follow the one that last ran on this disk."""
+        self._ran_before = self._series() if self.is_of_older_release else ()
+        if refusal := refusal_by_own_disk(etcd_version, self.etcd_ran):
+            raise InputError(refusal)
+        self.etcd_version = etcd_version
+
+    def check_members(self) -> None:
+        """Refuse an etcd that would believe a store's wrong table of members."""
+        if self.log and self.etcd_version >= READS_MEMBERS_FROM_STORE:
+            with store_file(self.etcd).open("rb", buffering=0) as file:
+                if not has_members_of(self.log, tables_in(bolt.tree_in(file))):
+                    raise InputError(
+                        "this node's store lists other members than its log, and etcd 3.6 would "
+                        "believe it. Move its data folder away, so that it fetches the store. If "
+                        "that does not help, restore a backup"
+                    )
 
     def become(self, member: Member) -> None:
         self._save(replace(self._record, peer_url=member.peer_url))
@@ -245,14 +265,13 @@ class Disk:
     def _may_build_on(self) -> bool:
         return self.whole and not self.gate.marked()
 
-    def _series(self) -> tuple[int, ...]:
+    def _series(self) -> Version:
         """That of the cluster's oldest etcd, if the store tells. It does not tell the patch."""
         with (
             contextlib.suppress(OSError, ValueError, LookupError, struct.error),
             store_file(self.etcd).open("rb", buffering=0) as file,
         ):
-            read = partial(os.pread, file.fileno())
-            version = bolt.Tree(read, bolt.newest_meta(read)).cluster_version()
+            version = bolt.tree_in(file).cluster_version()
             return tuple(map(int, version.split(".")[:2]))
         return ()
 

@@ -21,11 +21,11 @@ from fabricsearch.service.node.catch_up.recovery import Recovery
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog
 from fabricsearch.service.node.host import children, etcd_command
-from fabricsearch.service.node.host.bundle import founders
+from fabricsearch.service.node.host.bundle import NodeBundle, founders
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.presence import Presence
-from fabricsearch.service.node.peers.remote import Agreement, NotOffered, Remote
+from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy import decide
 from fabricsearch.service.node.policy.address import Address, Member
 from fabricsearch.service.node.policy.decide import Step, View
@@ -76,6 +76,8 @@ class MemberKeeper:
         self.numbering: Numbering | None = None
         """How the store's revisions count, once this node has served."""
         self.serving = False
+        self.may_found = False
+        """The operator has told this process to start a restored cluster from its backup."""
         self._awaiting = "starting"
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
@@ -113,6 +115,9 @@ class MemberKeeper:
             copied=bool(disk.gate.marked()),
             reached=max(disk.proof.reached, disk.roster.position),
             may_have_left=disk.is_of_older_release,
+            etcd=disk.etcd_version,
+            etcd_ran=disk.etcd_ran if stopped else disk.etcd_version,
+            needs_founding=self._needs_founding(),
             failing=self._failures >= FAILURES_TO_REJOIN,
             trusted=time.monotonic() < self._trusted_until,
             withdrawn=self._standing.withdrawn,
@@ -135,6 +140,11 @@ class MemberKeeper:
         listed = {member.address for each in rosters for member in each.members}
         planned = {at for name, at in site.plan.nodes.items() if name not in roster.retired}
         return sorted((listed | planned | self.presence.heard_of) - {site.address}, key=str)
+
+    def is_of_majority_release(self) -> bool:
+        """Whether a majority of the voters are in sight, and run this node's release."""
+        roster, names = self.disk.roster, {self._site.name, *(x.name for x in self.presence.peers)}
+        return sum(voter.name in names for voter in roster.voters) >= roster.majority
 
     def still_log(self) -> RaftLog | None:
         """The log, while the member is stopped in an outage and its files may be given out."""
@@ -192,6 +202,20 @@ class MemberKeeper:
             await self._stop()
             self.disk.log = None  # Ends the reading ahead.
 
+    def _other_releases(self) -> dict[Address, str]:
+        return {at: x for at, x in self._remote.other_releases.items() if at in self.others()}
+
+    def _is_seeded(self) -> bool:
+        return self.disk.log is None and not self._etcd and self._site.seed.exists()
+
+    def _needs_founding(self) -> bool:
+        """Its seed may be an early copy's, and the cluster may have saved more on lost disks."""
+        site = self._site
+        with contextlib.suppress(OSError):
+            if self._is_seeded() and not self.may_found:
+                return bool(site.plan.jumps or site.seed.stat().st_size)
+        return False
+
     def _serves_alone(self) -> bool:
         return self.serving and self._is_lone()
 
@@ -220,7 +244,8 @@ class MemberKeeper:
     async def _tick(self) -> Step | None:
         await self._check_process()
         own = None
-        if self._etcd and not self._copying_since:
+        is_mixed = self._other_releases() and not self.is_of_majority_release()
+        if self._etcd and not (self._copying_since or is_mixed):
             own = await self._remote.agreement([self._site.nearest])
             if own:  # A log that has yet to be synced may be lost.
                 self._site.seed.unlink(missing_ok=True)
@@ -291,12 +316,13 @@ class MemberKeeper:
         self._view = View(
             me=self.report(),
             peers=list(peers.values()),
+            other_releases=self._other_releases(),
             agreed=agreed,
             agreed_term=agreement.term if agreement else 0,
             planned=list(self._site.plan.nodes),
             at_home=self.presence.at_home or not self.others(),
             caught_up=bool(agreement) and await self._member_answers(),
-            seeded=self._site.seed.exists() and self.disk.log is None and not self._etcd,
+            seeded=self._is_seeded(),
             fetched=fetched,
             outrun=self._is_outrun,
             short_logs=self._short_logs,
@@ -400,8 +426,6 @@ class MemberKeeper:
         try:
             await fill_gap(self._remote, donor, self.disk)
             self._is_outrun = False
-        except NotOffered:  # As beside any node of an older release.
-            await self._start(takes_copy=True)
         except Withheld as error:
             log.warning("the log at %s does not go on from this node's: %s", donor, error)
             self._short_logs.add(donor)
@@ -434,10 +458,7 @@ class MemberKeeper:
         await asyncio.to_thread(self.disk.clear)
         await asyncio.to_thread(self.disk.become, me)
         if site.seed.stat().st_size:
-            log.warning(
-                "the cluster is formed from its backup. If it has run before, on disks that are "
-                "gone, it lacks all that it saved then: restore a later backup, if there is one"
-            )
+            log.info("the cluster is formed from its backup")
             arguments = (site.seed, self.disk.etcd, me, self._founders, site.plan)
             await asyncio.to_thread(etcd_command.restore, *arguments)
         await self._start(self._founders)
@@ -461,7 +482,9 @@ class MemberKeeper:
             self._lacks_list = not await asyncio.to_thread(keys.prepare)
             command += [] if self._lacks_list else etcd_command.refusing(keys.path)
         self._recovery.close()
+        await asyncio.to_thread(NodeBundle.upgrade, site.folder)
         await asyncio.to_thread(self.disk.prepare)
+        await asyncio.to_thread(self.disk.check_members)
         if takes_copy:
             await asyncio.to_thread(self.disk.gate.mark)
         await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_files.raft_log import read_log
-from fabricsearch.service.node.host.bundle import NodeBundle
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.host.withdrawn_keys import WithdrawnKeys
 from fabricsearch.service.node.peers.ledger import Ledger
@@ -25,7 +24,6 @@ class Standing:
     def __init__(self, site: Site, remote: Remote, disk: Disk) -> None:
         self._site, self._remote, self._disk = site, remote, disk
         self._ledger = Ledger(remote, site.plan.cluster, site.nearest)
-        self._numbering: Numbering | None = None
         self.keys = WithdrawnKeys(site.tls) if site.tls else None
         self.withdrawn: tuple[str, ...] = ()
         """The nodes whose keys it is known to refuse."""
@@ -33,11 +31,7 @@ class Standing:
 
     async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
         """Raises InputError if a peer shows that this is not the cluster's true history."""
-        site, plan = self._site, self._site.plan
         await self._check_is_no_offshoot(own, peers)
-        if self._numbering is None:
-            await asyncio.to_thread(NodeBundle.seal, site.folder)
-            await self._ledger.note_knows_eras(site.name)
         if self._lacks_record(own):
             own = await self._begin_era(own)
         await self._remember(own.roster)
@@ -46,11 +40,7 @@ class Standing:
                 await self._follow_keys(self.keys, own.roster)
         era = era_of(own.term)
         until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
-        numbering = Numbering(era, own.jumps, until_key)
-        if numbering != self._numbering and own.jumps != plan.jumps:
-            await asyncio.to_thread(NodeBundle.shut_out_older_releases, site.folder)
-        self._numbering = numbering
-        return numbering
+        return Numbering(era, own.jumps, until_key)
 
     async def _remember(self, roster: Roster) -> None:
         """With the nodes that were removed in a full store, which only the ledger lists."""
@@ -89,5 +79,5 @@ class Standing:
         if log and (not log.snapshot or era_of(log.snapshot.end.term) <= recorded):
             firsts = [at for term, at in log.terms.items() if era_of(term) > recorded]
             kept = min(firsts, default=kept + 1) - 1
-        await self._ledger.begin_era(era_of(own.term), kept, own.roster.voters)
+        await self._ledger.begin_era(era_of(own.term), kept)
         return await self._remote.confirm(own.via)

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from fabricsearch import __version__
 from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node.catch_up import go_between
@@ -19,9 +20,10 @@ from fabricsearch.service.node.host import children, etcd_command
 from fabricsearch.service.node.host.listening import listening
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.leadership import yield_while_slow
-from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.peers.remote import OWN_RELEASE, RELEASE, UNNAMED_RELEASE, Remote
 from fabricsearch.service.node.peers.removal import succeed
 from fabricsearch.service.node.policy.address import SUPERVISOR, Address
+from fabricsearch.service.node.policy.decide import HOW_TO_UPGRADE
 from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.old_logs import OldLogs
@@ -125,6 +127,19 @@ def _reporting(
                 raise web.HTTPConflict(text="this node was removed from the cluster")
         return await handler(request)
 
+    @web.middleware
+    async def admit_own_release(request: web.Request, handler: Handler) -> web.StreamResponse:
+        """A node of any release ends at a conflict. Only the majority's release answers so."""
+        release = request.headers.get(RELEASE, UNNAMED_RELEASE)
+        if release == __version__ or request.match_info.http_exception:
+            response = await handler(request)
+        else:
+            why = f"{site.name} runs fabricsearch {__version__}, and this is {release}. "
+            status = 409 if keeper.is_of_majority_release() else 503
+            response = web.Response(status=status, text=why + HOW_TO_UPGRADE)
+        response.headers.update(OWN_RELEASE)
+        return response
+
     async def report(request: web.Request) -> web.Response:
         if caller := request.query.get("caller"):
             keeper.presence.heard_of.add(Address.parse(caller))
@@ -135,7 +150,15 @@ def _reporting(
             raise web.HTTPConflict(text=refusal)
         return await report(request)
 
+    async def found(request: web.Request) -> web.Response:
+        keeper.may_found = True
+        return await report(request)
+
     cluster = site.plan.cluster
-    routes = [web.get(f"/{cluster}/report", report), web.post(f"/{cluster}/trust", trust)]
+    routes = [
+        web.get(f"/{cluster}/report", report),
+        web.post(f"/{cluster}/trust", trust),
+        web.post(f"/{cluster}/found", found),
+    ]
     tls = site.tls.server_context(nodes_only=True) if site.tls else None
-    return listening(site.listen, [SUPERVISOR], routes + giving, tls, admit)
+    return listening(site.listen, [SUPERVISOR], routes + giving, tls, admit, admit_own_release)
