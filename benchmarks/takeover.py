@@ -42,7 +42,6 @@ from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.service.wire.protocol import Claim, Routes, Stored, Tasks
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.service.worker.link import Links
-from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Transaction
 from fabricsearch.store.etcd import EtcdStore
 from faults.figures import SETTLE_S, TAKEOVER_S, _steady_from_s
@@ -57,7 +56,7 @@ async def commits_of(results, partitions):
     while tasks := list(islice(iter(lambda: explorer.ask(fine=False), None), RESULTS_A_COMMIT)):
         for task in tasks:
             explorer.tell(result := result_for(key_of(task.design), "screen", task.design))
-            lanes[layout.lane_of(result.key, partitions)] += [row_and_line(result, 0, SIMULATOR)]
+            lanes[layout.lane_of(result.key, partitions)] += [row_and_line(result, 0)]
         if len(lanes) == partitions:
             commits.append({p: await _chunk(len(commits) + 1, lanes[p]) for p in lanes})
             lanes.clear()

@@ -66,12 +66,17 @@ def refusal(task: Json, result: Json) -> str | None:
     return None if task["rivals"].get("most_s") is None else "effort"
 
 
+async def _release_of(session: aiohttp.ClientSession, server: str) -> str:
+    async with session.get(server + "/openapi.json", raise_for_status=True) as answer:
+        return str((await answer.json())["info"]["version"])
+
+
 class Worker:
     def __init__(self, record: Recorder, large: bool, slots: int) -> None:
         self._witness, self._large, self._slots = Witness(record), large, slots
         self._record = record
         self._past_owners: dict[int, set[str]] = defaultdict(set)
-        self._name, self._cluster = secrets.token_hex(8), ""
+        self._name, self._cluster, self._release = secrets.token_hex(8), "", ""
         self._simulators = {"screen": "unknown", "fine": "unknown"}
         self._routes: Json = {"revision": -1, "partitions": [], "campaigns": {}}
         self._outboxes: dict[str, asyncio.Queue[Json]] = {}
@@ -95,28 +100,25 @@ class Worker:
         while True:
             with suppress(*NETWORK_ERRORS):
                 async with asyncio.timeout(5):
+                    self._release = self._release or await _release_of(session, server)
                     socket = await session.ws_connect(server + WORKER_PATH, heartbeat=6)
                 async with socket:
                     await self._converse(server, socket)
             await asyncio.sleep(0.3)
 
     async def _converse(self, server: str, socket: aiohttp.ClientWebSocketResponse) -> None:
-        """Ends with the connection, or once the routes have shown which simulators to claim."""
-        simulators = self._simulators
-        hello = {"version": 2, "worker": self._name, "evaluators": self._slots}
-        await socket.send_json(hello | {"simulators": simulators})
+        hello = {"version": 3, "worker": self._name, "evaluators": self._slots}
+        await socket.send_json(hello | {"release": self._release})
         outbox = self._outboxes[server] = asyncio.Queue()
         writer = asyncio.create_task(self._write(outbox, socket))
         try:
             async for frame in socket:
-                if frame.type is not aiohttp.WSMsgType.BINARY or simulators != self._simulators:
+                if frame.type is not aiohttp.WSMsgType.BINARY:
                     return
                 content = frame_content(frame.data)
                 self._cluster = content["cluster"]
                 for message in content["messages"]:
                     self._receive(server, message)
-                if simulators != self._simulators:
-                    return
         finally:
             writer.cancel()
             del self._outboxes[server]

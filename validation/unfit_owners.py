@@ -2,10 +2,8 @@
 
     python -m validation.unfit_owners descriptors|kills|links|split|none [PORT]
     python -m validation.unfit_owners evaluation [PORT]
-    python -m validation.unfit_owners upgrade|loss PORT COMMAND_OF_0.4.0
 
-It exits with 1 if a campaign or an evaluation is still unfinished after a minute, or if servers
-of two releases keep taking partitions from each other.
+It exits with 1 if a campaign or an evaluation is still unfinished after a minute.
 """
 
 import contextlib
@@ -59,7 +57,7 @@ def kill_breeders(cluster):
         time.sleep(0.02)
 
 
-def all_finish(cluster, fault, server=2, budget=1500):
+def all_finish(cluster, fault):
     time.sleep(5)
     if fault == "descriptors":
         use_up_descriptors(cluster)
@@ -68,11 +66,11 @@ def all_finish(cluster, fault, server=2, budget=1500):
     elif fault == "split":
         split_the_workers(cluster)
     for seed in range(3):
-        cluster.call("/v1/campaigns", make_spec(f"team {seed}", budget, seed=seed), server=server)
+        cluster.call("/v1/campaigns", make_spec(f"team {seed}", 1500, seed=seed), server=2)
     give_up_at = time.monotonic() + PATIENCE_S
     while True:
         kill_breeders(cluster) if fault == "kills" else time.sleep(1)
-        statuses = json.loads(cluster.call("/v1/campaigns", server=server))
+        statuses = json.loads(cluster.call("/v1/campaigns", server=2))
         finished = all(status["state"] == "done" for status in statuses)
         if finished or time.monotonic() > give_up_at:
             for status in statuses:
@@ -100,48 +98,16 @@ def evaluations_end(cluster):
     return answered >= {1, 2}
 
 
-def upgrade_all_but_the_first(cluster):
-    for node in cluster.nodes[1:]:
-        node.kill()
-        node.release = None
-        node.start()
-        until("the node to serve", cluster.is_whole)
-
-
-def a_lost_node_s_partitions_are_taken(cluster):
-    """The first node is of 0.4.0, one of two workers loses the second, and the third dies."""
-    upgrade_all_but_the_first(cluster)
-    cluster.network.cut([cluster.workers[0].host], [cluster.nodes[1].host])
-    time.sleep(SETTLING_S)
-    cluster.nodes[2].kill()
-    return all_finish(cluster, "none", server=0, budget=200)
-
-
-def owners_settle(cluster):
-    """The first node is still of 0.4.0, and one of the two workers loses it."""
-
-    def takeovers():
-        time.sleep(SETTLING_S)
-        return sum(node.log.read_text().count(" over from ") for node in cluster.nodes)
-
-    upgrade_all_but_the_first(cluster)
-    cluster.network.cut([cluster.workers[0].host], [cluster.nodes[0].host])
-    before, after = takeovers(), takeovers()
-    print(after - before, "takeovers in", SETTLING_S, "s")
-    return after - before < 5
-
-
-def main(fault, port="15000", earlier=None):
+def main(fault, port="15000"):
     private = enter_private_network()
-    sizes = {"nodes": 3, "servers": 1, "partitions": 12 if fault == "loss" else 3}
-    options = Namespace(port=int(port), **sizes, quota_mib=None, upgrade_from=earlier)
+    sizes = {"nodes": 3, "servers": 1, "partitions": 3}
+    options = Namespace(port=int(port), **sizes, quota_mib=None, upgrade_from=None)
     with (
         tempfile.TemporaryDirectory() as folder,
         Cluster(Path(folder), options, private) as cluster,
     ):
-        checks = {"evaluation": evaluations_end, "upgrade": owners_settle}
-        if check := (checks | {"loss": a_lost_node_s_partitions_are_taken}).get(fault):
-            return 0 if check(cluster) else 1
+        if fault == "evaluation":
+            return 0 if evaluations_end(cluster) else 1
         return 0 if all_finish(cluster, fault) else 1
 
 

@@ -36,7 +36,7 @@ async def save_as_cancelled(store, campaign, results, partitions, team="admin"):
     )
     dealt = [[] for _ in range(lanes)]
     for result in results:
-        dealt[layout.lane_of(result.key, lanes)].append(row_and_line(result, 0, SIMULATOR))
+        dealt[layout.lane_of(result.key, lanes)].append(row_and_line(result, 0))
     for lane, pairs in enumerate(dealt):
         for sequence, start in enumerate(range(0, len(pairs), CHUNK_ROWS), 1):
             rows, lines = zip(*pairs[start : start + CHUNK_ROWS], strict=True)

@@ -174,16 +174,6 @@ def test_a_full_store_is_reported_at_once_unless_another_server_has_room(serve, 
     assert refusal.value.status == 507
 
 
-def test_a_server_that_has_yet_to_be_upgraded_knows_of_no_proposals(serve):
-    def old_server(handler):
-        (answer(200, STATUS) if handler.path.endswith("/c1") else error(404, "Not Found"))(handler)
-
-    with Client([serve(old_server)], "token") as client:
-        assert client.campaign("c1").proposals() == []
-        with pytest.raises(ServiceError):
-            client.campaign("c2").proposals()
-
-
 @pytest.mark.parametrize("ending", ["/#/", "/#/campaigns/c2", "?from=mail"])
 def test_an_address_may_be_copied_from_a_browser(serve, ending):
     def respond(handler):

@@ -26,7 +26,7 @@ def result_of(number, stage="screen", prices=b""):
 
 def saving(results, sequence=1, lane=0, attempt=0):
     """The commit of one batch."""
-    rows, lines = zip(*(row_and_line(each, attempt, SIMULATOR) for each in results), strict=True)
+    rows, lines = zip(*(row_and_line(each, attempt) for each in results), strict=True)
     batch = Batch.of(sequence, b"".join(rows), compressed(lines))
     return Transaction(puts=[batch.stored_at(layout.batch(ID, lane, sequence))])
 

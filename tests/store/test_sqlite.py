@@ -109,9 +109,9 @@ async def test_one_opener_at_a_time(tmp_path):
 
 async def test_a_later_format_is_refused(folders):
     with sqlite3.connect(folders / "closed/store.db") as database:
-        database.execute("PRAGMA user_version = 2")
+        database.execute("PRAGMA user_version = 3")
     database.close()
-    with pytest.raises(InputError, match="format 2"):
+    with pytest.raises(InputError, match="format 3"):
         SqliteStore(folders / "closed/store.db")
 
 

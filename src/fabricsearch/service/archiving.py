@@ -1,12 +1,9 @@
 """Drop a finished campaign's results, and keep its input and summary, even in a full store."""
 
-import contextlib
-
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
-from fabricsearch.service.log.leaks import drop_leaked_summaries
 from fabricsearch.service.log.records import Control, decode, stand_in
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.prefix import Place, position_of
@@ -14,7 +11,7 @@ from fabricsearch.service.reader.restores import check_same
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View
 from fabricsearch.service.reuse.heirs import no_running_heir
-from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction, prefix
+from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction
 
 
 async def try_archiving(context: Context, view: View, upto: Place) -> bool:
@@ -39,22 +36,6 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
         return await _under_a_new_summary(context.store, view, guards)
     except StoreFull:
         return await _by_deleting_alone(context.store, campaign, control, guards)
-
-
-async def add_stand_ins(store: Store) -> None:
-    """For campaigns that a release before 0.4.0 repacked."""
-    for entry in (await store.read(prefix(layout.CONTROLS))).spans[0]:
-        with contextlib.suppress(Damaged):
-            control = decode(entry, Control)
-            put = stand_in(layout.name_in(entry.key), control)
-            if control.repacked and not control.archived and not await _is_stored(store, put):
-                await landed(store, Transaction([Guard(entry.key, entry.value)], [put]))
-
-
-async def clear_old_leaks(store: Store) -> None:
-    """For campaigns that were archived with their leaks, or by a server that died just then."""
-    for entry in (await store.read(prefix(layout.HEADERS))).spans[0]:
-        await drop_leaked_summaries(store, layout.name_in(entry.key))
 
 
 def _check_copied(view: View, copied: Place) -> None:

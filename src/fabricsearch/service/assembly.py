@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
-from functools import partial
 from typing import NamedTuple
 
-from fabricsearch.service.archiving import add_stand_ins, clear_old_leaks
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.campaigns import Campaigns
@@ -17,17 +15,13 @@ from fabricsearch.service.common.queue import BreederQueue
 from fabricsearch.service.common.room import Room
 from fabricsearch.service.common.settings import Counters, Settings
 from fabricsearch.service.common.timing import Clock, Pace
-from fabricsearch.service.common.versions import Versions
 from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.hub import Hub
-from fabricsearch.service.log.old_imports import clear_old_imports
-from fabricsearch.service.log.token_records import seal_old_tokens
-from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.migrations import check_release, migrate
 from fabricsearch.service.ownership.manager import OwnershipManager
 from fabricsearch.service.reader.homes import Homes
 from fabricsearch.service.reader.view import Views
-from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Store
 
 
@@ -38,19 +32,13 @@ class Server(NamedTuple):
     hub: Hub
     counters: Counters
     homes: Homes
-    versions: Versions = Versions(SIMULATOR)
     contact: Contact | None = None
     """The store as this server's own work uses it."""
 
 
 def new_context(store: Store, settings: Settings) -> Context:
-    workers, room, versions = (
-        Workers(settings.name),
-        Room(store, settings.serves_a_folder),
-        Versions(SIMULATOR),
-    )
-    clock, counters, queue = Clock(), Counters(), BreederQueue()
-    return Context(settings, store, clock, counters, workers, room, versions, queue, Pace())
+    workers, room = Workers(settings.name), Room(store, settings.serves_a_folder)
+    return Context(settings, store, Clock(), Counters(), workers, room, BreederQueue(), Pace())
 
 
 @contextlib.asynccontextmanager
@@ -74,12 +62,17 @@ async def running(
         campaigns = Campaigns(context, views, evaluations, ownership.hurry)
         with sole_error():
             async with asyncio.TaskGroup() as group:
-                parts = context.clock, context.room, ownership
-                tasks = [group.create_task(part.run()) for part in parts]
-                for upkeep in (add_stand_ins, clear_old_leaks, clear_old_imports, seal_old_tokens):
-                    tasks.append(group.create_task(until_answered(partial(upkeep, store))))
+                parts = context.clock.run(), context.room.run(), _take_part(context, ownership)
+                tasks = [*map(group.create_task, parts)]
                 homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls))
                 hub = Hub(context, ownership, evaluations)
-                yield Server(campaigns, hub, context.counters, homes, context.versions, contact)
+                yield Server(campaigns, hub, context.counters, homes, contact)
                 for task in tasks:
                     task.cancel()
+
+
+async def _take_part(context: Context, ownership: OwnershipManager) -> None:
+    await check_release(context.store, context.settings.name)
+    async with asyncio.TaskGroup() as group:
+        group.create_task(migrate(context.store))
+        await ownership.run()

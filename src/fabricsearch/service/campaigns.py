@@ -1,7 +1,6 @@
 """Everything that a user can do with campaigns. The HTTP API is a thin layer over this."""
 
 import asyncio
-import contextlib
 import hashlib
 import time
 from collections import Counter
@@ -14,6 +13,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
 from fabricsearch.service.archiving import try_archiving
+from fabricsearch.service.common import versions
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
@@ -43,9 +43,8 @@ from fabricsearch.service.reader.restores import check_covers
 from fabricsearch.service.reader.view import View, Views
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
-from fabricsearch.service.reuse.own import copy_all_names
 from fabricsearch.service.reuse.seeds import blob_of_seeds
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import SIMULATOR, Stage
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
 
 _REPACK_WAIT_S = 20
@@ -88,7 +87,7 @@ class Campaigns(Readers):
         header = Header(
             name=campaign.name,
             team=team,
-            simulators=self._context.versions.own,
+            simulators=dict(SIMULATOR),
             partitions=layout.lanes_for(self._context.settings.partitions),
             submitted_at=time.time(),
             request=None if idempotency_key is None else layout.request(team, idempotency_key),
@@ -98,7 +97,6 @@ class Campaigns(Readers):
             once = _submission(name, team, idempotency_key, earlier)
             if await self._create(once, header, campaign, origin):
                 self._assigned.set()
-                await self._copy_names_in_an_upgrade(team, name, earlier)
                 return await self.status(team, name)
             if made := await self.submitted(team, campaign, idempotency_key, earlier):
                 return made
@@ -124,7 +122,6 @@ class Campaigns(Readers):
                 f"this Idempotency-Key created campaign {campaign}, which has been deleted:"
                 " send a new key to run it again"
             ) from None
-        await self._copy_names_in_an_upgrade(team, campaign, earlier)
         return status
 
     async def store_design(self, team: str | None, campaign: str, design: Design) -> Design:
@@ -192,8 +189,8 @@ class Campaigns(Readers):
                 return None
             if control.archived:
                 raise Archived(campaign)
-            if not self._context.versions.can_search(simulators):
-                raise Conflict(self._context.versions.refusal(campaign, simulators))
+            if versions.is_outdated(simulators):
+                raise Conflict(versions.refusal(campaign, simulators))
             if budget < control.budget and control.state in ("running", "done"):
                 raise Conflict(f"campaign {campaign} already has a budget of {control.budget:,}")
             if budget < control.budget:
@@ -280,17 +277,6 @@ class Campaigns(Readers):
             still_there, heirs = await naming_an_heir(self._store, name, origin.inheritance)
             guards, puts = guards + still_there, puts + heirs
         return await self._creating.landed(once.with_receipt(Transaction(guards, puts)))
-
-    async def _copy_names_in_an_upgrade(self, team: str, campaign: str, earlier: str) -> None:
-        """Release 0.4.0 counts on a submission, or its repeat, to copy them before it answers."""
-        if not earlier:
-            return
-        versions = self._context.versions
-        with contextlib.suppress(NotFound):
-            header = await self.header(team, campaign)
-            if header.simulators != versions.own or versions.are_mixed():
-                await self.header(team, earlier)
-                await copy_all_names(self._store, campaign, earlier)
 
     async def _change(
         self, team: str | None, once: Once, change: Callable[[Control], Awaitable[Control | None]]

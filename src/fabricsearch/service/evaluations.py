@@ -11,9 +11,9 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.common.suspects import Suspects
-from fabricsearch.service.common.timing import RECONNECT_S, RENEW_S, TERM_S, Terms, wait
+from fabricsearch.service.common.timing import RENEW_S, TERM_S, Terms, wait
 from fabricsearch.service.common.tries import LAPSED, Tries
-from fabricsearch.service.common.versions import is_older
+from fabricsearch.service.common.versions import is_outdated, refusal
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.asked import note_asked
 from fabricsearch.service.log.records import Control, Header, decode
@@ -53,8 +53,10 @@ class UserEvaluations:
 
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
+        if is_outdated(header.simulators):
+            raise Conflict(refusal(campaign, header.simulators))
         tries = Tries()
-        while worker := self._choose(able := await self._able(campaign, header), tries):
+        while worker := self._choose(able := await self._able(), tries):
             if not tries.count:
                 await note_asked(self._context.store, campaign, header, task.stage, task.design)
             report, _ = await self._try(worker, campaign, header, task)
@@ -96,7 +98,7 @@ class UserEvaluations:
         suspects.add(campaign, task, tries.problem)
         self._on_trial.add(suspects)
         while not list(suspects.convict(lambda _: True)):
-            able = [each.worker for each in await self._able(campaign, header)]
+            able = [each.worker for each in await self._able()]
             now = self._context.clock.now()
             for each in able:
                 suspects.heard(each, now)
@@ -113,21 +115,15 @@ class UserEvaluations:
                 await asyncio.sleep(RENEW_S / 2)
         return None
 
-    async def _able(self, campaign: str, header: Header) -> list[Hello]:
-        workers, clock, versions = (
-            self._context.workers,
-            self._context.clock,
-            self._context.versions,
-        )
+    async def _able(self) -> list[Hello]:
+        workers, clock = self._context.workers, self._context.clock
         self._context.room.check()
         began = clock.now()
-        while not (able := workers.running(header.simulators)):
-            if is_older(header.simulators, versions.own) and clock.now() > began + RECONNECT_S:
-                raise Conflict(versions.refusal(campaign, header.simulators))
+        while not workers.connections:
             if clock.now() > began + TERM_S:
-                raise NoWorker(workers.problem(header.simulators))
+                raise NoWorker(workers.problem(clock.now()))
             await asyncio.sleep(0.1)
-        return able
+        return [connection.hello for connection in workers.connections.values()]
 
     def _choose(self, able: list[Hello], tries: Tries) -> str | None:
         chosen = set(tries.next_workers(each.worker for each in able))

@@ -12,6 +12,7 @@ from itertools import takewhile
 import msgspec
 from aiohttp import web
 
+from fabricsearch import __version__
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.workers import Connection
@@ -91,17 +92,22 @@ class Hub:
     def connected(
         self, hello: Hello, send: Callable[[list[ToWorker]], None]
     ) -> Iterator[Connection]:
+        """Raises ValidationError for a worker of another release."""
+        if (hello.release, hello.version) != (__version__, VERSION):
+            why = (
+                f"the server is of release {__version__} and the worker of {hello.release:.20}:"
+                " install the same release of fabricsearch on both"
+            )
+            self._context.workers.refused(why, self._context.clock.now())
+            raise msgspec.ValidationError(why)
         connections = self._context.workers.connections
         connection = connections[hello.worker] = Connection(hello, Outbox(send))
         connection.outbox.put(self._ownership.routes)
-        versions = frozenset(hello.simulators.items())
         self._context.counters.workers_connected += 1
-        self._context.workers.versions[versions] += 1
         try:
             yield connection
         finally:
             self._context.counters.workers_connected -= 1
-            self._context.workers.versions[versions] -= 1
             if connections.get(hello.worker) is connection:
                 del connections[hello.worker]
                 self._left(hello.worker)
@@ -135,9 +141,7 @@ class Hub:
             if partition := self._ownership.partitions.shells.get(number):
                 partition.receive(worker, about_keys)
         for campaign, about_leases in by_campaign.items():
-            breeder = self._ownership.campaigns.shells.get(campaign)
-            # This server breeds only campaigns of its own versions.
-            if breeder and connection.hello.simulators == self._context.versions.own:
+            if breeder := self._ownership.campaigns.shells.get(campaign):
                 breeder.receive(worker, about_leases)
 
     def _need(self, worker: str, need: Need) -> None:
@@ -227,7 +231,8 @@ class _Conversation:
 
     def _take(self, data: bytes) -> None:
         if self._connection is None:
-            self._greet(msgspec.json.decode(data, type=Hello))
+            greeting = self._hub.connected(msgspec.json.decode(data, type=Hello), self._send)
+            self._connection = self._leaving.enter_context(greeting)
             return
         frame = _FRAME.decode(unpacked(data))
         if self._hub.turnstile.passes(len(frame.messages)):
@@ -236,14 +241,6 @@ class _Conversation:
             self._channel.hold()
             admit = partial(self._admit, self._connection, frame)
             self._hub.turnstile.wait(len(frame.messages), admit)
-
-    def _greet(self, hello: Hello) -> None:
-        if hello.version != VERSION:
-            raise msgspec.ValidationError(
-                f"this server speaks protocol {VERSION} and the worker {hello.version}:"
-                " install the same release of fabricsearch on both"
-            )
-        self._connection = self._leaving.enter_context(self._hub.connected(hello, self._send))
 
     def _admit(self, connection: Connection, frame: ServerFrame) -> None:
         self._channel.release()

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import gc
+import logging
 import signal
 import socket
+import sys
 
 import uvloop
 
@@ -12,6 +14,7 @@ from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin
+from fabricsearch.service.common.errors import OtherRelease
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.system.json_logs import configure_logging
@@ -72,7 +75,11 @@ def main() -> None:
     configure_logging(config.name)
     gc.freeze()
     gc.set_threshold(20_000)
-    uvloop.run(_serve(config, breeders))
+    try:
+        uvloop.run(_serve(config, breeders))
+    except OtherRelease as error:
+        logging.getLogger(__name__).error(str(error))
+        sys.exit(1)
 
 
 if __name__ == "__main__":

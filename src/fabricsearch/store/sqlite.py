@@ -24,7 +24,8 @@ from fabricsearch.store.base import (
     check_spans,
 )
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 has the same tables. Its releases would drop fields of today's records."""
 _SCHEMA = f"""
     BEGIN;
     CREATE TABLE entries (key BLOB PRIMARY KEY, checksum INTEGER, revision INTEGER, value BLOB);
@@ -142,11 +143,13 @@ class SqliteStore:
             self._db = sqlite3.connect(":memory:", check_same_thread=False)
         if found == 0:
             self._db.executescript(_SCHEMA)
-        elif found != FORMAT:
+        elif not 1 <= found <= FORMAT:
             raise InputError(f"{self._path} has format {found}, and this version reads {FORMAT}")
         self._verify(saved)
         if self._read_only:
             return
+        if 0 < found < FORMAT:
+            self._db.execute(f"PRAGMA user_version = {FORMAT}")
         self._mark.touch()
         if self._revision > saved:
             self._write_mark()

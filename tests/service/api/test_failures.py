@@ -20,8 +20,6 @@ from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.common.settings import Counters
-from fabricsearch.service.common.versions import Versions
-from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 
@@ -51,7 +49,7 @@ async def store(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def serving(store, campaigns, home=None, mirror=None, others=()):
+async def serving(store, campaigns, home=None, mirror=None):
     """Gives the URL of a server that takes these to be every campaign's home and mirror."""
     homes = SimpleNamespace(
         home_of=lambda _: home,
@@ -59,9 +57,7 @@ async def serving(store, campaigns, home=None, mirror=None, others=()):
         is_alive=lambda _: True,
     )
     hub = SimpleNamespace(serve=hold_open)
-    versions = Versions(SIMULATOR)
-    versions.live = [SIMULATOR, *others]
-    server = Server(campaigns, hub, Counters(), homes, versions)
+    server = Server(campaigns, hub, Counters(), homes)
     listener = socket.create_server(("127.0.0.1", 0))
     async with serve_api(
         server, store, admin_token="a", worker_token="w", listener=listener, tls=None

@@ -116,16 +116,6 @@ async def test_a_worker_is_not_trusted_once_revoking_returns_though_its_server_i
         assert not is_trusted(time.monotonic())
 
 
-async def test_a_worker_is_refused_as_soon_as_an_older_release_has_revoked_its_token(store):
-    older = {"screen": "screen-3", "fine": "fine-3"}
-    async with serving(store, None, others=[older]) as url, as_admin(url) as session:
-        for _ in range(3):
-            token = await create(session, "worker")
-            assert (await session.get("/v1/whoami", headers=bearer(token["secret"]))).status == 403
-            assert await Tokens(store, {}).revoke(token["id"])
-            assert (await session.get("/v1/whoami", headers=bearer(token["secret"]))).status == 401
-
-
 @pytest.fixture
 def converse(monkeypatch):
     """Gives a way to send messages, and the list of those that the server has taken."""
@@ -163,13 +153,3 @@ async def test_results_are_taken_though_every_look_at_the_token_ends_too_late(co
     send([*MESSAGES[1:], Submit(*CLAIM, 2, b"{}")])
     await eventually(lambda: taken[1:])
     assert taken == MESSAGES
-
-
-async def test_no_first_token_is_revoked_while_an_older_release_would_go_on_taking_it(store):
-    older = {"screen": "screen-3", "fine": "fine-3"}
-    async with serving(store, None, others=[older]) as url, as_admin(url) as session:
-        heir = await create(session, "admin")
-        *first, _ = before = await (await session.get("/v1/tokens")).json()
-        assert [(await session.delete(f"/v1/tokens/{x['id']}")).status for x in first] == [409, 409]
-        assert await (await session.get("/v1/tokens")).json() == before
-        assert (await session.delete(f"/v1/tokens/{heir['id']}")).status == 204

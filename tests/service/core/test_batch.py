@@ -29,7 +29,7 @@ def saved(random):
         needs=random.randbytes(random.randrange(40)),
         **(failure if random.random() < 0.2 else scores),
     )
-    return row_and_line(result, random.getrandbits(64), SIMULATOR)
+    return row_and_line(result, random.getrandbits(64))
 
 
 async def stored(rows, lines):

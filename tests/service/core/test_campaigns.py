@@ -215,7 +215,7 @@ async def test_a_full_store_refuses_new_campaigns_while_reads_and_deletion_go_on
     await (await fresh_api(world)).delete(None, campaign)
     world.store.is_full = False
     await asyncio.sleep(10)
-    assert {key[:2] for key in world.store.entries} == {b"s/", b"o/", b"h/", b"l/", b"r/"}
+    assert {key[:2] for key in world.store.entries} == {b"f/", b"s/", b"o/", b"h/", b"l/", b"r/"}
     [request] = world.store.select(prefix(b"r/"))  # It keeps the idempotency key from being used.
     assert campaign.encode() in request.value
     with pytest.raises(NotFound):
@@ -259,14 +259,14 @@ async def test_extensions_and_refused_archivings_leave_one_summary(world):
 
 
 @simulated(workers=0)
-async def test_workers_of_another_version_get_no_work_and_the_status_says_so(world):
+async def test_workers_of_another_release_get_no_work_and_the_status_says_so(world):
     campaign = await world.submit(campaign_named("pinned", 10))
     assert "waiting for a worker" in (await world.status(campaign)).message
-    world.start_worker(simulators={"screen": "screen-0", "fine": "fine-0"})
+    world.start_worker(release="0.0.1")
     await asyncio.sleep(5)
-    assert "1 of 1 workers get none" in (await world.status(campaign)).message
+    assert "the worker of 0.0.1: install" in (await world.status(campaign)).message
     assert not world.physics.computations
-    with pytest.raises(Unavailable, match="simulator versions"):
+    with pytest.raises(Unavailable, match="same release"):
         await api_of(world).evaluate(None, campaign, CableList(csv="x"), "screen")
 
 

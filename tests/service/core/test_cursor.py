@@ -17,7 +17,7 @@ from fabricsearch.service.log.repack import repack
 from fabricsearch.service.reader.coalesced import Coalesced
 from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.service.reader.tails import Tails
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import Result
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from tests.service.simulation.loop import run_virtually
 from tests.service.simulation.pool import Physics
@@ -32,9 +32,7 @@ async def write(link, random):
         [lane] = random.choices(range(LANES), weights=[20, 5, 5, 1, 0])
         keys = [random.randbytes(16).hex() for _ in range(random.choice([0, 1, 1, 2, 9]))]
         design = CableList(csv='"position":0,\n')
-        pairs = [
-            row_and_line(Physics().result(k, "screen", design, b""), 0, SIMULATOR) for k in keys
-        ]
+        pairs = [row_and_line(Physics().result(k, "screen", design, b""), 0) for k in keys]
         sequences[lane] += 1
         rows, lines = b"".join(row for row, _ in pairs), [line for _, line in pairs]
         batch = encode(Batch.of(sequences[lane], rows, compressed(lines)))
@@ -139,7 +137,7 @@ def test_a_stale_read_is_an_error_and_no_result_comes_twice(from_marks, monkeypa
 
         async def save(sequence):
             result = Physics().result(f"{sequence:032x}", "screen", CableList(csv="x\n"), b"")
-            row, line = row_and_line(result, 0, SIMULATOR)
+            row, line = row_and_line(result, 0)
             batch = encode(Batch.of(sequence, row, compressed([line])))
             await link.commit(Transaction(puts=[(layout.batch("c", 0, sequence), batch)]))
 

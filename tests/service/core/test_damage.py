@@ -13,7 +13,9 @@ from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, compressed
 from fabricsearch.service.log.integrity import is_whole
-from fabricsearch.service.log.token_records import seal_old_tokens, token_in
+from fabricsearch.service.log.records import encode
+from fabricsearch.service.log.token_records import token_in
+from fabricsearch.service.migrations import Format, migrate
 from fabricsearch.store.base import Span, Transaction, prefix
 from tests.service.core.test_campaigns import api_of, fresh_api, put_away
 from tests.service.core.worlds import simulated
@@ -230,7 +232,8 @@ def test_a_damaged_token_allows_nothing_and_can_be_listed_and_revoked(is_old):
             old = msgspec.structs.replace(token_in(world.store.entries[key]), checksum=None)
             world.store.apply(Transaction(puts=[(key, msgspec.json.encode(old))]))
             assert await tokens.grant(token.secret) == Grant("team", "team02")
-            await seal_old_tokens(store)
+            world.store.apply(Transaction(puts=[(layout.FORMAT, encode(Format("0.4.0")))]))
+            await migrate(store)
         whole = world.store.entries[key]
         for bit in range(8 * len(whole.value)):
             world.store.entries[key] = whole._replace(value=flipped(whole.value, bit))

@@ -49,6 +49,17 @@ async def check_archived(world, api, campaign):
         await anext(api.results(None, campaign, None))
 
 
+async def upgraded_api(world):
+    """A full store refuses the old release's record too, so that is written first."""
+    is_full, world.store.is_full = world.store.is_full, False
+    upgrading = asyncio.create_task(world.upgrade(has_new_scores=False))
+    await asyncio.sleep(0)
+    world.store.is_full = is_full
+    await upgrading
+    await asyncio.sleep(1)
+    return api_of(world)
+
+
 @simulated(screen_s=0.2)
 async def test_the_status_and_evaluations_say_that_the_store_is_full(world):
     api, campaign = api_of(world), await world.submit(campaign_named("stalls", 400))
@@ -182,7 +193,7 @@ async def test_a_campaign_that_an_older_release_put_away_is_prepared_for_a_full_
     world.store.is_full = True
     await refused_at_once(api_of(world).archive(None, campaign, world.store.revision))
     await checks.check_results(world, campaign)
-    api = await fresh_api(world)
+    api = await upgraded_api(world)
     world.store.is_full = False
     await asyncio.sleep(2)
     world.store.is_full = True
@@ -198,14 +209,15 @@ async def test_archiving_frees_a_summary_that_an_older_release_leaked(world):
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 
 
-@pytest.mark.xfail(strict=True, reason="a server of 0.3.0 may be about to adopt it")
 @simulated()
 async def test_a_leaked_summary_goes_though_its_campaign_is_not_archived(world):
     campaign, leaked = await put_away(world), await Blob.of(encode(Tally.empty(1)))
     world.store.apply(Transaction(puts=leaked.puts(campaign)))
-    await fresh_api(world)
+    before = world.store.select(prefix(layout.data(campaign)))
+    await upgraded_api(world)
     await asyncio.sleep(60)
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
+    assert len(world.store.select(prefix(layout.data(campaign)))) == len(before) - 1
 
 
 @simulated()
@@ -219,7 +231,7 @@ async def test_archiving_frees_a_summary_that_an_older_release_wrote_in_part(wor
 
 
 @simulated()
-async def test_a_new_server_frees_an_archived_campaign_s_leaks_and_nothing_else(world):
+async def test_an_upgrade_frees_an_archived_campaign_s_leaks_and_nothing_else(world):
     api, archived = api_of(world), await world.submit(campaign_named("archived", 40))
     await world.finished(archived)
     ended = await put_away(world)
@@ -229,11 +241,11 @@ async def test_a_new_server_frees_an_archived_campaign_s_leaks_and_nothing_else(
     world.store.is_full = False
     leaked, seeds = await Blob.of(encode(Tally.empty(1))), await blob_of_seeds([])
     lookalike = await Blob.of(b"\x01 marks stages")
-    others = [*leaked.puts(ended), *seeds.puts(archived), *lookalike.puts(archived)]
+    others = [*lookalike.puts(ended), *seeds.puts(archived), *lookalike.puts(archived)]
     world.store.apply(Transaction(puts=others))
     before = world.store.select(prefix(b"d/"))
     world.store.apply(Transaction(puts=leaked.puts(archived)))
-    api = await fresh_api(world)
+    api = await upgraded_api(world)
     await asyncio.sleep(2)
     assert world.store.select(prefix(b"d/")) == before
     await check_archived(world, api, archived)

@@ -157,8 +157,7 @@ async def test_no_transaction_does_harm_by_landing_again_much_later(world):
         await world.until(lambda: not world.store.select(Span(b"s/short-lived")))
         await land_all_again()
         await checks.check_results(world, campaign)
-        with patch("fabricsearch.service.log.old_imports._ABANDONED_S", 0):
-            await endings.upgrade(world, campaign, reusing)
+        await endings.upgrade(world, campaign, reusing)
         await checks.check_results(world, reusing)
         await endings.leak_a_summary(world, reusing)
         await api_of(world).archive(None, reusing, world.store.revision)

@@ -103,7 +103,7 @@ async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_long
     old = await put_away(world, 10)
     sound, dear = await score_named(world, old, 2)
     world.physics.kind_of = lambda key: "unbuildable" if key == dear["key"] else "usual"
-    with patch("fabricsearch.service.api.origins.SIMULATOR", {}):
+    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
         new = await quote(world, old)
     for budget in 100, 101:
         await users.extend(world, new, budget, cancel_first=False)
@@ -155,7 +155,7 @@ async def test_a_quote_of_one_that_has_yet_to_score_users_wirings_afresh_scores_
     old = await put_away(world, 10)
     own = [json.loads(await api_of(world).evaluate(None, old, CableList("a\n" * 9000), "screen"))]
     own += await score_named(world, old, 1)
-    with patch("fabricsearch.service.api.origins.SIMULATOR", {}):
+    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
         await cancel(world, second := await quote(world, old))
     third = await submit_reusing(world, "team", campaign_named("third", 1), second)
     assert "left out" not in (await world.finished(third)).reuse
@@ -250,7 +250,7 @@ async def test_a_seed_whose_cable_list_is_gone_costs_a_later_quote_no_result(wor
     world.physics.still_fits = lambda key: True
     old = await put_away(world, 10)
     await api_of(world).evaluate(None, old, CableList("a\n" * 9000), "screen")
-    with patch("fabricsearch.service.api.origins.SIMULATOR", {}):
+    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
         second = await cancelled_before_copying(world, old)
     await api_of(world).delete(None, old)
     await users.extend(world, second, 10**5, cancel_first=False)

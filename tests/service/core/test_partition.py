@@ -28,9 +28,7 @@ KEY = "ab" * 16
 
 
 def control(state="running"):
-    return ControlGuard(
-        Control(version=1, state=state, budget=9), Guard(b"c/c", state.encode()), SIMULATOR
-    )
+    return ControlGuard(Control(version=1, state=state, budget=9), Guard(b"c/c", state.encode()))
 
 
 def submit(attempt, key=KEY, **changes):

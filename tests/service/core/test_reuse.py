@@ -1,8 +1,6 @@
 """A new quote's first phase, on the workers."""
 
 import asyncio
-import time
-from unittest.mock import patch
 
 import pytest
 
@@ -127,9 +125,8 @@ def test_what_an_old_import_left_is_cleared_and_no_campaign_with_it(is_damaged):
         leave_old_imports(world, victim)
         for marker in world.store.select(prefix(layout.IMPORTS)) * is_damaged:
             damage(world, marker.key)
-        with patch("time.time", return_value=time.time() + 3700 * (not is_damaged)):
-            world.start_server("server-9")
-            await world.until(lambda: not world.store.select(prefix(layout.IMPORTS)))
+        await world.upgrade(has_new_scores=False)
+        await world.until(lambda: not world.store.select(prefix(layout.IMPORTS)))
         assert not world.store.select(prefix(layout.data("unborn")))
         await checks.check_results(world, victim)
 

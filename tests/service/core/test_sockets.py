@@ -11,12 +11,12 @@ import psutil
 import pytest
 from aiohttp import web
 
+from fabricsearch import __version__
 from fabricsearch.service.assembly import running
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.wire.protocol import PATH, VERSION
 from fabricsearch.service.worker.link import work
-from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.sqlite import SqliteStore
 from tests.service.simulation.pool import Physics, Pool
 from tests.service.simulation.world import campaign_named
@@ -57,8 +57,8 @@ async def status_once(server, campaign, condition):
     return status
 
 
-def hello(number, version=VERSION):
-    return {"version": version, "worker": str(number), "simulators": SIMULATOR, "evaluators": 1}
+def hello(number, version=VERSION, release=__version__):
+    return {"version": version, "worker": str(number), "release": release, "evaluators": 1}
 
 
 @pytest.mark.parametrize("fault", [psutil.Process.kill, psutil.Process.suspend])
@@ -122,12 +122,19 @@ async def test_a_worker_that_speaks_another_protocol_is_told_so(tmp_path, frames
         assert link.close_code == aiohttp.WSCloseCode.PROTOCOL_ERROR
 
 
-async def test_a_worker_of_an_earlier_release_is_told_what_to_do(tmp_path):
+@pytest.mark.parametrize(
+    "greeting",
+    [
+        {"version": 2, "worker": "0.5.0", "simulators": {}, "evaluators": 1},
+        hello(1, release="9.0.0"),
+    ],
+)
+async def test_a_worker_of_another_release_is_told_what_to_do(tmp_path, greeting):
     async with (
         serving(tmp_path) as (server, url),
         aiohttp.ClientSession() as session,
         session.ws_connect(url + PATH) as link,
     ):
-        await link.send_json(hello(1, version=1))
+        await link.send_json(greeting)
         assert (await link.receive()).extra.endswith("the same release of fabricsearch on both")
         assert server.counters.workers_connected == 0

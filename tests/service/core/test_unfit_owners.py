@@ -99,23 +99,16 @@ async def test_campaigns_finish_while_no_worker_reaches_every_server(world):
         ({"a": "xy", "b": "xy", "c": "xy"}, "abc"),
         ({"a": "x", "b": "y", "c": "y"}, "bc"),
         ({"a": "x", "b": "x", "c": "y", "d": "y", "e": "x"}, "abe"),
-        ({"a": "x", "b": "y", "c": "y", "old": "x"}, ["a", "b", "c", "old"]),
-        ({"a": "x", "b": "", "old": "xy"}, ["a", "old"]),
-        ({"a": "xy", "b": "xy", "old": "x"}, ["a", "b", "old"]),
-        ({"a": "x", "b": "x", "old": ""}, "ab"),
+        ({"a": "x", "b": "x", "c": ""}, "ab"),
         ({"a": "", "b": ""}, "ab"),
     ],
 )
 def test_the_most_servers_that_share_a_worker_are_owners(teams, owners, size):
-    """Each letter stands for that many workers. The old server gives no sample.
-
-    While it has a worker, it plans for all that have one, and the others must plan alike.
-    """
+    """Each letter stands for that many workers."""
     live = []
     for server, letters in teams.items():
         workers = [f"{letter}{number}" for letter in letters for number in range(size)]
-        sample = [] if server == "old" else sample_of(workers)
-        live.append(Presence(server, "", {}, len(workers), sampled_workers=sample))
+        live.append(Presence(server, "", len(workers), sampled_workers=sample_of(workers)))
     reach = Reach()
     assert reach.observe(live, 0) == list(teams)
     assert reach.observe(live, ALONE_S + 1) == list(owners)

@@ -1,107 +1,82 @@
-"""Campaigns while servers of two simulator versions overlap, and after the old ones have gone."""
+"""An upgrade is stop, install, start. Servers of two releases never share a store."""
 
 import asyncio
+import itertools
 import json
 from unittest import mock
 
 import msgspec
 import pytest
 
+from fabricsearch import __version__
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.service.common.errors import Conflict
-from fabricsearch.service.common.versions import is_older
-from fabricsearch.service.ownership.plan import GONE_S
+from fabricsearch.service import migrations
+from fabricsearch.service.common.errors import Conflict, OtherRelease
+from fabricsearch.service.common.versions import is_older, is_outdated
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.migrations import Format, check_release, migrate
 from fabricsearch.simulate.result import SIMULATOR, STAGES
+from fabricsearch.store.base import Transaction
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
 from tests.service.simulation.world import campaign_named
 
-NEWER = {stage: f"{stage}-100" for stage in STAGES}
-OLDER = {stage: f"{stage}-1" for stage in STAGES}
+
+def test_only_the_stages_that_a_campaign_is_pinned_to_can_outdate_it():
+    newer, fewer = SIMULATOR | {"fine": "fine-100"}, {"screen": SIMULATOR["screen"]}
+    assert is_older(SIMULATOR, newer) and is_outdated(newer)
+    assert not (is_older(newer, SIMULATOR) or is_older(SIMULATOR, SIMULATOR))
+    assert not (is_outdated(fewer) or is_older(fewer, SIMULATOR) or is_older(SIMULATOR, fewer))
 
 
-async def restart(world, name, simulators):
-    world.servers[name].kill()
-    await asyncio.sleep(1)
-    with mock.patch("fabricsearch.service.assembly.SIMULATOR", simulators):
-        world.start_server(name)
-        await asyncio.sleep(3)
+@pytest.mark.parametrize("after_s", [0.3, 2, 5.1])
+def test_a_campaign_that_is_stopped_under_load_keeps_its_results_and_says_why_it_ended(after_s):
+    @simulated(servers=3, screen_s=0.05)
+    async def scenario(world):
+        campaign, old = await world.submit(campaign_named("overtaken", 20_000)), SIMULATOR["fine"]
+        world.set_trouble(0.05)
+        await world.until(lambda: world.acknowledged)
+        await asyncio.sleep(after_s)
+        await world.upgrade()
+        world.set_trouble(0)
+        await world.finished(campaign, 10)
+        for name in world.servers:
+            status = await api_of(world, name).status(None, campaign)
+            assert (status.state, status.stopped_because) == ("failed", "upgrade")
+            assert all(word in status.message for word in (old, SIMULATOR["fine"], "--from"))
+            assert status.spent >= len({each for each in world.acknowledged if "screen" in each})
+        with pytest.raises(Conflict, match="--from"):
+            await api_of(world).extend(None, campaign, 30_000)
+        await checks.check_results(world, campaign)
+        assert (await api_of(world).archive(None, campaign, world.store.revision)).archived
+        await checks.check_front(world, campaign, "screen")
+        new = await world.submit(campaign_named("new", 30))
+        assert (await world.finished(new)).state == "done"
 
-
-def test_versions_are_ordered_by_their_numbers():
-    assert is_older(SIMULATOR, NEWER) and is_older(SIMULATOR | {"fine": "fine-1"}, SIMULATOR)
-    assert not is_older(NEWER, SIMULATOR) and not is_older(SIMULATOR, SIMULATOR)
+    scenario()
 
 
 @simulated(servers=3, screen_s=0.2)
-async def test_a_campaign_runs_until_its_last_server_is_upgraded_and_then_says_why_it_ended(world):
-    campaign = await world.submit(campaign_named("overtaken", 20_000))
-    for name in ("server-0", "server-1"):
-        await restart(world, name, NEWER)
-    before = await api_of(world).status(None, campaign)
-    await asyncio.sleep(2 * GONE_S)
-    after = await api_of(world).status(None, campaign)
-    assert (after.state, after.message) == ("running", None) and after.spent > before.spent
-
-    await restart(world, "server-2", NEWER)
-    for name in world.servers:
-        status = await api_of(world, name).status(None, campaign)
-        assert (status.state, status.stopped_because) == ("failed", "upgrade")
-        assert all(word in status.message for word in (SIMULATOR["fine"], NEWER["fine"], "--from"))
-        assert status.spent >= after.spent and status.finished_at and status.final_position
-    with pytest.raises(Conflict, match="--from"):
-        await api_of(world).extend(None, campaign, 30_000)
+async def test_a_campaign_goes_on_if_the_simulators_are_the_same(world):
+    campaign = await world.submit(campaign_named("goes on", 200))
+    await asyncio.sleep(3)
+    assert 0 < (await world.status(campaign)).spent < 200
+    await world.upgrade(has_new_scores=False)
+    status = await world.finished(campaign)
+    assert (status.state, status.spent) == ("done", 200)
     await checks.check_results(world, campaign)
-    assert (await api_of(world).archive(None, campaign, world.store.revision)).archived
-    await checks.check_front(world, campaign, "screen")
-
-
-@simulated(screen_s=0.2)
-async def test_a_campaign_outlasts_a_restart_of_its_last_server_but_not_its_loss(world):
-    campaign = await world.submit(campaign_named("waits", 20_000))
-    await restart(world, "server-0", NEWER)
-    world.servers["server-1"].kill()
-    await asyncio.sleep(GONE_S / 2)
-    waiting = await api_of(world).status(None, campaign)
-    assert waiting.state == "running" and waiting.screens_per_s is None
-    assert "waiting for a server" in waiting.message
-    await restart(world, "server-1", SIMULATOR)
-    await asyncio.sleep(2 * GONE_S)
-    assert (await api_of(world).status(None, campaign)).spent > waiting.spent
-    world.servers["server-1"].kill()
-    assert (await world.finished(campaign, GONE_S + 5)).stopped_because == "upgrade"
-
-    await restart(world, "server-1", SIMULATOR)
-    resumed = await api_of(world).extend(None, campaign, 20_000)
-    await asyncio.sleep(5)
-    status = await api_of(world).status(None, campaign)
-    assert (status.state, status.message) == ("running", None) and status.spent > resumed.spent
-
-
-@simulated(screen_s=0.2)
-async def test_an_older_server_never_ends_a_campaign(world):
-    campaign = await world.submit(campaign_named("ahead", 20_000))
-    await asyncio.sleep(2)
-    for name in world.servers:
-        await restart(world, name, OLDER)
-    await asyncio.sleep(4 * GONE_S)
-    status = await world.status(campaign)
-    assert status.state == "running" and "waiting for a server" in status.message
+    for stage in STAGES:
+        await checks.check_front(world, campaign, stage)
 
 
 @simulated()
 async def test_an_old_campaign_answers_for_what_it_holds_and_refuses_the_rest(world):
     campaign = await put_away(world)
-    for name in world.servers:
-        await restart(world, name, NEWER)
-    api = api_of(world)
-    assert await api.evaluate(None, campaign, CableList(csv="by an old worker"), "screen")
-    for worker in world.workers:
-        worker.kill()
-    world.start_worker(simulators=NEWER)
+    await world.upgrade()
     await asyncio.sleep(2)
-    saved = world.store.results[campaign][0]
+    api, saved = api_of(world), world.store.results[campaign][0]
     design = msgspec.convert(saved["design"], Design)
     assert json.loads(await api.evaluate(None, campaign, design, "screen")) == saved
     for request in (
@@ -114,21 +89,46 @@ async def test_an_old_campaign_answers_for_what_it_holds_and_refuses_the_rest(wo
     assert (await api.status(None, campaign)).state == "done"
 
 
+def beat_as_0_5_0(world, beat):
+    presence = {"owner": "old/1", "url": "old", "simulators": {}, "workers": 0, "beat": beat}
+    world.store.apply(Transaction(puts=[(layout.named(layout.SERVERS, "old"), encode(presence))]))
+
+
 @simulated()
-async def test_no_request_is_passed_to_a_server_of_another_release(world):
-    """It would read an upload by its own rules, and make a page for its own scripts."""
-    bred = await world.submit(campaign_named("old", 20_000))
-    await asyncio.sleep(2)
-    campaigns = [bred, *(f"{number:012x}" for number in range(30))]
+async def test_a_server_is_refused_beside_one_of_another_release_but_not_its_last_heartbeat(world):
+    async def keep_beating():
+        for beat in itertools.count():
+            beat_as_0_5_0(world, beat)
+            await asyncio.sleep(0.25)
 
-    def asked(name):
-        homes = world.servers[name].server.homes
-        return {ask(each) for each in campaigns for ask in (homes.home_of, homes.mirror_of)}
+    store, beating = world.servers["server-0"].store, asyncio.create_task(keep_beating())
+    await asyncio.sleep(5)
+    with pytest.raises(OtherRelease, match=f"0.5.0 or earlier is running.* {__version__}: stop"):
+        await check_release(store, "new")
+    homes = world.servers["server-0"].server.homes
+    assert "old" not in {homes.home_of(f"{number:012x}") for number in range(30)}
+    beating.cancel()
+    await check_release(store, "new")
 
-    first, second, *_ = world.servers
-    await restart(world, first, NEWER)
-    await asyncio.sleep(GONE_S)
-    assert asked(first) == {None}
-    await restart(world, second, NEWER)
-    await asyncio.sleep(GONE_S)
-    assert {None} < asked(first) | asked(second) <= {None, first, second}
+
+@simulated()
+async def test_a_server_is_refused_once_a_later_release_has_had_the_store(world):
+    world.store.apply(Transaction(puts=[(layout.FORMAT, encode(Format("0.100.0", 99)))]))
+    with pytest.raises(OtherRelease, match=r"install 0\.100\.0 or later"):
+        await check_release(world.servers["server-0"].store, "server-0")
+
+
+@simulated()
+async def test_each_migration_runs_once_and_is_recorded_only_when_it_is_complete(world):
+    store, known = world.servers["server-0"].store, [*migrations.MIGRATIONS]
+    assert decode(world.store.entries[layout.FORMAT], Format) == Format(__version__, len(known))
+    earlier, added = mock.AsyncMock(), mock.AsyncMock(side_effect=[ConnectionError, None])
+    with (
+        mock.patch.object(migrations, "MIGRATIONS", [*[earlier] * len(known), added]),
+        mock.patch.object(migrations, "__version__", "0.100.0"),
+    ):
+        with pytest.raises(ConnectionError):
+            await migrate(store)
+        await migrate(store)
+        await migrate(store)
+    assert (earlier.await_count, added.await_count) == (0, 2)

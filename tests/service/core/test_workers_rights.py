@@ -7,6 +7,7 @@ import json
 import msgspec
 import pytest
 
+from fabricsearch import __version__
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log.layout import BREEDERS
 from fabricsearch.service.wire.protocol import (
@@ -32,7 +33,7 @@ from tests.service.simulation.world import campaign_named
 def idle_worker(world):
     """Gives a function that sends a message, and all that has been heard."""
     process, heard = world.servers["server-0"], []
-    hello = Hello(version=VERSION, worker="idle", simulators=SIMULATOR, evaluators=0)
+    hello = Hello(version=VERSION, worker="idle", evaluators=0, release=__version__)
     hub = process.server.hub
     with hub.connected(hello, heard.extend) as connection:
         yield (

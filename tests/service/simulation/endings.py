@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from unittest import mock
 
 import msgspec
 
@@ -12,7 +11,6 @@ from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.token_records import StoredToken, Token
 from fabricsearch.service.reader.tally import Tally
-from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, Transaction
 from tests.service.simulation import checks, reusing, users
 from tests.service.simulation.promises import require
@@ -27,21 +25,16 @@ async def upgrade(world, finished, running):
     unsealed = msgspec.json.encode(StoredToken(1, "0" * 64, old_token))
     world.store.apply(Transaction(puts=[(layout.token(old_token.id), unsealed)]))
     await world.call(lambda api: api.extend(None, running, 100_000))
-    newer = {stage: f"{stage}-100" for stage in STAGES}
-    for server in world.servers.values():
-        server.kill()
-    with mock.patch("fabricsearch.service.assembly.SIMULATOR", newer):
-        for name in world.servers:
-            world.start_server(name)
-            await asyncio.sleep(world.random.uniform(0.01, 1))
+    await leak_a_summary(world, finished, lanes=2)
+    await world.upgrade()
     require((await world.finished(running)).stopped_because == "upgrade", "resumes")
     await checks.check_results(world, running)
     await checks.check_results(world, finished)
 
 
-async def leak_a_summary(world, campaign):
+async def leak_a_summary(world, campaign, lanes=1):
     """As 0.3.0 could."""
-    leaked = await Blob.of(encode(Tally.empty(1)))
+    leaked = await Blob.of(encode(Tally.empty(lanes)))
     world.store.apply(Transaction(puts=leaked.puts(campaign)))
 
 

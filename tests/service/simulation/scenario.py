@@ -14,7 +14,6 @@ from tests.service.simulation.promises import Broken, require
 from tests.service.simulation.world import BreederKilled, World
 
 STORM_S = 10
-ABANDONED_S = 3
 
 
 def simulate(seed):
@@ -40,7 +39,6 @@ def virtual_wall_clock():
     with (
         mock.patch("time.monotonic", asyncio.get_running_loop().time),
         mock.patch("time.time", lambda: 1.8e9 + now()),
-        mock.patch("fabricsearch.service.log.old_imports._ABANDONED_S", ABANDONED_S),
     ):
         yield
 

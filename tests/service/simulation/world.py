@@ -12,12 +12,16 @@ from unittest import mock
 import msgspec
 from msgspec.structs import replace
 
+from fabricsearch import __version__
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import encode
+from fabricsearch.service.migrations import Format
 from fabricsearch.service.wire.protocol import (
     VERSION,
     Hello,
@@ -27,7 +31,7 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.simulate.result import SIMULATOR
-from fabricsearch.store.base import Unavailable
+from fabricsearch.store.base import Transaction, Unavailable
 from tests.service.simulation.loop import now
 from tests.service.simulation.pool import Physics, Pool
 from tests.service.simulation.promises import Broken, require
@@ -96,7 +100,10 @@ class World:
     async def running(self, servers=3, workers=2, evaluators=2):
         loop = asyncio.get_running_loop()
         loop.set_exception_handler(lambda _, context: self.store.problems.append(context))
-        with mock.patch("secrets.token_hex", lambda size: self.random.randbytes(size).hex()):
+        with (
+            mock.patch("secrets.token_hex", lambda size: self.random.randbytes(size).hex()),
+            mock.patch.dict(SIMULATOR),
+        ):
             async with asyncio.TaskGroup() as self.group:
                 for number in range(servers):
                     self.start_server(f"server-{number}")
@@ -130,10 +137,10 @@ class World:
         process.task = self.group.create_task(self._serve(name, process))
         return process
 
-    def start_worker(self, evaluators=2, simulators=SIMULATOR):
+    def start_worker(self, evaluators=2, release=__version__):
         pool = Pool(self.physics, self.random, evaluators, lambda event: agent.evaluated(event))
         agent = Agent(pool, ["server-0", "server-1"], self.random.getrandbits(62))
-        hello = Hello(VERSION, f"worker-{next(self._runs)}", simulators, evaluators)
+        hello = Hello(VERSION, f"worker-{next(self._runs)}", evaluators, release)
         process = Process(pool.awake)
         process.pool, process.cannot_reach = pool, set()
 
@@ -145,6 +152,22 @@ class World:
         process.task = self.group.create_task(work())
         self.workers.append(process)
         return process
+
+    async def upgrade(self, has_new_scores=True):
+        """Stop all servers and workers, and start them as the next release."""
+        workers = [worker for worker in self.workers if worker.alive]
+        for process in [*self.servers.values(), *workers]:
+            process.awake.set()
+            process.kill()
+        earlier = Format(f"0.0.{next(self._runs)}")
+        self.store.apply(Transaction(puts=[(layout.FORMAT, encode(earlier))]))
+        if has_new_scores:
+            SIMULATOR.update({stage: f"{stage}-100" for stage in SIMULATOR})
+        for name in self.servers:
+            self.start_server(name)
+            await asyncio.sleep(self.random.uniform(0.01, 1))
+        for _ in workers:
+            self.start_worker()
 
     async def call(self, request):
         """Make a request of one server after another, as a client does, until one answers."""
@@ -211,6 +234,7 @@ class World:
         hub = server.server.hub
         upward, downward = asyncio.Queue(), asyncio.Queue()
         with (
+            contextlib.suppress(msgspec.ValidationError if hello.release != __version__ else ()),
             hub.connected(hello, downward.put_nowait) as connection,
             agent.connected(url, upward.put_nowait),
         ):

@@ -193,6 +193,8 @@ def recoveries(history):
         )
     for line in history.ops["fault"]:
         history.expect("resumes", not line.get("stayed_out"), "a cut link kept a node out", line)
+        if line["name"] == "upgrade":
+            history.expect("refuses", line["old_worker_refused"], "an old worker got in", line)
     for line in history.ops["exit"]:
         history.expect(
             "nodes_stay_up",

@@ -42,13 +42,14 @@ class Schedule:
         if not self.cluster.network:
             cuts = (*links.CUTS, *lasting.CUTS)
             self.faults = [fault for fault in self.faults if fault not in cuts]
-        if upgrades.outdated(self.cluster):
-            self.faults += [upgrades.upgrade] * (1 + len(self.faults) // 8)
         self.stalled = False
 
     async def run(self, seconds):
         end = time.monotonic() + seconds
         await asyncio.sleep(min(6, seconds))
+        if self.cluster.release:
+            await asyncio.sleep(seconds / 4)
+            await self._lane([upgrades.upgrade], time.monotonic() + 1, waits=True)
         await asyncio.gather(
             self._lane([fault for fault in self.faults if fault not in SMALL], end, waits=True),
             self._lane([fault for fault in self.faults if fault in SMALL], end, waits=False),
@@ -56,8 +57,6 @@ class Schedule:
         if not self.stalled:
             await asyncio.sleep(end - time.monotonic())
             await self._recover()
-        while upgrades.outdated(self.cluster) and not self.stalled:
-            await self._lane([upgrades.upgrade], time.monotonic() + 1, waits=True)
 
     async def _lane(self, faults, end, waits):
         deck, dice = [], self.striker.dice

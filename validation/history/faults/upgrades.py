@@ -1,18 +1,27 @@
-"""An upgrade from an earlier release: one node at a time, and then the workers."""
+"""An upgrade from an earlier release, under load: stop everything, install, and start."""
 
-
-def outdated(cluster):
-    return [program for program in cluster.nodes + cluster.workers if program.release]
+import asyncio
 
 
 async def upgrade(striker):
-    """Restart the next node as this release, and after the last one all the workers."""
-    cluster, names = striker.cluster, []
-    while programs := outdated(cluster):
-        programs[0].release = None
-        if programs[0].running:
-            await striker.restart(programs[0])
-        names.append(programs[0].name)
-        if any(node.release for node in cluster.nodes):
+    """Some programs are stopped cleanly and some are killed. One worker is at first forgotten."""
+    cluster = striker.cluster
+    forgotten, *workers = cluster.workers
+
+    async def stop(program):
+        if striker.dice.random() < 0.5:
+            program.process.terminate()
+            await asyncio.to_thread(program.process.wait, 60)
+        await asyncio.to_thread(program.kill)
+        program.release = None
+
+    await asyncio.gather(*map(stop, cluster.nodes + workers))
+    cluster.release = None
+    started = await striker.start(cluster.nodes + workers)
+    for _ in range(120):
+        if refused := "install the same release" in forgotten.log.read_text():
             break
-    return {"on": names}
+        await asyncio.sleep(0.5)
+    await stop(forgotten)
+    await striker.start([forgotten])
+    return started | {"old_worker_refused": refused}

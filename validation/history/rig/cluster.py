@@ -33,8 +33,9 @@ class Cluster:
             words = ["init", *addresses, *([] if private else ["--no-tls"])]
             words += [f"--servers={options.servers}", f"--partitions={options.partitions}"]
             words += [f"--quota-mib={options.quota_mib}"] if options.quota_mib else []
-        release = None if backup else options.upgrade_from
-        self.operate(*words, release=release).check_returncode()
+        self.release = None if backup else options.upgrade_from
+        """The command of an earlier release, until the upgrade."""
+        self.operate(*words).check_returncode()
         self.admin = self.client_environment()["FABRICSEARCH_TOKEN"]
         self.tls = ssl.create_default_context(cafile=self.home / "ca.pem") if private else None
         for number, address in enumerate(addresses, 1):
@@ -46,7 +47,7 @@ class Cluster:
             log = folder / f"w{number}.log"
             self.workers.append(Program(f"w{number}", host, self._prefix(host), words, log, {}))
         for program in self.nodes + self.workers:
-            program.release = release
+            program.release = self.release
 
     def __enter__(self):
         try:
@@ -92,8 +93,8 @@ class Cluster:
         lines = (self.home / "client.env").read_text().splitlines()
         return dict(shlex.split(line)[1].split("=", 1) for line in lines)
 
-    def operate(self, *words, release=None):
-        command = [*command_of(release), "cluster", *words, "--data", str(self.home)]
+    def operate(self, *words):
+        command = [*command_of(self.release), "cluster", *words, "--data", str(self.home)]
         try:
             return subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired:

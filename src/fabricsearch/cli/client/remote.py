@@ -162,22 +162,10 @@ class Remote(Source):
         return _decode(self._get("/marked", stage=stage), type=list[Result])
 
     def contenders(self, stage: Stage = "fine") -> list[Result]:
-        try:
-            return _decode(self._get("/contenders", stage=stage), type=list[Result])
-        except ServiceError as error:
-            if error.status != HTTPStatus.NOT_FOUND:
-                raise
-        # If the campaign exists, this server has yet to be upgraded from 0.4.0.
-        return [] if self.status().archived else super().contenders(stage)
+        return _decode(self._get("/contenders", stage=stage), type=list[Result])
 
     def proposals(self) -> list[Proposal]:
-        try:
-            return _decode(self._get("/proposals"), type=list[Proposal])
-        except ServiceError as error:
-            if error.status != HTTPStatus.NOT_FOUND:
-                raise
-        self.status()  # If the campaign exists, this server has yet to be upgraded from 0.3.0.
-        return []
+        return _decode(self._get("/proposals"), type=list[Proposal])
 
     def cable_list(self, sha256: str) -> str:
         return self._get(f"/cables/{_segment(sha256)}").decode()

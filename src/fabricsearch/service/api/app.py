@@ -73,7 +73,7 @@ async def serve_api(
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])
     app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)
-    tokens = Tokens(store, first, server.versions.are_mixed)
+    tokens = Tokens(store, first)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
     app[ANSWERS] = Allowance(_ANSWERS_BYTES, owner_of)

@@ -13,6 +13,7 @@ from fabricsearch.service.api.call import Backend, Call
 from fabricsearch.service.api.proposals import marked_results
 from fabricsearch.service.campaigns import Origin
 from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.records import Control, Inheritance, Progress, decode
@@ -20,7 +21,7 @@ from fabricsearch.service.reuse.backlog import is_textbook
 from fabricsearch.service.reuse.own import NAMES, names_by_key, read_proposals
 from fabricsearch.service.reuse.requote import changes_to_scores
 from fabricsearch.service.reuse.seeds import MOST_SEEDS, own_seed, read_seeds
-from fabricsearch.simulate.result import SIMULATOR, STAGES, Result
+from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import Span, Store, prefix
 
 _MOST_BEFORE = 20
@@ -45,7 +46,7 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
         lists = _named_lists(seeds)
         return Origin(note, seeds, replace(bare, cable_lists=lists) if lists or is_named else None)
 
-    if (await campaigns.header(call.team, earlier)).simulators != SIMULATOR:
+    if is_outdated((await campaigns.header(call.team, earlier)).simulators):
         return afresh(*await _from_the_front(call, bare, own_seeds, with_textbook))
     if changed := changes_to_scores(old, new):
         note = f"No score can be reused, because {', '.join(changed[:5])} changed."

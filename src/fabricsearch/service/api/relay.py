@@ -40,8 +40,6 @@ _Hop = Literal["mirror", "home"]
 
 _RELAYED = "X-Relayed"
 """Says as what a server is asked. A mirror may ask the home, and a home asks nobody."""
-_BY_0_3_0 = "1"
-"""That release asks any server for a page, and its scripts stop at the parts of today's."""
 _COPIES = 16
 _COPY_BYTES = 2 * 2**20
 _FRONT = "GET", "/v1/campaigns/{id}/front"
@@ -97,8 +95,6 @@ class Relay:
         """Another server's answer if it gives one soon, and otherwise this server's."""
         if request.headers.get(CLUSTER, self._cluster) != self._cluster:
             raise Unavailable("This server belongs to another cluster.")
-        if _wants_an_old_page(request):
-            raise Unavailable("This server's pages are not those of the release that asks.")
         response = await self._answer_of_another(request) if _may_be_relayed(request) else None
         if response is None:
             return await handler(request)
@@ -215,15 +211,6 @@ def _wants_a_whole_front(request: web.Request) -> bool:
         (request.method, route_of(request)) == _FRONT
         and hdrs.IF_NONE_MATCH not in request.headers
         and request.query.keys() <= {"stage"}
-    )
-
-
-def _wants_an_old_page(request: web.Request) -> bool:
-    """A server that is refused makes the page itself."""
-    return (
-        request.headers.get(_RELAYED) == _BY_0_3_0
-        and (request.method, route_of(request)) == _PAGE
-        and request.app[BACKEND].campaigns.are_releases_mixed()
     )
 
 

@@ -8,7 +8,7 @@ import hmac
 import math
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -73,13 +73,7 @@ class Valid(NamedTuple):
 class Tokens:
     """The tokens in the store, and the first ones: those of the configuration, by their hashes."""
 
-    def __init__(
-        self,
-        store: Store,
-        first: Mapping[str, Grant],
-        is_upgrading: Callable[[], bool] = lambda: False,
-    ) -> None:
-        self._is_upgrading = is_upgrading
+    def __init__(self, store: Store, first: Mapping[str, Grant]) -> None:
         self._store = store
         self._first = first
         self._creating = Ratchet(store, "tokens")
@@ -92,14 +86,10 @@ class Tokens:
         return self._valid.get(digest) or self._assumed.get(digest)
 
     def trusted(self, secret: str) -> Valid | None:
-        """A worker's token that needs no new look.
-
-        Older releases do not wait after revoking one, but cannot revoke the first.
-        """
+        """A worker's token that needs no new look."""
         valid = self.last_seen(secret)
-        if not (valid and valid.grant.role == "worker" and valid.covers(time.monotonic())):
-            return None
-        return None if self._is_upgrading() and token_hash(secret) not in self._first else valid
+        is_trusted = valid and valid.grant.role == "worker" and valid.covers(time.monotonic())
+        return valid if is_trusted else None
 
     async def look_up(self, secret: str) -> Valid | None:
         """The store is asked each time, so revoking takes effect at once."""
@@ -156,11 +146,6 @@ class Tokens:
                 raise Conflict("This is the last admin token. Create another before revoking it.")
             guards = admins[:1] if token.role == "admin" else []
             if guard.value is None:
-                if self._is_upgrading():
-                    raise Conflict(
-                        "Nodes of an earlier release would go on accepting this token, since it is"
-                        " one of the first. Upgrade them all before revoking it."
-                    )
                 revoking = Transaction([*guards, guard], [(guard.key, encode(token_id))])
             else:
                 revoking = Transaction(guards, deletes=[Span(guard.key)])

@@ -16,7 +16,7 @@ from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.timing import wait
-from fabricsearch.service.common.versions import UPGRADE
+from fabricsearch.service.common.versions import UPGRADE, is_outdated, refusal
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import (
     Control,
@@ -122,7 +122,7 @@ class BreederShell:
             return True
         self._progress = decode(progress[0], Progress) if progress else Progress()
         control = decode(controls[0], Control)
-        if control.state == "running" and view.header.simulators != self._context.versions.own:
+        if control.state == "running" and is_outdated(view.header.simulators):
             await self._end_outdated(view.header, control, unchanged(keys[0], controls))
             return False
         if control.state == "running":
@@ -166,8 +166,7 @@ class BreederShell:
             await self._store.commit(Transaction(guards, [(self._progress_key, encode(notes))]))
 
     async def _end_outdated(self, header: Header, control: Control, guard: Guard) -> None:
-        """No server of its simulator versions is left, or this one would not own it."""
-        why = self._context.versions.refusal(self._campaign, header.simulators)
+        why = refusal(self._campaign, header.simulators)
         ended = changed(control, state="failed", stopped_because=UPGRADE, finished_at=time.time())
         notes = replace(self._progress, message=why, as_of=self._epoch)
         puts = [(guard.key, encode(ended)), (self._progress_key, encode(notes))]

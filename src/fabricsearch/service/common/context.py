@@ -6,7 +6,6 @@ from fabricsearch.service.common.queue import BreederQueue
 from fabricsearch.service.common.room import Room
 from fabricsearch.service.common.settings import Counters, Settings
 from fabricsearch.service.common.timing import Clock, Pace
-from fabricsearch.service.common.versions import Versions
 from fabricsearch.service.common.workers import Workers
 from fabricsearch.store.base import Store
 
@@ -18,6 +17,5 @@ class Context(NamedTuple):
     counters: Counters
     workers: Workers
     room: Room
-    versions: Versions
     queue: BreederQueue
     pace: Pace

@@ -26,6 +26,10 @@ class NoWorker(Unavailable):
     """The store answers, but this server has no worker that could score a design."""
 
 
+class OtherRelease(Exception):
+    """A server may not use its store, since another release has it."""
+
+
 class Damaged(Exception):
     """A stored record is missing, fails its checksum or has a format that we cannot read."""
 

@@ -1,56 +1,32 @@
-"""Simulator versions. A campaign is searched only by servers and workers of those it began with."""
+"""Simulator versions. A campaign is searched only by a release that has those it began with."""
 
 from fabricsearch.service.wire.protocol import Simulators
+from fabricsearch.simulate.result import SIMULATOR
 
 UPGRADE = "upgrade"
-"""The `stopped_because` of a campaign that has outlived the servers of its versions."""
+"""The `stopped_because` of a campaign that has outlived its simulators."""
+
+
+def is_outdated(pinned: Simulators) -> bool:
+    """Whether this release scores differently. A stage that was added since does not count."""
+    return any(SIMULATOR[stage] != version for stage, version in pinned.items())
 
 
 def is_older(simulators: Simulators, than: Simulators) -> bool:
-    """Whether they come from an earlier release."""
-    return simulators != than and all(
-        _number(version) <= _number(than[stage]) for stage, version in simulators.items()
-    )
+    """Whether they come from an earlier release, going by the stages that both have."""
+    shared = simulators.keys() & than
+    return any(_number(simulators[stage]) < _number(than[stage]) for stage in shared)
 
 
 def _number(version: str) -> int:
     return int(version.rpartition("-")[2])
 
 
-class Versions:
-    """This server's simulators, and those of the others, which differ during an upgrade."""
-
-    def __init__(self, own: Simulators) -> None:
-        self.own = own
-        self.live: list[Simulators] = []
-
-    def are_mixed(self) -> bool:
-        """Whether a server of another release is running."""
-        return any(simulators != self.own for simulators in self.live)
-
-    def can_search(self, simulators: Simulators) -> bool:
-        """Whether some live server could breed a campaign that is pinned to them."""
-        return simulators == self.own or simulators in self.live
-
-    def problem(self, simulators: Simulators) -> str | None:
-        """Why such a campaign has no breeder, if it cannot have one."""
-        if self.can_search(simulators):
-            return None
-        return f"waiting for a server that runs its simulator versions ({_names(simulators)})"
-
-    def refusal(self, campaign: str, simulators: Simulators) -> str:
-        """Why such a campaign gets no more results, and what to do."""
-        reason = (
-            f"campaign {campaign} is scored by {_names(simulators)}, but this service runs"
-            f" {_names(self.own)}, so it can get no more results"
-        )
-        if not is_older(simulators, self.own):
-            return f"{reason} until the upgrade is complete"
-        return (
-            f"{reason}. Those that it has can still be read, exported and archived. To search on"
-            " from its front, start a new campaign with --from"
-        )
-
-
-def _names(simulators: Simulators) -> str:
-    return " and ".join(simulators.values())
+def refusal(campaign: str, pinned: Simulators) -> str:
+    """Why an outdated campaign gets no more results, and what to do."""
+    own = " and ".join(SIMULATOR[stage] for stage in pinned)
+    return (
+        f"campaign {campaign} is scored by {' and '.join(pinned.values())}, but this service runs"
+        f" {own}, so it can get no more results. Those that it has can still be read, exported and"
+        " archived. To search on from its front, start a new campaign with --from"
+    )

@@ -1,11 +1,15 @@
 """The worker agents that are connected to this server. Every agent connects to every server."""
 
+import math
 from collections import Counter
 from random import Random
 from typing import NamedTuple
 
 from fabricsearch.service.wire.outbox import Outbox
-from fabricsearch.service.wire.protocol import Hello, Relay, Relayed, Simulators, ToWorker
+from fabricsearch.service.wire.protocol import Hello, Relay, Relayed, ToWorker
+
+_REFUSAL_SHOWN_S = 10
+"""A worker that was refused tries again well within this time."""
 
 
 class Connection(NamedTuple):
@@ -18,11 +22,10 @@ class Workers:
 
     def __init__(self, seed: str = "") -> None:
         self.connections: dict[str, Connection] = {}
-        self.versions: Counter[frozenset[tuple[str, str]]] = Counter()
-        """How many open connections there are with each set of simulators."""
         self.evaluating: Counter[str] = Counter()
         """How many of users' evaluations this server has under way in each campaign."""
         self._random = Random(seed)
+        self._refusal, self._refused_at = "", -math.inf
 
     def send(self, worker: str, message: ToWorker) -> None:
         """The message is lost if the worker has gone."""
@@ -30,24 +33,18 @@ class Workers:
             connection.outbox.put(message)
 
     def relay(self, sender: str, relay: Relay) -> None:
-        """The others are drawn from those that run the sender's simulators."""
         others = []
         if relay.others > 0:
-            alike = self.running(self.connections[sender].hello.simulators)
-            others = [hello.worker for hello in alike if hello.worker != sender]
+            others = [worker for worker in self.connections if worker != sender]
             others = self._random.sample(others, min(relay.others, len(others)))
         for worker in (*relay.to, *others):
             self.send(worker, Relayed(sender, relay.note))
 
-    def running(self, simulators: Simulators) -> list[Hello]:
-        return [c.hello for c in self.connections.values() if c.hello.simulators == simulators]
+    def refused(self, why: str, now: float) -> None:
+        self._refusal, self._refused_at = why, now
 
-    def problem(self, simulators: Simulators) -> str | None:
-        """Why a campaign that is pinned to these simulators gets less than all the workers."""
-        total = self.versions.total()
-        if others := total - self.versions[frozenset(simulators.items())]:
-            return (
-                f"{others} of {total} workers get none of this campaign's work, as"
-                f" they do not run its simulator versions ({', '.join(simulators.values())})"
-            )
+    def problem(self, now: float) -> str | None:
+        """Why campaigns get less than all the workers."""
+        if now < self._refused_at + _REFUSAL_SHOWN_S:
+            return f"a worker is refused: {self._refusal}"
         return None if self.connections else "waiting for a worker to connect"

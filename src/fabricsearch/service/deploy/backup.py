@@ -57,8 +57,8 @@ _READ_BYTES = 2**20
 class Manifest(msgspec.Struct, kw_only=True):
     """What a backup says of itself."""
 
-    format: Literal[1, 2, 3] = 1
-    """2 if there are jumps, which 0.3.0 would ignore, and 3 for those that 0.4.0 would."""
+    format: Literal[1, 2, 3, 4] = 4
+    """Up to 3 it is of 0.5.0 or earlier. Those would drop fields of today's records."""
     cluster: str
     partitions: int
     jumps: tuple[Jump, ...] = ()
@@ -158,7 +158,6 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
             raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
         jumps = in_order([*plan.jumps, *of_eras])
         manifest = Manifest(
-            format=3 if of_eras or agreed.last_kept else 2 if plan.jumps else 1,
             cluster=plan.cluster,
             partitions=plan.partitions,
             jumps=plan.jumps,

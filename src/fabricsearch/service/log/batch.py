@@ -6,7 +6,7 @@ import math
 import re
 import struct
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import get_args
 
 import msgspec
@@ -20,7 +20,7 @@ from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.fields import compress, lines_of, split
 from fabricsearch.service.log.records import encode
-from fabricsearch.simulate.result import STAGES, Result, Stage
+from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
 
 MAX_RESULT_BYTES = 256 * 1024
 SOURCES = get_args(Result.__annotations__["source"])
@@ -44,6 +44,8 @@ Rows = NDArray[np.void]
 
 _MANY_ROWS = 64
 _KEY = re.compile("[0-9a-f]{32}")
+_FORMAT_1 = re.compile(rb'{"key":"\w+","stage":"\w+","simulator":"(screen|fine)-[1-4]"')
+_RESULT = msgspec.json.Decoder(Result)
 _encode = msgspec.json.Encoder().encode
 _COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(1), zstandard.ZstdDecompressor()
 
@@ -121,9 +123,16 @@ class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         """One for each row, or for each of a stretch of them, with position 0."""
         stop = self.count if stop is None else stop
         if not self.fields:
-            return _DECOMPRESSOR.decompress(self.bodies).splitlines()[start:stop]
+            return migrated(_DECOMPRESSOR.decompress(self.bodies).splitlines()[start:stop])
         rows = self.rows()[start * ROW.itemsize : stop * ROW.itemsize]
-        return lines_of(self.fields, _fields_in(rows), start, stop)
+        return migrated(lines_of(self.fields, _fields_in(rows), start, stop))
+
+
+def migrated(lines: list[bytes]) -> list[bytes]:
+    """Results of one campaign, with today's fields if they are of format 1."""
+    if lines and _FORMAT_1.match(lines[0]):
+        return [_encode(_RESULT.decode(line)) for line in lines]
+    return lines
 
 
 def _fields_in(rows: bytes) -> dict[str, list[bytes]]:
@@ -166,11 +175,9 @@ def identity(stage: Stage, key: str) -> bytes:
     return bytes((STAGES.index(stage),)) + bytes.fromhex(key)
 
 
-def row_and_line(
-    result: Result, attempt: int, simulators: Mapping[Stage, str]
-) -> tuple[bytes, bytes]:
+def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
     """A result as it is stored. Raises ValueError for one that must not be."""
-    _check(result, simulators)
+    _check(result)
     line = _encode(msgspec.structs.replace(result, position=0) if result.position else result)
     if len(line) > MAX_RESULT_BYTES:
         raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
@@ -188,11 +195,11 @@ def row_and_line(
     return row, line
 
 
-def _check(result: Result, simulators: Mapping[Stage, str]) -> None:
+def _check(result: Result) -> None:
     if not is_key(result.key):
         raise ValueError("its key is not 32 hexadecimal digits")
-    if result.simulator != simulators[result.stage]:
-        raise ValueError(f"the campaign is pinned to simulator {simulators[result.stage]}")
+    if result.simulator != SIMULATOR[result.stage]:
+        raise ValueError(f"this service runs simulator {SIMULATOR[result.stage]}")
     step_time_s, resilience, cost = result.step_time_s, result.resilience, result.cost
     if result.outcome == "failed":
         if not result.reason or (step_time_s, resilience, cost) != (None, None, None):

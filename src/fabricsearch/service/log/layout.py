@@ -6,6 +6,7 @@ import zlib
 
 from fabricsearch.store.base import Span, prefix
 
+FORMAT = b"f/store"
 SERVERS = b"s/"
 PARTITIONS = b"o/"
 BREEDERS = b"a/"

@@ -1,7 +1,4 @@
-"""Delete the summaries of an archived campaign that no record names, and blobs written in part.
-
-Until it is archived, a release that keeps no draft record may be about to adopt such a one.
-"""
+"""Delete the summaries of a campaign that no record names."""
 
 import contextlib
 
@@ -11,7 +8,7 @@ import zstandard
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import part_key, read_blob
-from fabricsearch.service.log.records import FORMAT, Control, decode
+from fabricsearch.service.log.records import FORMAT, Control, decode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import MAX_OPERATIONS, Entry, Span, Store, Transaction, prefix
 
@@ -24,30 +21,46 @@ class _Summary(msgspec.Struct):
 
 
 async def drop_leaked_summaries(store: Store, campaign: str) -> None:
-    """It leaves whatever it cannot read, and any campaign that is not archived."""
-    keys = layout.named(layout.CONTROLS, campaign), layout.stand_in(campaign)
-    controls, stand_ins = (await store.read(*map(Span, keys))).spans
+    """Once it is archived, also blobs that were written in part. What cannot be read stays."""
     with contextlib.suppress(Damaged):
-        if not (found := controls or stand_ins):
-            return
-        if (control := decode(found[0], Control)).archived:
-            leaks = await _summaries_but(store, campaign, control.summary)
-            for start in range(0, len(leaks), MAX_OPERATIONS):
-                await landed(store, Transaction(deletes=leaks[start : start + MAX_OPERATIONS]))
+        while not await _try_dropping(store, campaign):
+            pass
 
 
-async def _summaries_but(store: Store, campaign: str, in_use: str | None) -> list[Span]:
+async def _try_dropping(store: Store, campaign: str) -> bool:
+    """False if a summary was begun or adopted meanwhile. It may equal one that had leaked."""
+    keys = [layout.named(layout.CONTROLS, campaign), layout.stand_in(campaign)]
+    keys += [layout.checkpoint(campaign), layout.draft(campaign)]
+    controls, stand_ins, checkpoints, drafts = found = (await store.read(*map(Span, keys))).spans
+    if not (records := controls or stand_ins):
+        return True
+    control = decode(records[0], Control)
+    in_use = {control.summary}
+    if not control.archived:
+        in_use |= {decode(each, str) for each in checkpoints}
+        in_use |= {decode(each, tuple[str, int])[0] for each in drafts}
+    leaks = await _summaries_but(store, campaign, in_use, control.archived)
+    guards = [] if control.archived else [*map(unchanged, keys, found)]
+    for start in range(0, len(leaks), MAX_OPERATIONS):
+        if not await landed(store, Transaction(guards, [], leaks[start : start + MAX_OPERATIONS])):
+            return False
+    return True
+
+
+async def _summaries_but(
+    store: Store, campaign: str, in_use: set[str | None], is_archived: bool
+) -> list[Span]:
     """Of any other blob, only the first part is read."""
     leaks, rest = [], prefix(layout.blobs(campaign), limit=1)
     while firsts := (await store.read(rest)).spans[0]:
         sha256 = layout.blob_in(firsts[0].key)
         whole = prefix(layout.blob(campaign, sha256))
         rest = rest._replace(start=whole.end)
-        if sha256 == in_use:
+        if sha256 in in_use:
             continue
         with contextlib.suppress(Damaged, NotFound):
-            if firsts[0].key > part_key(campaign, sha256, 0):  # No result will ever name it.
-                leaks.append(whole)
+            if firsts[0].key > part_key(campaign, sha256, 0):
+                leaks += [whole] if is_archived else []  # Until then it may be an upload.
             elif zstandard.decompress(decode(firsts[0], bytes))[:1] == FORMAT:
                 decode(Entry(whole.start, await read_blob(store, campaign, sha256), 0), _Summary)
                 leaks.append(whole)

@@ -51,14 +51,14 @@ class Presence(Struct, frozen=True):
 
     owner: str
     url: str
-    simulators: dict[Stage, str]
     workers: int
     beat: int = 0
     """Counts its heartbeats, so that no two are alike."""
     unfit_for: list[str] = []
     """The campaigns whose breeders keep failing on this server."""
     sampled_workers: list[int] = []
-    """The lowest hashes of its workers' names. Release 0.4.0 gives none."""
+    """The lowest hashes of its workers' names."""
+    release: str = "0.5.0 or earlier"
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -1,4 +1,4 @@
-"""Tokens as they are stored: JSON with its checksum inside, which release 0.4.0 can still read."""
+"""Tokens as they are stored: JSON with its checksum inside."""
 
 import zlib
 from typing import Literal
@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.writes import landed
-from fabricsearch.store.base import Entry, Guard, Store, Transaction, prefix
+from fabricsearch.store.base import Entry
 
 Role = Literal["admin", "team", "worker", "monitor"]
 
@@ -47,15 +46,3 @@ def token_in(entry: Entry) -> StoredToken:
     if not is_in_place or (stored.checksum is not None and stored.sealed() != entry.value):
         raise Damaged(f"{entry.key!r} fails its checksum")
     return stored
-
-
-async def seal_old_tokens(store: Store) -> None:
-    """Give a checksum to those that have none."""
-    for entry in (await store.read(prefix(layout.TOKENS))).spans[0]:
-        try:
-            stored = token_in(entry)
-        except Damaged:
-            continue
-        if stored.checksum is None:
-            sealing = Transaction([Guard(entry.key, entry.value)], [(entry.key, stored.sealed())])
-            await landed(store, sealing)

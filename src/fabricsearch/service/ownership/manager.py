@@ -6,6 +6,7 @@ import logging
 
 from msgspec.structs import replace
 
+from fabricsearch import __version__
 from fabricsearch.service.breeder.shell import BreederShell
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.common.context import Context
@@ -19,11 +20,9 @@ from fabricsearch.service.ownership.directory import Directory, GuardedAssignmen
 from fabricsearch.service.ownership.owned import Owned
 from fabricsearch.service.ownership.plan import (
     CAMPAIGNS_A_SERVER,
-    GONE_S,
     Failures,
     Liveness,
     Reach,
-    able_to_own,
     plan_campaigns,
     plan_partitions,
     sample_of,
@@ -79,7 +78,7 @@ class OwnershipManager:
         self._rounds = itertools.count()
         self._vacant_since: dict[str, float] = {}
         self.peer_urls: list[str] = []
-        """Of the live servers of this release."""
+        """Of the live servers."""
 
     async def run(self) -> None:
         await until_answered(self._beat)
@@ -106,11 +105,11 @@ class OwnershipManager:
         """Only over the last one, or a dead run's late heartbeat would unseat its successor."""
         settings, store = self._context.settings, self._context.store
         key = layout.named(layout.SERVERS, settings.name)
-        workers, own = self._context.counters.workers_connected, self._context.versions.own
+        workers, beat = self._context.counters.workers_connected, next(self._beats)
         unfit_for = self._failures.unfit_for(self._context.clock.now())
         sampled = sample_of(self._context.workers.connections)
         presence = Presence(
-            settings.owner, settings.url, own, workers, next(self._beats), unfit_for, sampled
+            settings.owner, settings.url, workers, beat, unfit_for, sampled, __version__
         )
         puts = [(key, encode(presence))]
         while not await self._replace_heartbeat(puts):
@@ -146,9 +145,8 @@ class OwnershipManager:
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
         live = self._liveness.observe(heartbeats, self._watched_s)
         presences = [directory.servers[owner][0] for owner in live]
-        versions = self._context.versions
-        self.peer_urls = [each.url for each in presences if each.simulators == versions.own]
-        versions.live = [each.simulators for each in presences]
+        presences = [each for each in presences if each.release == __version__]
+        self.peer_urls = [each.url for each in presences]
         able = self._reach.observe(presences, self._watched_s)
         if settings.owner not in able:
             return
@@ -171,22 +169,17 @@ class OwnershipManager:
                 head = (layout.head(number), encode(Head(directory.revision, 0)))
                 takeovers.append(self._take(directory.partitions[number], directory.revision, head))
         assigned = directory.campaigns
-        recent = {
-            owner: presence.simulators
-            for owner, (presence, _) in directory.servers.items()
-            if self._liveness.silent_for(owner, self._watched_s) <= GONE_S
+        able = {
+            campaign: [s for s in live if campaign not in directory.servers[s][0].unfit_for] or live
+            for campaign in assigned
         }
-        able = {c: able_to_own(each.simulators, live, recent) for c, (each, _) in assigned.items()}
-        for campaign, servers in able.items():
-            fit = [each for each in servers if campaign not in directory.servers[each][0].unfit_for]
-            able[campaign] = fit or servers
         plan = plan_campaigns(
             {c: held.assignment for c, held in assigned.items()}, able, next_owners
         )
         self._context.queue.teams = {
             campaign: each.team
             for campaign, (each, _) in assigned.items()
-            if able[campaign] and campaign not in plan and each.owner not in able[campaign]
+            if campaign not in plan and each.owner not in able[campaign]
         }
         self._vacant_since = {c: self._vacant_since.get(c, self._watched_s) for c in plan}
         load = len(self.campaigns.shells) + 2 * next_owners.count(me)

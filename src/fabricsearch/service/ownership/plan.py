@@ -7,9 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log.records import Assignment, Presence
-from fabricsearch.service.wire.protocol import Simulators
 
 SILENCE_S = 2.0
 BARELY_S = 1.0
@@ -18,8 +16,6 @@ CALM_S = 60.0
 """A server that has kept its heartbeat up for this long is forgiven its late ones."""
 ALONE_S = 5.0
 SAMPLED_WORKERS = 8
-GONE_S = 15.0
-"""A campaign waits this long for the last server of its simulator versions to come back."""
 FAILURES_TO_YIELD = 3
 UNFIT_S = 60.0
 """So many failures of a campaign's breeder in this time pass the campaign to another server."""
@@ -78,8 +74,6 @@ class Reach:
     """Leaves servers out until some worker reaches all the rest, and so can save any task.
 
     The first to go are those with at most half as many workers as the one with the most.
-    While a server of 0.4.0 has a worker, all that have one stay. It plans for just those, and a
-    partition that two plans each leave to the other side would get no owner.
     """
 
     def __init__(self) -> None:
@@ -89,8 +83,6 @@ class Reach:
         """Those that may own things."""
         most = max((each.workers for each in live), default=0)
         kept = _sharing_a_worker([each for each in live if not 0 < most >= 2 * each.workers])
-        if any(each.workers and not each.sampled_workers for each in live):
-            kept = [each.owner for each in live if each.workers]
         owners = [each.owner for each in live]
         alone = [owner for owner in owners if owner not in kept]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
@@ -149,19 +141,6 @@ def plan_partitions(owners: Sequence[str], live: Sequence[str]) -> list[str]:
             room[owner] -= 1
     takers = (owner for owner in sorted(room) for _ in range(room[owner]))
     return [owner or next(takers) for owner in kept]
-
-
-def able_to_own(
-    simulators: Simulators, live: Sequence[str], recent: Mapping[str, Simulators]
-) -> list[str]:
-    """The live servers of a campaign's versions, given those of all that are not gone.
-
-    Once all such servers are gone, a newer one ends the campaign and repacks it. An older one never
-    does, as it is the one that is about to go.
-    """
-    if simulators in recent.values():
-        return [server for server in live if recent[server] == simulators]
-    return [server for server in live if is_older(simulators, recent[server])]
 
 
 def plan_campaigns(

@@ -104,7 +104,7 @@ class Partition:
         self._states[campaign].load(landed)
 
     def control_read(self, campaign: str, control: ControlGuard | None, now: float) -> None:
-        """Carry on with the campaign. Its control record is None if it is gone or damaged."""
+        """Carry on with the campaign. `control` is None if it is gone, damaged or outdated."""
         state = self._states[campaign]
         state.control, state.stale = control, False
         state.has_lane = state.has_lane or control is not None
@@ -258,7 +258,7 @@ class Partition:
             result = _RESULT.decode(submit.result)
             if result.key != submit.key or result.stage != submit.stage:
                 raise ValueError("it is for another stage or key")
-            row, line = row_and_line(result, submit.attempt, state.control.simulators)
+            row, line = row_and_line(result, submit.attempt)
         except (ValueError, msgspec.MsgspecError) as error:
             self._counters.results_refused += 1
             return Invalid(submit.attempt, str(error))

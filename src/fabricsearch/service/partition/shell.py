@@ -6,6 +6,7 @@ import contextlib
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.common.timing import TICK_S, wait
+from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.lane import Lane
@@ -84,11 +85,10 @@ class PartitionShell:
         self._flush()
 
     async def _check(self, result: Unchecked) -> None:
-        """If the store does not answer, the worker repeats. Older releases note no requests."""
+        """If the store does not answer, the worker repeats."""
         with contextlib.suppress(Unavailable):
             [found] = (await self._context.store.read(Span(result.key))).spans
-            was_asked_for = bool(found) or self._context.versions.are_mixed()
-            self._machine.checked(result, was_asked_for, self._context.clock.now())
+            self._machine.checked(result, bool(found), self._context.clock.now())
             self._submitted.set()
             self._flush()
 
@@ -97,12 +97,13 @@ class PartitionShell:
         keys = (layout.named(kind, campaign) for kind in kinds)
         controls, headers, notes = (await self._context.store.read(*map(Span, keys))).spans
         header = decode(headers[0], Header) if controls and headers else None
-        if not header or header.partitions != layout.lanes_for(self._context.settings.partitions):
-            return None  # An earlier release dealt its keys to other partitions.
+        lanes = layout.lanes_for(self._context.settings.partitions)
+        if not header or is_outdated(header.simulators) or header.partitions != lanes:
+            return None
         control, guard = decode(controls[0], Control), Guard(controls[0].key, controls[0].value)
         if control.state != "running" and notes and decode(notes[0], Progress).damage:
             return None
-        return ControlGuard(control, guard, header.simulators)
+        return ControlGuard(control, guard)
 
     async def _read_lane(self, lane: Lane) -> None:
         async for landed in lane.read_on(self._context.store):

@@ -10,7 +10,7 @@ from msgspec import Struct
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Batch, compressed
 from fabricsearch.service.log.lane import Landed, rows_of
 from fabricsearch.service.log.records import Control
-from fabricsearch.service.wire.protocol import Simulators, Stored, Submit, ToPartition
+from fabricsearch.service.wire.protocol import Stored, Submit, ToPartition
 from fabricsearch.store.base import Guard
 
 log = logging.getLogger(__name__)
@@ -28,7 +28,6 @@ class ControlGuard(NamedTuple):
 
     record: Control
     guard: Guard
-    simulators: Simulators
 
     def admits(self, user: bool, leased_at: int | None = None) -> bool:
         """A resumed search has kept no room in its budget for leases from before it stopped."""

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 
 import msgspec
 
-from fabricsearch import __version__
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.pieces import notes
 from fabricsearch.service.pieces.holding import Subject
@@ -80,7 +79,7 @@ class Helping:
         elif isinstance(note, notes.Offer):
             if offered and offered.offer.round == note.round:
                 offered.holder, offered.offer, offered.until = peer, note, now + _OFFER_S
-            elif note.release == __version__ and name not in self._shunned:
+            elif name not in self._shunned:
                 self.offers[name] = Offered(peer, note, now + _OFFER_S)
         elif offered and offered.offer.round == note.round:
             if isinstance(note, notes.Lend) and note.parts:

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from fabricsearch import __version__
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.pieces import notes
 from fabricsearch.service.pieces.ledger import Ledger
@@ -74,9 +73,7 @@ class Lending:
     def _offer(self) -> None:
         """To one worker for every two pieces. The last round's helpers get the first chance."""
         subject, waiting = self._subject, len(self.ledger.waiting)
-        offer = notes.Offer(
-            *self._name, subject.campaign, subject.team, __version__, self.ledger.is_dear
-        )
+        offer = notes.Offer(*self._name, subject.campaign, subject.team, self.ledger.is_dear)
         known = list(self._helpers)[:waiting] if self._offered_at == -math.inf else []
         others = min(_MOST_OFFERS, (waiting - sum(map(self._helpers.__getitem__, known))) // 2)
         for first in range(0, len(known), _OFFERS_A_SERVER):

@@ -121,7 +121,7 @@ class Pieces:
     def receive(self, server: str, relayed: Relayed, now: float) -> None:
         try:
             peer, note = Peer(server, relayed.worker), notes.NOTE.decode(relayed.note)
-        except msgspec.ValidationError:  # It is from another release.
+        except msgspec.ValidationError:  # Servers pass notes on unread.
             return
         if isinstance(note, notes.ToHelper):
             self._helping.receive(peer, note, now)

@@ -28,8 +28,6 @@ class Offer(_Note, frozen=True):
 
     campaign: str
     team: str
-    release: str
-    """Only the same release of fabricsearch is sure to mean the same by a piece."""
     is_dear: bool
     """Whether they are worth a core that has other work."""
 

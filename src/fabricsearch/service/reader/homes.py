@@ -12,8 +12,7 @@ _CAMPAIGNS = 1024
 class Homes:
     """Each choice is another server's URL, or None for this one.
 
-    `servers` gives the newest routes, and the URLs of the live servers of this release. Any other
-    would read an upload by its own rules, and make a page for its own scripts.
+    `servers` gives the newest routes, and the URLs of the live servers.
     """
 
     def __init__(self, url: str, servers: Callable[[], tuple[Routes, Sequence[str]]]) -> None:

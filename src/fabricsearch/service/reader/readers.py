@@ -12,6 +12,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.records import Front, Status
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
+from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import is_key
 from fabricsearch.service.log.blobs import read_blob
@@ -51,10 +52,6 @@ class Readers:
     def is_following(self, campaign: str) -> bool:
         """Whether this server could answer for it without reading much of its log."""
         return self._views.is_following(campaign)
-
-    def are_releases_mixed(self) -> bool:
-        """Whether a server of another release is running."""
-        return self._context.versions.are_mixed()
 
     async def note_a_reader(self, campaign: str) -> None:
         """One whom another server has answered."""
@@ -295,9 +292,8 @@ class Readers:
         context, stall = self._context, None
         problems = [progress.message]
         if running:
-            stall = context.room.problem or context.versions.problem(header.simulators)
-            stall = stall or context.queue.problem(campaign)
-            problems = [stall or context.workers.problem(header.simulators), progress.message]
+            stall = context.room.problem or context.queue.problem(campaign)
+            problems = [stall or context.workers.problem(context.clock.now()), progress.message]
             problems.append(progress.meanwhile)
         elif progress.damage:
             problems = [f"its stored data is damaged: {progress.damage}"]
@@ -306,7 +302,7 @@ class Readers:
             problems.append(
                 f"{counts.disagreements} repeated computations disagreed: check the workers"
             )
-        can_resume = not control.archived and context.versions.can_search(header.simulators)
+        can_resume = not control.archived and not is_outdated(header.simulators)
         return Status(
             id=campaign,
             name=header.name,

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 
 from fabricsearch.search.front import Points, non_dominated
-from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows
+from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows, migrated
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.service.reader.prefix import Prefix
@@ -32,6 +32,8 @@ class StageTally(Struct, dict=True):
     weighed_to: int = 0
 
     def __post_init__(self) -> None:
+        for lines in (self.front_lines, self.marked, self.contenders):
+            lines[:] = migrated(lines)
         self.contender_table: Points | None = None
         self._waiting: list[Page] = []
         self._waiting_rows = 0

@@ -6,9 +6,8 @@ import msgspec
 
 from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.report.records import Proposal
-from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import Header, Progress, decode, encode
+from fabricsearch.service.log.records import Progress, decode, encode
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
 from fabricsearch.simulate.result import Stage
@@ -19,8 +18,6 @@ ABOUT_OWN = " Your wiring "
 _LONG_NOTE = 1000
 _NAMES_A_COMMIT = MAX_OPERATIONS - 2
 """Each has a guard, as do the writer and its token."""
-_FIRST_TO_COPY: dict[Stage, str] = {"screen": "screen-4", "fine": "fine-4"}
-"""The breeders of older campaigns copy no names. The requests that made those campaigns did."""
 
 
 def proposal_in(note: Entry) -> Proposal:
@@ -35,14 +32,14 @@ async def read_proposals(store: Store, campaign: str) -> list[Proposal]:
 
 
 async def _names(
-    store: Store, campaign: str, earlier: str = ""
+    store: Store, campaign: str
 ) -> tuple[dict[bytes, Entry], dict[bytes, Entry] | None]:
     """Its own notes, and any that are still to be copied, by the keys that they have in it."""
     ours, copied = prefix(layout.proposals(campaign, NAMES)), Span(layout.names_copied(campaign))
     records = (Span(layout.named(kind, campaign)) for kind in (layout.HEADERS, layout.PROGRESS))
     own, is_copied, headers, notes = (await store.read(ours, copied, *records)).spans
     theirs = None
-    if headers and not is_copied and (sources := _sources(headers[0], notes, earlier)):
+    if headers and not is_copied and (sources := _sources(notes)):
         spans = [prefix(layout.proposals(source, NAMES)) for source in sources]
         *found, own = (await store.read(*spans, ours)).spans
         theirs = {
@@ -53,10 +50,8 @@ async def _names(
     return {note.key: note for note in own}, theirs
 
 
-def _sources(header: Entry, notes: list[Entry], earlier: str) -> list[str]:
+def _sources(notes: list[Entry]) -> list[str]:
     """The campaigns whose names it takes, the nearest last."""
-    if is_older(decode(header, Header).simulators, _FIRST_TO_COPY):
-        return [earlier] if earlier else []
     inheritance = decode(notes[0], Progress).inheritance if notes else None
     return [link.earlier for link in inheritance.links[::-1]] if inheritance else []
 
@@ -68,12 +63,9 @@ async def noted_keys(store: Store, campaign: str, stage: Stage) -> list[str]:
     return [note.key.removeprefix(start).decode() for note in notes]
 
 
-async def copy_names(store: Store, campaign: str, fence: Guard, earlier: str = "") -> bool:
-    """Add those that it inherits and lacks. False if a guard failed, and some are still to add.
-
-    A campaign of release 0.4.0 inherits names only from `earlier`, which its request gives.
-    """
-    ours, theirs = await _names(store, campaign, earlier)
+async def copy_names(store: Store, campaign: str, fence: Guard) -> bool:
+    """Add those that it inherits and lacks. False if a guard failed, and some are still to add."""
+    ours, theirs = await _names(store, campaign)
     if theirs is None:
         return True
     puts = [(key, encode(decode(note, bytes))) for key, note in theirs.items() if key not in ours]
@@ -86,11 +78,11 @@ async def copy_names(store: Store, campaign: str, fence: Guard, earlier: str = "
     return True
 
 
-async def copy_all_names(store: Store, campaign: str, earlier: str = "") -> None:
+async def copy_all_names(store: Store, campaign: str) -> None:
     """For a writer that is not its breeder."""
     while True:
         header = await read_header(store, campaign)
-        if await copy_names(store, campaign, header.exists(campaign), earlier):
+        if await copy_names(store, campaign, header.exists(campaign)):
             return
 
 

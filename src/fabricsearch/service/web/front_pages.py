@@ -149,7 +149,6 @@ async def in_proportion(
 def _make(*sources: Any) -> _Made:
     fields = msgspec.structs.asdict(pages.front_page(Sources(*sources).overview()))
     marks, parts = fields.pop("marks"), fields.pop("parts")
-    fields["trust"] = " ".join(fields["cautions"])  # A node of 0.4.0 passes it on to its scripts.
     contents = fields, list(map(msgspec.json.encode, marks)), parts
     return _Made(*contents, _digest(*contents))
 

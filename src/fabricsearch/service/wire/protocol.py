@@ -13,7 +13,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result, Rivals, Stage
 
 PATH = "/internal/worker"
-VERSION = 2
+VERSION = 3
 MAX_FRAME_BYTES = 256 * 1024 * 1024
 PING_S = 10.0
 USER_LEASE = "user-"
@@ -35,8 +35,9 @@ class Hello(Struct, frozen=True):
     version: int
     worker: str
     """Unique to this run of the agent."""
-    simulators: Simulators
     evaluators: int
+    release: str = "0.5.0 or earlier"
+    """A server refuses any but its own."""
 
 
 class Ask(_Message, frozen=True):

@@ -12,6 +12,7 @@ from typing import Protocol
 import aiohttp
 import msgspec
 
+from fabricsearch import __version__
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.pool.events import Event
@@ -26,7 +27,6 @@ from fabricsearch.service.wire.protocol import (
     WorkerFrame,
 )
 from fabricsearch.service.worker.agent import Agent
-from fabricsearch.simulate.result import SIMULATOR
 
 log = logging.getLogger(__name__)
 
@@ -73,7 +73,7 @@ class Links:
             timeout=aiohttp.ClientTimeout(total=_CONNECT_S),
         )
         name = f"{socket.gethostname()}/{secrets.token_hex(6)}"
-        self._hello = msgspec.json.encode(Hello(VERSION, name, SIMULATOR, config.evaluators))
+        self._hello = msgspec.json.encode(Hello(VERSION, name, config.evaluators, __version__))
         self._problems: dict[str, str] = {}
 
     async def aclose(self) -> None:

@@ -52,7 +52,6 @@ from fabricsearch.service.worker.nursery import Nursery
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
 from fabricsearch.service.worker.shares import Account
-from fabricsearch.simulate.result import SIMULATOR
 
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
@@ -210,7 +209,7 @@ class Worker:
         breeders = {
             campaign: (active.team, active.breeder.url)
             for campaign, active in self.routes.campaigns.items()
-            if active.simulators == SIMULATOR and active.breeder.url in self._connected
+            if active.breeder.url in self._connected
         }
         self._demand.route(breeders)
 
