@@ -17,7 +17,7 @@ class DesignPanel {
     studies.classList.toggle("two", Boolean(second));
     const places = marks.map(() => element("article", { className: "design muted" }, "Working…"));
     studies.replaceChildren(...places);
-    await Promise.all(marks.map((mark, index) => this.study(places[index], mark.key)));
+    await Promise.all(marks.map((mark, index) => this.study(places[index], mark, Boolean(second))));
   }
 
   /** Say which of the open designs have lost their place since, so that none is ordered for it. */
@@ -32,10 +32,14 @@ class DesignPanel {
     place.replaceChildren(...warnings.map(line));
   }
 
-  async study(place, key) {
+  async study(place, { key, cells: [name] }, isNamed) {
     place.dataset.key = key;
     try {
       fill(place, await this.load(key));
+      if (isNamed) {
+        place.firstElementChild.prepend(element("h3", { className: "name" }, name));
+        place.querySelector(".order")?.replaceChildren(`Order ${name}`);
+      }
       place.classList.remove("muted");
     } catch (error) {
       place.replaceChildren(element("p", { className: "notice" }, error.message));

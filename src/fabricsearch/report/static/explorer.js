@@ -50,6 +50,7 @@ class Explorer {
     remember({ designs: { campaign, stage, opened: this.opened } });
     this.draw();
     byId("designs").scrollIntoView({ block: "start" });
+    byId("designs").querySelector("h2").focus({ preventScroll: true });
   }
 
   /** A chosen design stays open, and can be compared, even after a better one has replaced it. */
@@ -74,10 +75,11 @@ class Explorer {
     byId("absent").textContent =
       `${absent.join(" and ")} cannot stay open: it is not among the wirings shown with ` +
       `${this.page.stage} scores. Switch the scores back to see it.`;
-    const keys = new Set(admitted.map((mark) => mark.key));
     const cards = [...byId("shortlist").querySelectorAll(".finalist")];
     for (const card of cards) {
-      card.classList.toggle("filtered", !keys.has(card.dataset.key));
+      const failed = this.filters.failedBy(this.seen.get(card.dataset.key));
+      card.classList.toggle("filtered", failed.length > 0);
+      card.querySelector(".fails").textContent = failed.length ? `Fails: ${failed.join(", ")}` : "";
       card.classList.toggle("picked", this.picked.includes(card.dataset.key));
     }
     const members = (list) => list.filter((mark) => mark.on_front).length.toLocaleString("en");

@@ -25,24 +25,33 @@ class Filters {
     return this.inputs.map((input) => input.validationMessage).find(Boolean);
   }
 
-  /**
-   * A test of marks. A figure typed as the page shows it admits its wiring, however it rounded.
-   * One that cannot be read admits nothing.
-   */
+  /** A test of marks. */
   admission() {
-    const tests = this.inputs.map((input) => {
-      const [field, bound] = [input.name, typedFigure(input)];
-      if (!bound) return () => !input.value.trim();
-      const sign = field === "resilience" ? -1 : 1;
-      return (mark) => {
-        if (mark[field] === null) return false;
-        if (sign * mark[field] <= sign * bound.value) return true;
-        const shown = figure(mark.cells[SORT_FIELDS.indexOf(field)]);
-        return shown?.value === bound.value && shown.digits === bound.digits;
-      };
-    });
+    const tests = this.inputs.map(testOf);
     return (mark) => tests.every((test) => test(mark));
   }
+
+  /** The titles of the filters that leave a mark out. */
+  failedBy(mark) {
+    const failed = this.inputs.filter((input) => !testOf(input)(mark));
+    return failed.map((input) => input.labels[0].textContent.split(",")[0].trim().toLowerCase());
+  }
+}
+
+/**
+ * One filter's test of marks. A figure typed as the page shows it admits its wiring, however it
+ * rounded. One that cannot be read admits nothing.
+ */
+function testOf(input) {
+  const [field, bound] = [input.name, typedFigure(input)];
+  if (!bound) return () => !input.value.trim();
+  const sign = field === "resilience" ? -1 : 1;
+  return (mark) => {
+    if (mark[field] === null) return false;
+    if (sign * mark[field] <= sign * bound.value) return true;
+    const shown = figure(mark.cells[SORT_FIELDS.indexOf(field)]);
+    return shown?.value === bound.value && shown.digits === bound.digits;
+  };
 }
 
 const FIGURE =

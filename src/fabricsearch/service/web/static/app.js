@@ -15,11 +15,19 @@ function enter(name) {
   const root = element("main", {}, byId(`${name}-view`).content.cloneNode(true));
   byId("view").replaceChildren(root);
   byId("session").hidden = name === "sign-in";
+  entitle(root);
   return root;
 }
 
-function signInView(signal) {
+/** Name the tab after the page's heading. */
+function entitle(root) {
+  const heading = root.querySelector("h1")?.textContent;
+  document.title = heading ? `${heading} · fabricsearch` : "fabricsearch";
+}
+
+function signInView(signal, reason) {
   enter("sign-in");
+  showProblem(byId("sign-in").querySelector(".notice"), reason);
   onSubmit(byId("sign-in"), async (fields) => {
     const token = fields.token.value.trim();
     const refusal = new Error("That token is wrong or revoked. Copy it again, or ask your admin.");
@@ -34,11 +42,11 @@ function signInView(signal) {
   });
 }
 
-async function route() {
+async function route(reason) {
   leaving.abort();
   const { signal } = (leaving = new AbortController());
   for (const alert of byId("alerts").children) showProblem(alert, null);
-  if (!session.token) return signInView(signal);
+  if (!session.token) return signInView(signal, reason);
   byId("view").replaceChildren(); // The last page's buttons must not act under this address.
   while (!signal.aborted) {
     try {
@@ -56,14 +64,16 @@ async function route() {
   }
 }
 
-function signOut() {
+function signOut(reason) {
   session.token = null;
   history.replaceState(null, "");
   byId("who").textContent = "";
-  route();
+  route(reason);
 }
 
-addEventListener("hashchange", route);
-addEventListener("signout", signOut);
-byId("sign-out").addEventListener("click", signOut);
+addEventListener("hashchange", () => route());
+addEventListener("signout", () =>
+  signOut(new Error("You were signed out, as your token has been revoked. Ask your admin.")),
+);
+byId("sign-out").addEventListener("click", () => signOut());
 route();

@@ -59,9 +59,18 @@ function campaignView(root, signal, id) {
     byId("score").hidden = page.archived;
     byId("archived").hidden = !page.archived;
     await explorer.update(page, signal);
+    if (!signal.aborted) entitle(root);
   }
   // A poll's answer may lag, so it must not overtake one that shows what the user has just done.
-  keepFresh(signal, () => show(!awaited));
+  const gone = new AbortController();
+  keepFresh(AbortSignal.any([signal, gone.signal]), () =>
+    show(!awaited).catch((error) => {
+      if (error.status !== 404 || signal.aborted) throw error;
+      gone.abort();
+      showProblem(byId("problem"), null);
+      enter("missing");
+    }),
+  );
   function refresh() {
     awaited++;
     return show(false, 6 * ANSWER_MS).finally(() => awaited--);
@@ -104,11 +113,14 @@ function campaignView(root, signal, id) {
     const bytes = await base64Of(await readChosen(file));
     const design = { kind: "cables", file: bytes, mapping: mapping.value };
     const name = title.value.trim() || [...file.files[0].name].slice(0, title.maxLength).join("");
-    const json = { design, stage: stage.value, name };
-    const result = await callJson(`${api}/evaluations`, { json });
-    if (result.outcome === "failed") throw new Error(`It could not be scored: ${result.reason}`);
-    await showStage(result.stage);
-    signal.throwIfAborted();
+    // The page may move on to fine scores meanwhile, and then the proposal needs one too.
+    let result;
+    while (result?.stage !== shown.stage) {
+      result = await callJson(`${api}/evaluations`, { json: { design, stage: shown.stage, name } });
+      if (result.outcome === "failed") throw new Error(`It could not be scored: ${result.reason}`);
+      await refresh();
+      signal.throwIfAborted();
+    }
     explorer.pick([result.key]);
     // A running search redraws the verdict, so the form keeps what was inferred too.
     showNotes(byId(`about-${result.key}`).querySelector("h2"), result.inferred ?? []);
