@@ -69,10 +69,13 @@ class Timing(NamedTuple):
 class Case:
     """A workload on a wiring, in one placement, with one hash seed and at most one node down."""
 
-    def __init__(self, campaign, graph, shuffle=None, failed=NONE, seed=1, workload=0):
+    def __init__(self, campaign, graph, shuffle=None, failed=NONE, seed=1, workload=0, drain=None):
+        """`shuffle` is a draw of the scattered placement, or `drain` one of the drained."""
         self.campaign, self.graph, self.failed, self.seed = campaign, graph, failed, seed
         self.workload = campaign.workloads[workload]
         self.job = place_job(self.workload, campaign.cluster, shuffle)
+        if drain is not None:
+            self.job = self.job.placed("drained", drain)
         self.lengths = step_lengths(self.job)
         self.plan = self._whole_plan = step_plan(self.job)
         self.least_s = self.lengths.least_s

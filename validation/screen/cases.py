@@ -104,6 +104,7 @@ def _campaign(random, regular, routing, forwarding, failover):
     cluster = {"gpus": gpus, "gpus_per_server": size, "host_gbps": random.choice([400, 1600])}
     cluster["scale_up_gbps"] = random.choice([300, 3600, 3600])
     cluster["nic_failover"] = failover
+    cluster |= {"gpus_per_host": _divisors(size)[-2:][0], "hosts_out": 0.1}
     limits = {"gpu_forwarding": forwarding, "max_nics_per_gpu": 2, "max_tiers": 4}
     limits["lossless_classes"] = 0
     return campaign_of(cluster, workload, routing=routing, limits=limits)

@@ -72,6 +72,7 @@ CHANGES = {
     "a reach": lambda f: f["hardware"]["cables"][0].update(max_m=2.5),
     "the floor": lambda f: f["cluster"].update(servers_per_rack=1, cable_slack_m=1),
     "limits": lambda f: f["limits"].update(max_tiers=2, max_cost=400_000, max_nics_per_gpu=1),
+    "oversubscription": lambda f: f["limits"].update(max_oversubscription=1),
     "survival": lambda f: f["limits"].update(survive_any_switch=True),
 }
 
