@@ -11,12 +11,15 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.build import build_graph
+from fabricsearch.fabric.compact import compact_of
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.graph import Graph, gpu_rows, node_tiers
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import is_routable, with_links_down
 from fabricsearch.simulate.screen.jobs import Loads
-from fabricsearch.simulate.stranded import stranded
+from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.stranded import check_routed, stranded
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 
 HARDWARE = {
@@ -46,6 +49,17 @@ def has_routes(campaign, graph, forwarding):
     return not stranded(graph, cluster, forwarding, jobs)
 
 
+def is_accepted(campaign, graph, forwarding):
+    """Whether the evaluator's check of routes passes, which covers the drained placement too."""
+    try:
+        check_routed(
+            compact_of(graph, campaign.cluster.gpus_per_server), Placed(campaign), forwarding
+        )
+    except Unbuildable:
+        return False
+    return True
+
+
 def random_case(seed, routed=True):
     """Half have each `nic_failover`, and two in three must survive any switch.
 
@@ -71,7 +85,7 @@ def random_case(seed, routed=True):
         forwards, cut_off = connectivity(graph, campaign)
         if forwards != forwarding or (must_survive and cut_off.any()):
             continue
-        if not routed or has_routes(campaign, graph, forwarding):
+        if not routed or is_accepted(campaign, graph, forwarding):
             return Case(campaign, graph)
 
 

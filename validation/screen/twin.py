@@ -11,7 +11,6 @@ from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from validation.screen.cases import random_case
 from validation.screen.naive import naive_paces
@@ -36,8 +35,7 @@ def differences(case):
     switches = (graph.gpus + np.flatnonzero(cut_off == 0)).tolist()
     naive = naive_paces(graph, cluster, forwarding, packed.loads, switches)
     drained = loads.screened(place_job(campaign.workloads[0], cluster).placed("drained"))
-    moved = [scattered] if stranded(graph, cluster, forwarding, [drained]) else [scattered, drained]
-    unfailed = [load for job in moved for load in (*job.loads, *job.whole)]
+    unfailed = [load for job in (scattered, drained) for load in (*job.loads, *job.whole)]
     healthy = naive[None] | naive_paces(graph, cluster, forwarding, unfailed, [])[None]
     gaps = {"healthy": _gap([screen.pace(load) for load in healthy], list(healthy.values()))}
     if switches:
