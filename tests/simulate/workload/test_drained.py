@@ -98,7 +98,8 @@ def test_the_screens_draw_is_spread_over_the_cluster_and_later_ones_differ(gpus,
     assert len(set(map(tuple, draws))) > 2
     hosts = gpus // cluster.gpus_per_host
     assert np.diff([0, *draws[0], hosts]).max() < 2 * hosts / count
-    assert draws[0][0] * cluster.gpus_per_host % cluster.gpus_per_server == 0
+    in_server = cluster.gpus_per_server // cluster.gpus_per_host
+    assert all(host % in_server == 0 or host - 1 in draw for draw in draws for host in draw)
 
 
 @pytest.mark.parametrize(("routing", "family"), [*product(["ecmp", "spray"], ["fat-tree", "hpn"])])

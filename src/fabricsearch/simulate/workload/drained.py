@@ -14,22 +14,31 @@ _GOLDEN = 0.3819660112501051
 
 
 def missing_hosts(cluster: Cluster, draw: int) -> NDArray[np.intp]:
-    """At least one, unless `hosts_out` is 0. Every draw but the screen's is uniform.
+    """At least one, unless `hosts_out` is 0. A server loses its first, so all its ranks shift.
+
+    That is the hardest case. If any tray may be the one, picks still lose up to 6% to racks that
+    lack their first (journal/drained-placement.md).
+    """
+    hosts, in_server = (
+        gpus // cluster.gpus_per_host for gpus in (cluster.gpus, cluster.gpus_per_server)
+    )
+    count = max(1, round(hosts * cluster.hosts_out)) if cluster.hosts_out else 0
+    lost = np.bincount(_drawn(hosts, count, draw) // in_server)
+    return np.flatnonzero(np.arange(in_server) < lost[:, None])
+
+
+def _drawn(hosts: int, count: int, draw: int) -> NDArray[np.intp]:
+    """Every draw but the screen's is uniform.
 
     The screen has only one, which must not be lucky. So it has a host in each of so many equal
-    stretches of the cluster, at offsets that share no period with any wiring. The first is its
-    server's first host, which shifts all of that server's ranks.
+    stretches of the cluster, at offsets that share no period with any wiring.
     """
-    hosts = cluster.gpus // cluster.gpus_per_host
-    count = max(1, round(hosts * cluster.hosts_out)) if cluster.hosts_out else 0
     if draw != SCREEN_DRAW or not count:
         # Unlike a Generator's, this stream is the same in every release of NumPy.
         return np.random.RandomState(draw).permutation(hosts)[:count]
     starts = np.arange(count + 1) * hosts // count
     offsets = np.arange(1, count + 1) * _GOLDEN % 1 * np.diff(starts)
-    missing: NDArray[np.intp] = starts[:-1] + offsets.astype(np.intp)
-    missing[0] -= missing[0] % (cluster.gpus_per_server // cluster.gpus_per_host)
-    return missing
+    return np.asarray(starts[:-1] + offsets, np.intp)
 
 
 def drained_placement(workload: Workload, cluster: Cluster, missing: NDArray[np.intp]) -> Gpus:

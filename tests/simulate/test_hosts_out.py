@@ -1,0 +1,97 @@
+"""Wirings that fit one exact placement score badly or are refused. Eight racks show it."""
+
+import json
+
+import numpy as np
+import pytest
+
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.stranded import may_strand, stranded
+from validation.attack.trays import losses, patterns
+from validation.screen.cases import is_accepted, random_case
+
+LEAVES = Attached(200, 24, copies=2, stride=24)
+"""Each takes three GPUs from every rack."""
+ISLANDS = Genome((LEAVES,))
+THIN, FULL = (Genome((LEAVES, Upper(0, 200, uplinks, 1, planes=2))) for uplinks in (1, 24))
+
+
+def racks(limits=(), gpus=512, **cluster):
+    workload = {"name": "moe", "model": "deepseek-v3", "gpus": gpus, "global_batch": 1024}
+    hardware = {
+        "switches": [
+            {"name": "leaf", "price": 20_000, "ports": {200: 48}},
+            {"name": "spine", "price": 200_000, "ports": {200: 576}},
+        ],
+        "nics": [{"name": "2x200G", "ports": 2, "gbps": 200, "price": 2000}],
+        "cables": [{"name": "optic", "gbps": 200, "max_m": 500, "price": 400}],
+    }
+    campaign = {
+        "name": "racks",
+        "cluster": {"gpus": 576, "gpu": "gb300", **cluster},
+        "hardware": hardware,
+        "workloads": [workload | {"parallel": {"pp": 2, "ep": 64}}],
+        "routing": "spray",
+        "limits": dict(limits),
+    }
+    return parse_campaign(json.dumps(campaign).encode())
+
+
+def scored(campaign, design, stage="screen"):
+    evaluator = Evaluator(campaign)
+    return evaluator.score(evaluator.prepare(design), stage)
+
+
+def test_a_wiring_that_fits_one_placement_is_as_fast_only_if_no_host_is_out():
+    thin, full = (scored(racks(drained_share=0), design) for design in (THIN, FULL))
+    assert thin.step_time_s == pytest.approx(full.step_time_s, rel=0.001)
+    assert thin.workloads["moe"].drained_s is None
+    assert scored(racks(hosts_out=0), THIN) == thin
+    assert scored(racks(), THIN).step_time_s > 1.2 * thin.step_time_s
+    assert scored(racks(), FULL).step_time_s == pytest.approx(full.step_time_s, rel=0.001)
+
+
+def test_the_drained_step_is_near_what_a_renumbered_cable_list_gives():
+    score = scored(racks(), THIN).workloads["moe"]
+    [loss] = losses(racks(), THIN, [{3: [0]}])
+    assert score.drained_s / score.packed_s == pytest.approx(1 + loss, rel=0.1)
+    assert max(losses(racks(), FULL, patterns(8, 18).values())) < 0.001
+
+
+def test_islands_are_refused_unless_ranks_never_shift():
+    Evaluator(racks(drained_share=0)).prepare(ISLANDS)
+    with pytest.raises(Unbuildable, match="with hosts out of use, has no route") as refusal:
+        Evaluator(racks()).prepare(ISLANDS)
+    assert refusal.value.limit == "connectivity"
+
+
+def test_islands_are_refused_even_if_the_screens_draw_misses_the_job():
+    with pytest.raises(Unbuildable, match="no switches join gpu0 and gpu4, which have the same"):
+        Evaluator(racks(gpus=128)).prepare(ISLANDS)
+
+
+def test_a_rail_for_each_gpu_of_a_tray_needs_no_spine():
+    result = scored(racks(), Genome((Attached(200, 144, copies=2, stride=4),)))
+    assert result.workloads["moe"].drained_s == result.workloads["moe"].packed_s
+
+
+def test_a_drained_step_never_counts_as_faster_than_the_packed_one():
+    [score] = Placed(racks()).scores([2.0], [1.5, 1.0])
+    assert (score.packed_s, score.scattered_s, score.drained_s) == (2.0, 1.5, 2.0)
+
+
+def test_a_wiring_that_is_accepted_has_routes_under_later_draws():
+    verdicts = []
+    for seed in range(2, 400, 4):
+        campaign, graph = random_case(seed, routed=False)
+        where = graph, campaign.cluster, connectivity(graph, campaign).forwarding
+        if may_strand(*where):
+            verdicts.append(is_accepted(campaign, graph, where[2]))
+            later = (Placed(campaign).drawn("drained", draw) for draw in range(1, 9))
+            assert not verdicts[-1] or not any(stranded(*where, jobs) for jobs in later)
+    assert 3 <= np.sum(verdicts) <= len(verdicts) - 3
