@@ -61,6 +61,11 @@ def percent(share: float) -> str:
     return f"{share:,.{2 if 0 < abs(share) < 0.01 else 1}%}"
 
 
+def ratio(value: float) -> str:
+    """As in `13.7:1`."""
+    return f"{value:,.{1 if value >= 10 else 2}f}".rstrip("0").rstrip(".") + ":1"
+
+
 def change(value: float, reference: float) -> str:
     """How far a value is from a reference, as in `+3.2%`."""
     if value == reference:

@@ -1,0 +1,80 @@
+"""How far a wiring's step depends on where its jobs run."""
+
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layout import Placement
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.report import text
+from fabricsearch.report.document import Section, Table
+from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.scores import over_workloads, placement_shares, steps_by_placement
+
+_NOTICEABLE = 0.001
+"""A placement that lengthens no workload's step by this share is as fast as the packed one."""
+
+
+def weights_sentence(cluster: Cluster) -> str:
+    """What the step time is a mean of."""
+    shares = placement_shares(cluster).items()
+    each = [f"{100 * share:.3g}% {_where(kind, cluster)}" for kind, share in shares]
+    return (
+        "Step time is the weighted geometric mean over the workloads and their placements: "
+        f"{text.listed(each)}."
+    )
+
+
+def pick_notes(result: Result, campaign: Campaign) -> list[str]:
+    """Its oversubscription, and its step in its worst placement."""
+    notes = []
+    if (ratio := result.oversubscription) is not None:
+        taper = (
+            f"oversubscribed by up to {text.ratio(ratio)}" if ratio > 1 else "not oversubscribed"
+        )
+        notes.append(f"Its leaves are {taper}.")
+    if len(steps_s := _steps_s(result, campaign)) > 1:
+        notes.append(_worst_sentence(steps_s, campaign))
+    return notes
+
+
+def placement_section(result: Result, campaign: Campaign) -> Section:
+    """Each workload's step in each placement that counts."""
+    cluster, steps_s = campaign.cluster, _steps_s(result, campaign)
+    rows = [
+        [_where(kind, cluster).capitalize(), *map(text.seconds, own_s)]
+        for kind, own_s in steps_s.items()
+    ]
+    table = Table(["Step", *(workload.name for workload in campaign.workloads)], rows)
+    return Section("Placements", [weights_sentence(cluster), *pick_notes(result, campaign)], table)
+
+
+def _steps_s(result: Result, campaign: Campaign) -> dict[Placement, list[float]]:
+    """By placement and workload. Empty if the result lacks some workload's."""
+    scores = [result.workloads.get(workload.name) for workload in campaign.workloads]
+    steps_s = [steps_by_placement(score) for score in scores if score]
+    kinds = placement_shares(campaign.cluster) if all(scores) else {}
+    return {kind: [each[kind] for each in steps_s] for kind in kinds}
+
+
+def _worst_sentence(steps_s: dict[Placement, list[float]], campaign: Campaign) -> str:
+    means_s = {kind: over_workloads(campaign, own_s) for kind, own_s in steps_s.items()}
+    worst = max(means_s, key=means_s.__getitem__)
+    slowdowns = [
+        own / packed - 1 for own, packed in zip(steps_s[worst], steps_s["packed"], strict=True)
+    ]
+    opening = f"In its worst placement, {_where(worst, campaign.cluster)}, a step takes"
+    if (most := max(slowdowns)) < _NOTICEABLE:
+        return (
+            f"In its worst placement a step takes {text.seconds(means_s[worst])}, as when packed."
+        )
+    name = campaign.workloads[slowdowns.index(most)].name
+    return (
+        f"{opening} {text.seconds(means_s[worst])}, "
+        f"{text.percent(means_s[worst] / means_s['packed'] - 1)} longer than packed"
+        + f" ({text.percent(most)} for {name})" * (len(slowdowns) > 1)
+        + "."
+    )
+
+
+def _where(kind: Placement, cluster: Cluster) -> str:
+    if kind == "drained":
+        return f"with {100 * cluster.hosts_out:.3g}% of hosts out of use"
+    return f"on {kind} servers"
