@@ -1,11 +1,12 @@
-"""The keys that have no note are checked against the log of a real member."""
+"""The entries that have no note are made again from the log of a real member."""
 
+import random
 import shutil
 from functools import partial
 
 import pytest
 
-from fabricsearch.service.node.etcd_files.bolt import HISTORY, Tree, newest_meta
+from fabricsearch.service.node.etcd_files.bolt import HISTORY, Tree, newest_meta, tree_in
 from fabricsearch.service.node.etcd_files.etcd_log import field, segments, store_file
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.store.base import Guard, Span, Transaction, prefix
@@ -108,14 +109,39 @@ async def test_a_sound_store_stays_as_it_is_whatever_is_lost_of_the_notes_or_the
     assert mended(folder, sound, {}) == sound
 
 
-async def test_a_key_that_the_log_leaves_in_doubt_is_named_and_not_guessed(tmp_path, caplog):
-    folder, sound = await unnoted(tmp_path, puts(b"not/0", guards=NEVER), puts(b"new/0"))
-    assert field(1, b"not/0") not in (data := mended(folder, sound, {b"new/0": b"new/1"}))
-    assert field(1, b"new/0") not in data
-    assert "b'new/1' may have changed" in caplog.text
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not say which failed")
 async def test_a_key_beside_a_failed_write_of_the_same_value(tmp_path):
     folder, sound = await unnoted(tmp_path, puts(b"not/0", guards=NEVER), puts(b"new/0"))
     assert keys_in(mended(folder, sound, {b"new/0": b"new/1"})) == keys_in(sound)
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_any_changed_bit_is_put_back_among_refused_commits_and_deleted_ranges(tmp_path, seed):
+    dice = random.Random(seed)
+
+    def transaction():
+        guarded, key = (b"old/%d" % dice.randrange(20) for _ in range(2))
+        guards = [Guard(guarded, dice.choice([None, b"same"]))]
+        span = Span(key, key + b"~" if dice.random() < 0.3 else b"")
+        return (
+            puts(key, guards=guards) if dice.random() < 0.7 else Transaction(guards, deletes=[span])
+        )
+
+    folder, sound = await unnoted(tmp_path, *(transaction() for _ in range(150)))
+    with store_file(folder).open("rb") as file:
+        entries = [each for node in tree_in(file).nodes(HISTORY) for each in node.entries]
+    assert len(entries) > 40
+    for count in (1, 1, 1, 5, len(entries)):
+        changed = bytearray(sound)
+        for entry in dice.sample(entries[3:], min(count, len(entries) - 3)):
+            changed[entry.offset + dice.randrange(entry.size)] ^= 1 << dice.randrange(8)
+        assert mended(folder, bytes(changed), {}) == sound
+
+
+@pytest.mark.parametrize("lost", ["keys", "member/wal"])
+async def test_without_its_notes_or_its_log_it_starts_only_on_trust(tmp_path, lost):
+    folder, _ = await unnoted(tmp_path, puts(b"new/0"))
+    (folder / lost).rename(tmp_path / "lost")
+    for _ in range(2):
+        assert "cannot check its last keys" in LoneKeys(folder).mend(is_lone=True)
+    assert LoneKeys(folder).mend(is_lone=True, is_trusted=True) is None
+    assert LoneKeys(folder).mend(is_lone=True) is None

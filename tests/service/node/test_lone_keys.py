@@ -9,7 +9,7 @@ from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
-from fabricsearch.store.base import Span, Unavailable
+from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from tests.service.node.test_audit import damage, stock
 from tests.service.node.test_fetching import flush
 from tests.service.node.test_fetching_faults import odd as odd
@@ -94,3 +94,30 @@ async def test_a_key_that_the_crash_left_without_a_note(cluster):
     nodes.start()
     await nodes.check()
     assert "is put back from the log" in nodes.log("n1")
+
+
+async def test_it_waits_for_trust_if_its_notes_are_lost(cluster):
+    nodes = await cluster(1)
+    nodes.cut_power()
+    (nodes.data("n1") / "etcd/keys").unlink()
+    nodes.start()
+    await nodes.waits("n1", "its notes of them are lost")
+    await nodes.trust("n1")
+    await nodes.check()
+
+
+async def test_a_crash_as_the_store_fills_or_empties_needs_no_trust(cluster):
+    nodes = await cluster(1, quota_mib=8)
+    notes = nodes.data("n1") / "etcd/keys"
+
+    async def empty():
+        async with nodes.store() as store:
+            await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"big/")])))
+
+    for work in (nodes.fill, empty, nodes.save):
+        await work()
+        nodes.cut_power()
+        assert notes.exists()
+        nodes.start()
+        assert (await nodes.reaches("n1", lambda x: x.serving or "trust" in x.awaiting)).serving
+    await nodes.check()

@@ -8,7 +8,6 @@ import contextlib
 import errno
 import hashlib
 import shutil
-import struct
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -19,7 +18,6 @@ from pathlib import Path
 from typing import IO, Literal, NamedTuple
 
 import msgspec
-from google.protobuf.message import DecodeError
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.errors import Damaged
@@ -32,6 +30,7 @@ from fabricsearch.service.log.layout import SERVERS, TOKENS
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.revisions import (
     KeyValue,
     history_in,
@@ -207,7 +206,7 @@ def _opened(backup: Path) -> Iterator[zipfile.ZipFile]:
 def _reading_the_store(backup: Path) -> Iterator[None]:
     try:
         yield
-    except (ValueError, LookupError, struct.error, DecodeError) as error:
+    except GARBLED as error:
         raise InputError(f"the store in {backup} is damaged: {error}") from error
 
 

@@ -6,35 +6,25 @@ committed. That note is written late, so acknowledged writes would be among them
 
 import contextlib
 import fcntl
-import struct
-from collections.abc import Iterator
+import math
 from functools import partial
 from pathlib import Path
 
 import msgspec
-from google.protobuf.message import DecodeError
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import history
 from fabricsearch.service.deploy.history import Agreed, Copy, Spool
 from fabricsearch.service.node.etcd_files import etcd_log
 from fabricsearch.service.node.etcd_files.bolt import tree_in
-from fabricsearch.service.node.etcd_files.log_entries import (
-    MESSAGES,
-    covers,
-    entries_after,
-    request_in,
-)
+from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog, read_log
-from fabricsearch.service.node.etcd_files.revisions import KeyValue, history_in, name_of
+from fabricsearch.service.node.etcd_files.replay import Replay, alarms_before, logged_after
+from fabricsearch.service.node.etcd_files.revisions import history_in, revision_in
 from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.storage.disk import member_folders
 from fabricsearch.service.node.supervise.deposed import last_acknowledged
-from fabricsearch.store.etcd_messages import Message
-
-_TARGETS = "version", "create_revision", "mod_revision", "value"
-_ACTIVATE, _DEACTIVATE = 1, 2
 
 
 class _Owner(msgspec.Struct):
@@ -60,10 +50,9 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             tree = tree_in(file)
             changes = [spool.add(name, value) for name, value in history_in(tree)]
             copy = Copy(str(data), changes, tables_in(tree))
-            entries, doubts = _unapplied(folder, copy)
             term = log.end.term if log else 0
-            last_kept = _Replay(copy, spool).run(entries, last_acknowledged(folder, term))
-        except (ValueError, LookupError, struct.error, DecodeError) as error:
+            last_kept, doubts = _replay(folder, copy, spool, term)
+        except GARBLED as error:
             raise InputError(f"{data} is damaged: {error}. Use another node's") from error
     if not (doubts or (log and log.tail)):
         doubts.append("the node's log is garbled, so its last writes may be missing")
@@ -89,94 +78,21 @@ def _check_owner(plan: Plan, data: Path, log: RaftLog | None) -> None:
     raise InputError(f"{data} holds the data of {whose}, and --data names {plan.cluster}")
 
 
-def _unapplied(folder: Path, copy: Copy) -> tuple[list[Message], list[str]]:
-    """Those that the store's file has yet to apply, and why they may not be all."""
-    applied = place_in(copy.tables)
-    entries = list[Message]()
-    try:
-        for entry in entries_after(folder, applied):
-            if entry.index > applied + len(entries) + 1:
-                raise ValueError(f"it lacks entry {applied + len(entries) + 1}")
-            entries[entry.index - applied - 1 :] = [entry]  # A later leader's replace the rest.
-        doubts = []
-    except (ValueError, FileNotFoundError) as error:
-        doubts = [f"the node's log cannot be read to its end, as {error}"]
-    return entries, doubts
+def _replay(folder: Path, copy: Copy, spool: Spool, term: int) -> tuple[int | None, list[str]]:
+    """Add what only the log has. Returns the last acknowledged revision if later entries follow,
+    and why the copy may lack some.
 
-
-class _Replay:
-    """Applies requests to a copy as etcd would. An entry may be applied before it is known to be
-    committed: one that the others went on to drop was reported to nobody as refused."""
-
-    def __init__(self, copy: Copy, spool: Spool) -> None:
-        self._copy, self._spool = copy, spool
-        self._revision = copy.revision
-        last = {change.key: change for change in copy.changes if change.key}
-        self._live = {key: change for key, change in last.items() if not change.deletes}
-
-    def run(self, entries: list[Message], acknowledged: int | None) -> int | None:
-        """Returns the revision as of the last entry that was acknowledged, if later ones follow.
-
-        The file's alarms may be newer than its place in the log, so they are wound back.
-        """
-        requests, last_kept = list(map(request_in, entries)), None
-        raised = [MESSAGES["Raised"].FromString(key) for key, _ in self._copy.tables[b"alarm"]]
-        alarms = {each.member for each in raised}
-        for request in reversed(requests):
-            _switch(alarms, request.alarm, raising=_DEACTIVATE)
-        for entry, request in zip(entries, requests, strict=True):
-            if acknowledged and entry.index > acknowledged:
-                last_kept = last_kept or self._revision
-            _switch(alarms, request.alarm, raising=_ACTIVATE)
-            txn = request.txn
-            if alarms and any(op.HasField("put") for op in (request, *txn.success, *txn.failure)):
-                continue
-            branch = txn.success if all(map(self._holds, txn.compare)) else txn.failure
-            self._commit([request, *branch])
-        return last_kept
-
-    def _stored(self, key: bytes) -> Message:
-        change = self._live.get(key)
-        return KeyValue.FromString(self._spool.read(change) if change else b"")
-
-    def _holds(self, compare: Message) -> bool:
-        target = _TARGETS[compare.target]
-        if target == "value" and compare.key not in self._live:
-            return False
-        has, given = getattr(self._stored(compare.key), target), getattr(compare, target)
-        return bool((has == given, has > given, has < given, has != given)[compare.result])
-
-    def _commit(self, operations: list[Message]) -> None:
-        revision, number = self._revision + 1, 0
-        for operation in operations:
-            for stored in self._writes(operation, revision):
-                name = name_of(revision, number, deletes=not stored.version)
-                self._copy.changes.append(
-                    change := self._spool.add(name, stored.SerializeToString())
-                )
-                self._live[stored.key] = change
-                if change.deletes:
-                    del self._live[stored.key]
-                self._revision, number = revision, number + 1
-
-    def _writes(self, operation: Message, revision: int) -> Iterator[Message]:
-        if operation.HasField("put"):
-            old = self._stored(operation.put.key)
-            yield KeyValue(
-                key=operation.put.key,
-                value=operation.put.value,
-                create_revision=old.create_revision or revision,
-                mod_revision=revision,
-                version=old.version + 1,
-            )
-        elif operation.HasField("delete"):
-            span = operation.delete
-            within = filter(partial(covers, span), self._live) if span.range_end else [span.key]
-            yield from (KeyValue(key=key) for key in sorted(within) if key in self._live)
-
-
-def _switch(alarms: set[int], alarm: Message, *, raising: int) -> None:
-    if alarm.action == raising:
-        alarms.add(alarm.member)
-    elif alarm.action:
-        alarms.discard(alarm.member)
+    An entry may be applied before it is known to be committed: one that the others went on to drop
+    was reported to nobody as refused.
+    """
+    entries, problem = logged_after(folder, place_in(copy.tables))
+    last = {change.key: change for change in copy.changes if change.key}
+    live = {key: partial(spool.read, x) for key, x in last.items() if not x.deletes}
+    acknowledged, last_kept = last_acknowledged(folder, term) or math.inf, copy.revision
+    replay = Replay(copy.revision, live, alarms_before(entries, copy.tables)[0])
+    for position, name, data in replay.run(entries):
+        copy.changes.append(spool.add(name, data))
+        if position <= acknowledged:
+            last_kept = revision_in(name)
+    goes_on = entries and entries[-1].index > acknowledged
+    return last_kept if goes_on else None, [problem] if problem else []

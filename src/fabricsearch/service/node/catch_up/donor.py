@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import struct
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
@@ -27,6 +26,7 @@ from fabricsearch.service.node.etcd_files.contents import (
     sums_of,
     values_in,
 )
+from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.etcd_log import LogPlace, store_file
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog
 from fabricsearch.service.node.host.site import Site
@@ -108,7 +108,7 @@ class Donor:
         except (Unavailable, OSError) as error:
             log.info("a joining node is put off: %s", error)
             raise web.HTTPServiceUnavailable from error
-        except (ValueError, LookupError, struct.error) as error:
+        except GARBLED as error:
             log.warning("a joining node is refused: %s", error)
             if still:
                 await self._keeper.examine_store()

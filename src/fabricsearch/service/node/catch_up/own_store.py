@@ -1,13 +1,13 @@
 """A stopped node's store as a witness, while a copy of it is brought up to date."""
 
 import asyncio
-import struct
 from pathlib import Path
 
 from fabricsearch.service.node.catch_up.second_opinion import contradictions
 from fabricsearch.service.node.catch_up.uncompacted import unreplaced
 from fabricsearch.service.node.etcd_files.bolt import Pair, tree_in
 from fabricsearch.service.node.etcd_files.contents import Contents, contents_of, keys_of, values_in
+from fabricsearch.service.node.etcd_files.errors import UNREADABLE
 
 
 class OwnStore:
@@ -23,7 +23,7 @@ class OwnStore:
         differing = await asyncio.to_thread(contradictions, self.contents, other)
         try:
             differing |= await unreplaced(self.contents, self._keys, other)
-        except (OSError, ValueError, LookupError, struct.error):
+        except UNREADABLE:
             return set()
         return differing & self.contents.sizes.keys()
 

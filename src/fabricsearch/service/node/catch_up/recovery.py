@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import errno
 import logging
-import struct
 import time
 from collections.abc import AsyncIterator, Sequence
 
 from fabricsearch.service.node.catch_up.fetch import Fetcher
 from fabricsearch.service.node.catch_up.own_store import OwnStore
 from fabricsearch.service.node.catch_up.second_opinion import Disputed
+from fabricsearch.service.node.etcd_files.errors import UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.leadership import change_leader
@@ -81,7 +81,7 @@ class Recovery:
     def _own_store(self) -> OwnStore | None:
         """In an outage all fetch from one node, so its damage would leave no whole copy."""
         disk = self._disk
-        with contextlib.suppress(OSError, ValueError, LookupError, struct.error):
+        with contextlib.suppress(*UNREADABLE):
             own = OwnStore(store_file(disk.etcd))
             is_own = disk.whole and not disk.gate.marked()
             if is_own and disk.log and own.contents.position <= disk.log.end.position:

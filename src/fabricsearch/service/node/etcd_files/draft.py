@@ -9,7 +9,6 @@ import errno
 import logging
 import mmap
 import os
-import struct
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain
@@ -17,6 +16,7 @@ from pathlib import Path
 
 from fabricsearch.service.node.etcd_files import bolt
 from fabricsearch.service.node.etcd_files.bolt import HISTORY, Entry, Meta, Node, Pair, Tree
+from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.tables import Tables
 
 _LEAF_BYTES = 32 * 1024
@@ -44,7 +44,7 @@ class Draft:
         self._meta = Meta(0, mmap.PAGESIZE, 0, 2)
         try:
             self._load()
-        except (ValueError, KeyError, struct.error) as error:
+        except GARBLED as error:
             if os.fstat(self._file).st_size:
                 log.warning("the old data is of no use: %s", error)
             os.ftruncate(self._file, 0)

@@ -7,6 +7,7 @@ from google.protobuf.message import DecodeError
 
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.node.etcd_files.bolt import HISTORY, Pair, Tree
+from fabricsearch.service.node.etcd_files.etcd_log import leading_numbers
 from fabricsearch.store.etcd_copies import revision_of
 from fabricsearch.store.etcd_messages import Message, classes_of
 
@@ -63,3 +64,13 @@ def is_whole_history(name: bytes, data: bytes) -> bool:
 
 def history_in(tree: Tree) -> Iterator[Pair]:
     return ((each.key, tree.value(each)) for node in tree.nodes(HISTORY) for each in node.entries)
+
+
+def head_of(data: bytes) -> bytes:
+    """An entry's key and revisions. The value is its last field."""
+    pair = decoded(data)
+    return b"" if pair is None else data[: len(data) - len(pair.value)]
+
+
+def key_in(head: bytes) -> bytes:
+    return leading_numbers(head)[1]

@@ -60,6 +60,8 @@ class View:
     """Its member has applied all that was committed before it started."""
     seeded: bool = False
     """It is one of a new cluster's first nodes, and has never started."""
+    unchecked_keys: str | None = None
+    """Why a lone node could not show that the keys in its store are as they were written."""
     fetched: bool = False
     """The draft of its store has just been made equal to a peer's."""
     outrun: bool = False
@@ -218,6 +220,11 @@ def decide(view: View) -> Step:
         unseen = Sight([*view.peers, view.me]).unseen
         if refusal := refusal_by_peers(view.me, view.peers, unseen):
             return Wait(refusal)
+    if isinstance(step, Start) and view.unchecked_keys and not view.me.trusted:
+        return Wait(
+            f"{view.unchecked_keys}. To go on with them as they are, run `fabricsearch cluster "
+            f"trust {view.me.name}`. Otherwise restore a backup"
+        )
     return step
 
 

@@ -3,7 +3,7 @@
 An entry of etcd's history never changes. So the node notes the *head* of each new one, which is
 its key and revisions, with a checksum of the whole entry. A head is put back only if the entry
 then passes that checksum, so a damaged or outdated note changes nothing. The entries after the
-last note are checked against the log, by `last_keys`.
+last note are made again from the log, by `last_keys`.
 """
 
 import asyncio
@@ -20,13 +20,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
-from google.protobuf.message import DecodeError
 
-from fabricsearch.service.node.etcd_files.bolt import HISTORY, Entry, Tree, newest_meta
+from fabricsearch.service.node.etcd_files.bolt import HISTORY, Entry, Tree, newest_meta, tree_in
+from fabricsearch.service.node.etcd_files.errors import UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.revisions import head_of, key_in
 from fabricsearch.service.node.scrub import last_keys
 from fabricsearch.service.system.files import write_private
-from fabricsearch.store.etcd_messages import CLASSES
 
 NOTE_S = 0.5
 CHECK_S = 30.0
@@ -34,10 +34,11 @@ CHECK_SHARE = 0.02
 """Of the time, at most."""
 _AT_ONCE = 32
 _FILE = "keys"
+_KEPT = "keys.kept"
+"""Shows that there were notes, should they be lost."""
 _BOOKMARK = b"bookmark"
 """Its note has a checksum of itself."""
 _SIZES = struct.Struct("=IHH")
-_UNREADABLE = OSError, ValueError, LookupError, struct.error
 log = logging.getLogger(__name__)
 
 
@@ -57,35 +58,47 @@ class LoneKeys:
 
     def __init__(self, etcd_folder: Path) -> None:
         self._path, self._store = etcd_folder / _FILE, store_file(etcd_folder)
+        self._kept = etcd_folder / _KEPT
         self._last = b""
-        """The newest entry that has been noted."""
+        """The newest entry that has been noted. Without one, the notes are to be written anew."""
         self._bookmark = b""
         """As of the last look that came to the store's end."""
         self._turn = threading.Lock()
 
-    def mend(self, *, is_lone: bool) -> None:
-        """The member must be stopped. Damage to the file as a whole is for others to find."""
-        if is_lone:
-            with contextlib.suppress(*_UNREADABLE, DecodeError):
-                self._mend_from_log()
-        with contextlib.suppress(*_UNREADABLE):
-            for entry, note, _ in self._check() if is_lone or self._path.exists() else ():
-                log.error("a key or position had changed on disk, and is put back: %r", note.head)
-                with self._store.open("r+b", buffering=0) as file:
-                    os.pwrite(file.fileno(), note.head, entry.offset)
-                    os.fsync(file.fileno())
+    def mend(self, *, is_lone: bool, is_trusted: bool = False) -> str | None:
+        """The member must be stopped. Returns why it may not start on these keys, if so.
+
+        Damage to the file as a whole is for others to find.
+        """
+        with self._turn, contextlib.suppress(*UNREADABLE):
+            self._last = b""
+            if is_lone and not self._store.exists():
+                self._rewrite([], last_keys.OF_A_NEW_STORE)
+            elif is_lone or self._path.exists():
+                seen = list(self._look(b"", dict(self._read())))
+                self._put_back({x.entry: x.note.head for x in seen if x.is_changed}, "its note")
+                if is_lone:
+                    return self._mend_unnoted(seen, is_trusted)
             if not is_lone:
+                self._kept.unlink(missing_ok=True)
                 self._path.unlink(missing_ok=True)
-                self._last = b""
+        return None
 
     def note_new(self) -> None:
-        with self._turn, contextlib.suppress(*_UNREADABLE), self._path.open("ab") as file:
-            last = self._last
-            for entry, note, _ in self._look(last, {}):
-                file.write(_packed(entry.key, note))
-                self._last = entry.key
-            if self._last != last:
-                file.write(_packed_bookmark(self._bookmark))
+        """They are synced, since a replay cannot begin before the store's last compaction."""
+        with contextlib.suppress(*UNREADABLE):
+            if not self._last:
+                self._check()
+                return
+            with self._turn, self._path.open("ab") as file:
+                last, before, self._last = self._last, self._bookmark, b""
+                for entry, note, _ in self._look(last, {}):
+                    file.write(_packed(last := entry.key, note))
+                if self._bookmark != before:
+                    file.write(_packed_bookmark(self._bookmark))
+                    file.flush()
+                    os.fdatasync(file.fileno())
+                self._last = last
 
     async def run(
         self, is_lone: Callable[[], bool], restart: Callable[[], Awaitable[None]]
@@ -97,19 +110,38 @@ class LoneKeys:
             if is_lone():
                 await asyncio.to_thread(self.note_new)
             if is_lone() and (began := time.monotonic()) > check_at:
-                with contextlib.suppress(*_UNREADABLE):
+                with contextlib.suppress(*UNREADABLE):
                     if await asyncio.to_thread(self._check):
                         await restart()
                 check_at = began + max(CHECK_S, (time.monotonic() - began) / CHECK_SHARE)
 
-    def _mend_from_log(self) -> None:
-        """Before the entries that have no note get one as they are."""
-        if not self._store.exists():
-            write_private(self._path, _packed_bookmark(last_keys.OF_A_NEW_STORE))
-            return
+    def _mend_unnoted(self, seen: list[_Seen], is_trusted: bool) -> str | None:
+        """Before they get a note as they are."""
         found = (note for name, note in self._read() if name == _BOOKMARK and note.head)
-        if whole := [x.head for x in found if google_crc32c.value(x.head) == x.checksum]:
-            last_keys.mend_after(whole[-1], self._path.parent)
+        bookmarks = [x.head for x in found if google_crc32c.value(x.head) == x.checksum]
+        try:
+            if not bookmarks:
+                raise ValueError("its notes of them are lost")
+            with self._store.open("rb", buffering=0) as file:
+                heads = {each.entry: each.note.head for each in seen}
+                changed = last_keys.changed_after(
+                    bookmarks[-1], tree_in(file), heads, self._path.parent
+                )
+        except UNREADABLE as error:
+            if self._kept.exists() and not is_trusted:
+                return f"this node cannot check its last keys, as {error}"
+            changed = {}
+        self._put_back(changed, "the log")
+        mended = {entry: _Seen(entry, _note_of(data)) for entry, data in changed.items()}
+        self._rewrite([mended.get(each.entry, each) for each in seen], self._bookmark)
+        return None
+
+    def _put_back(self, starts: Mapping[Entry, bytes], source: str) -> None:
+        for entry, start in starts.items():
+            log.error("%r had changed on disk, and is put back from %s", key_in(start), source)
+            with self._store.open("r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), start, entry.offset)
+                os.fsync(file.fileno())
 
     def _check(self) -> list[_Seen]:
         """The entries that have changed. The notes of those that were compacted are dropped."""
@@ -117,10 +149,15 @@ class LoneKeys:
             self._last = b""
             seen = list(self._look(b"", dict(self._read())))
             with contextlib.suppress(OSError):
-                notes = b"".join(_packed(x.entry.key, x.note) for x in seen)
-                write_private(self._path, notes + _packed_bookmark(self._bookmark))
-                self._last = seen[-1].entry.key if seen else b""
+                self._rewrite(seen, self._bookmark)
             return [each for each in seen if each.is_changed]
+
+    def _rewrite(self, seen: list[_Seen], bookmark: bytes) -> None:
+        notes = b"".join(_packed(each.entry.key, each.note) for each in seen)
+        write_private(self._path, notes + _packed_bookmark(bookmark))
+        if not self._kept.exists():
+            write_private(self._kept, b"")
+        self._last = seen[-1].entry.key if seen else b""
 
     def _look(self, after: bytes, notes: Mapping[bytes, _Note]) -> Iterator[_Seen]:
         """A few at a time, since etcd leaves a commit's pages alone only while it is the newest."""
@@ -134,7 +171,7 @@ class LoneKeys:
                     later = islice((x for x in entries if x.key > after), _AT_ONCE)
                     seen = [_compared(tree, each, notes.get(each.key)) for each in later]
                     bookmark = b"" if seen else last_keys.bookmark_of(tree)
-                except _UNREADABLE:
+                except UNREADABLE:
                     if newest_meta(read) == meta:
                         raise
                 if newest_meta(read) == meta:
@@ -163,12 +200,7 @@ def _compared(tree: Tree, entry: Entry, note: _Note | None) -> _Seen:
 
 
 def _note_of(data: bytes) -> _Note:
-    """The value is the last field."""
-    try:
-        value_bytes = len(CLASSES["KeyValue"].FromString(data).value)
-    except DecodeError:
-        value_bytes = len(data)
-    return _Note(data[: len(data) - value_bytes], google_crc32c.value(data))
+    return _Note(head_of(data), google_crc32c.value(data))
 
 
 def _packed(name: bytes, note: _Note) -> bytes:

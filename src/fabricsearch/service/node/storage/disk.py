@@ -5,7 +5,6 @@ import errno
 import logging
 import os
 import shutil
-import struct
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,6 +16,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_files import bolt
+from fabricsearch.service.node.etcd_files.errors import UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import Record, segments, store_file
 from fabricsearch.service.node.etcd_files.place import mend_place
 from fabricsearch.service.node.etcd_files.raft_log import (
@@ -268,7 +268,7 @@ class Disk:
     def _series(self) -> Version:
         """That of the cluster's oldest etcd, if the store tells. It does not tell the patch."""
         with (
-            contextlib.suppress(OSError, ValueError, LookupError, struct.error),
+            contextlib.suppress(*UNREADABLE),
             store_file(self.etcd).open("rb", buffering=0) as file,
         ):
             version = bolt.tree_in(file).cluster_version()
@@ -338,7 +338,7 @@ class Disk:
                     raise ValueError(flaw)
                 for table in tree.tables if thoroughly else ():
                     all(tree.nodes(table))
-        except (OSError, ValueError, LookupError, struct.error) as error:
+        except UNREADABLE as error:
             log.warning("the store cannot be used as it is: %s", error)
             if thoroughly and path.exists():
                 with contextlib.suppress(OSError):

@@ -72,6 +72,7 @@ class MemberKeeper:
         self._recovery = Recovery(site, remote, self.disk)
         self._standing = Standing(site, remote, self.disk)
         self._lone_keys = LoneKeys(self.disk.etcd)
+        self._unchecked_keys: str | None = None
         self.withdrawn_keys = self._standing.keys
         self.numbering: Numbering | None = None
         """How the store's revisions count, once this node has served."""
@@ -323,6 +324,7 @@ class MemberKeeper:
             at_home=self.presence.at_home or not self.others(),
             caught_up=bool(agreement) and await self._member_answers(),
             seeded=self._is_seeded(),
+            unchecked_keys=self._unchecked_keys if self._is_lone() else None,
             fetched=fetched,
             outrun=self._is_outrun,
             short_logs=self._short_logs,
@@ -487,7 +489,11 @@ class MemberKeeper:
         await asyncio.to_thread(self.disk.check_members)
         if takes_copy:
             await asyncio.to_thread(self.disk.gate.mark)
-        await asyncio.to_thread(self._lone_keys.mend, is_lone=self._is_lone())
+        self._unchecked_keys = await asyncio.to_thread(
+            self._lone_keys.mend, is_lone=self._is_lone(), is_trusted=self.report().trusted
+        )
+        if self._unchecked_keys:
+            return
         await asyncio.to_thread(self.disk.vouch)
         self._is_outrun = self._has_served = False
         self._short_logs, self._refetching = set(), None
