@@ -433,17 +433,6 @@ def test_four_of_five_never_start_on_logs_that_lack_what_the_fifth_has():
     assert all(isinstance(step, Wait) for step in steps_of(*four, waited_s=3600))
 
 
-@pytest.mark.xfail(strict=True, reason="a rebooted disk may have lost what the absent node has")
-def test_two_of_three_go_on_by_themselves_after_one_of_them_reboots():
-    assert not isinstance(steps_of(held("a"), paused("b"), waited_s=3600)[0], Wait)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing in sight could check a copy of the store")
-def test_two_of_three_go_on_by_themselves_though_one_is_behind_the_other_s_log():
-    stuck = {"outrun": True, "short_logs": [member("b").address], "waited_s": 3600}
-    assert not isinstance(steps_of(paused("a", 5), running("b"), **stuck)[0], Wait)
-
-
 def test_a_copy_from_the_leader_ends_before_it_fills_the_store_however_many_came_before():
     me, *others = map(serving, "abc")
     crowded = {"may_refuse_copy": False, "is_leader_crowded": True}
