@@ -1,5 +1,7 @@
 # Keeping a member's identity
 
+This is the design of 0.5.0. [Closing the last losses](closing-the-last-losses.md) has since made four of five wait, and removed the ways of running beside older nodes.
+
 ## The problem
 
 Up to 0.4.0 a node that could not prove its disk had its member removed, and joined as a new one. Every reboot thus shrank the majority for a

@@ -1,6 +1,6 @@
 # A campaign never ends while each of its breeders dies before it has read the log
 
-Kind: hang. Status: open.
+Kind: hang. Status: a stated limit.
 
 Found by the project's own journal ([taking over a search](../taking-over-a-search.md)). Such a campaign goes on saving, and its status says
 that its search died, [or is being read](silent-while-breeders-die-with-their-servers.md). It ends once one breeder lives as long as reading takes, which was up to 27 s on a busy cluster.
@@ -28,5 +28,7 @@ Smaller ways were weighed, by reading the code:
 - A forked copy of the breeder, to go on from. It dies with its server, so it covers only the deaths of a breeder alone, and holds a second copy of the search's memory.
 - Ending as `failed` after some such deaths. Passing faults would then stop a campaign that today ends by itself.
 - A quicker replay. That raises the rate of deaths that it takes, and leaves the hang.
+
+It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
 
 Test: `tests/service/core/test_takeover.py`, expected to fail.

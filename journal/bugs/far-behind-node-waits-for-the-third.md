@@ -1,6 +1,6 @@
 # With one of three nodes gone, another that is behind all logs waits for it or for `cluster trust`
 
-Kind: hang. Status: open.
+Kind: hang. Status: a stated limit.
 
 The price of [not confirming the leader's damage](needed-copy-confirms-the-leader-s-damage.md). A node is away until the others' logs no longer reach back to it, and
 a second node goes down before it has caught up. A log on disk holds at least the last 64 MB of writes, which is only seconds at peak load. One that was just fetched holds
@@ -14,4 +14,6 @@ Cause: One store alone holds what was written meanwhile, and most of its keys ha
 Fix: None was built. Longer logs only move the limit, and each start reads them. etcd's index is a second copy of the keys only if it has not restarted.
 The cure is a checksum of every key, in a format that 0.4.0 cannot read: see [two-copies.md](../two-copies.md).
 
-Test: `tests/service/node/test_decide.py`, expected to fail. `test_leaders_copies.py` shows both ways out on real nodes.
+It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
+
+Test: `tests/service/node/test_decide.py` holds it to waiting. `test_leaders_copies.py` shows both ways out on real nodes.

@@ -16,4 +16,6 @@ jump is in a plan of format 2, which releases that do not know it refuse.
 Fix: An era has a jump only if every voter is known to have run a release that follows it. After a jump, a node's `node.json` takes format 3,
 which 0.4.0 refuses. The cost is that a wrong `cluster trust` in the middle of an upgrade can still give a position twice.
 
-Test: `tests/service/node/test_outages.py`. `validation/outage_in_an_upgrade.py`, which needs 0.4.0's command, showed it and passes.
+Since 0.6.0 [one release runs at a time](../closing-the-last-losses.md#one-release-among-nodes), so that fix and its tests are gone.
+
+Test: `tests/service/node/test_versions.py`.

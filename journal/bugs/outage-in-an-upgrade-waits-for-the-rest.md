@@ -14,4 +14,6 @@ The running member's log is never needed. The old rule lost results where lists 
 
 Cost: None. A node whose disk is known to be old, or that remembers other voters, still waits, and says to upgrade the rest.
 
-Test: `tests/service/node/test_decide.py`. `validation/all_reboot_in_an_upgrade.py` runs it on real nodes, and needs 0.4.0's command.
+Since 0.6.0 [one release runs at a time](../closing-the-last-losses.md#one-release-among-nodes), so that fix and its tests are gone.
+
+Test: `tests/service/node/test_versions.py`.

@@ -17,6 +17,8 @@ would have left. It writes a key through the peer, takes the file from that peer
 The position follows all that the node ever confirmed. Its term and members are the cluster's, if they were the same before the write and after the copy began.
 
 Cost: The whole store comes on one connection, cannot resume, and is compared only once the node serves. A store that refuses all writes gives no such position, so there the
-node still waits. The made-up snapshot was run on etcd 3.4.23 only. `service/node/catch_up/whole_copy.py` can go once upgrades from 0.3.0 are no longer offered.
+node still waits. The made-up snapshot was run on etcd 3.4.23 only.
 
-Test: `tests/service/node/test_fetching_faults.py`.
+Since 0.6.0 [one release runs at a time](../closing-the-last-losses.md#one-release-among-nodes), so that fix and its tests are gone.
+
+Test: `tests/service/node/test_versions.py`.

@@ -1,6 +1,6 @@
 # A node rolled back with its memory passes as current
 
-Kind: loss. Status: open.
+Kind: loss. Status: a stated limit.
 
 Found by the project's own journal, and shown by a tester. With a lagging node it elected a leader, and 32 of 64 results were
 gone.
@@ -10,5 +10,7 @@ restart.
 
 Fix: None is possible without a witness outside the machine, short of making every restart wait for all three nodes. See [the
 redesign](../keeping-a-member-s-identity.md).
+
+It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
 
 Test: `tests/service/node/test_proof.py`, expected to fail.

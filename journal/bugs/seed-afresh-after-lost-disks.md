@@ -1,17 +1,14 @@
 # With all its disks replaced, a restored cluster can come back as itself, on the old backup
 
-Kind: loss. Status: open.
+Kind: loss. Status: fixed.
 
 Found by the tester of the operator's tools. It lacked 1,112 of 1,367 results, and nothing said so then.
 
 Cause: Unused seeds on new machines look just like a first start. Nothing that survived says otherwise.
 
-Fix: Only in part. Any command that reaches the cluster deletes the operator's seeds, a machine that has served never founds
-again, and each founding of a restored cluster jumps to fresh positions. It remains if all machines are new and their folders are
-from before any such command. A founding command that the operator must run would close it, but every script that follows 0.4.0's
-manual would then hang, so it was not done.
+Fix: The two starts have the very same files, and seeds that expire would rest on clocks. So the nodes of a restored cluster wait for `cluster found`, which
+the operator's folder records and does not repeat: see [the last losses](../closing-the-last-losses.md). 0.5.0 had left that out because scripts that follow its manual would hang.
 
-The tester of the new recovery looked again, and found no other way: the two starts have the very same files. Seeds that expire would rest on clocks, and
-would not help within their time. Each node now logs a warning when it forms a cluster from a backup, since it cannot tell a second time from the first.
+Cost: Such scripts need one more line. `cluster up` gives the command by itself.
 
-Test: `tests/service/node/test_members.py`, expected to fail.
+Test: `test_a_cluster_that_has_lost_every_disk_stays_down` in `tests/service/node/test_members.py`.

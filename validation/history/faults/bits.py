@@ -11,7 +11,7 @@ NAMES = (
     rb"scheduledCompactRev",
     rb"clusterVersion",
     rb'"peerURLs"',
-    rb"~knows-eras/",
+    rb"~key/",
     rb"authRevision",
     rb"tokens/[0-9a-f]{16}",
     rb"[ncpoh]/[0-9a-f]{12}",

@@ -60,14 +60,14 @@ async def kill_beside_a_rejoin(striker):
 
 
 async def reboot_while_one_is_away(striker):
-    """The others go on without it. Of three, they need the operator's word, which is true here."""
+    """The others go on without it. They need the operator's word, which is true here."""
     cluster, dice = striker.cluster, striker.dice
     away, *rest = await striker.some(len(cluster.nodes))
     away.signal(dice.choice([signal.SIGSTOP, signal.SIGKILL]))
     await asyncio.sleep(dice.choice([0, 3]))
     rebooted = rest[: dice.randint(len(rest) // 2, len(rest))]
     await striker.down(rebooted, reboot=True)
-    for _ in range(TRUST_TRIES if len(rest) == 2 else 0):
+    for _ in range(TRUST_TRIES):
         await asyncio.sleep(1)
         if not (await asyncio.to_thread(cluster.operate, "trust", rebooted[0].name)).returncode:
             break
