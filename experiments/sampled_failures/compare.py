@@ -54,7 +54,9 @@ def measured(campaign, graph, jobs):
     """For each method, its CPU time and then each job's worst step."""
     cluster, forwarding = campaign.cluster, connectivity(graph, campaign).forwarding
     for method in METHODS.values():
-        screen = Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
+        screen = Screen(
+            fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing), cluster
+        )
         fitted, start_s = [job.on(screen.pace) for job in jobs], time.process_time()
         steps_s = method(screen, fitted)
         yield time.process_time() - start_s, *steps_s

@@ -7,6 +7,7 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
+from tests.attack.jobs import with_cluster
 from tests.fabric.campaigns import cable_list, renamed
 from validation.attack.first_principles import least_step_s
 from validation.screen.cases import random_case
@@ -34,8 +35,12 @@ def test_no_step_beats_its_ports_and_no_failure_helps(seed, stage):
 
 
 def test_doubling_every_speed_halves_the_step(seed, stage):
-    """Under spraying, since the fine stage's hash seeds follow from the key, which has speeds."""
+    """Under spraying, since the fine stage's hash seeds follow from the key, which has speeds.
+
+    So does the order of leaves that have the same first GPU, and with it their ports' positions.
+    """
     campaign, graph = random_case(seed)
+    campaign = with_cluster(campaign, port_pairing="best")
     document, cluster = campaign.model_dump(), campaign.cluster
     for name in "host_gbps", "scale_up_gbps", "gpu_tflops":
         document["cluster"][name] *= 2

@@ -47,9 +47,10 @@ def test_a_leaf_needs_no_uplink_only_if_it_joins_every_server():
     rails = Attached(400, 8, stride=8)
     assemble(Genome((rails,)), campaign(64, max_oversubscription=1))
     crossed = Genome((Attached(200, 16), Attached(200, 8, stride=8)))
-    assemble(crossed, campaign(64))
+    freely = {"port_pairing": "best"}
+    assemble(crossed, campaign(64, cluster=freely))
     with pytest.raises(Unbuildable, match="only some servers and no switch"):
-        assemble(crossed, campaign(64, max_oversubscription=1000))
+        assemble(crossed, campaign(64, cluster=freely, max_oversubscription=1000))
 
 
 def test_two_planes_with_64_ports_down_and_64_up_pass_at_1_to_1():

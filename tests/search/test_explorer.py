@@ -154,7 +154,8 @@ def test_failed_results_count_but_users_and_reused_ones_do_not():
 
 
 def test_a_users_genome_of_any_shape_leaves_breeding_unharmed():
-    odd = Genome((Attached(400, 8), Upper(0, 400, 4, 4), Attached(400, 8, stride=8)))
+    rails = Attached(400, 8, stride=8), Upper(2, 400, 4, 4)
+    odd = Genome((Attached(400, 8), Upper(0, 400, 4, 4), *rails))
     world = World(small_campaign(search=UNSEEDED))
     explorer = Explorer(world.campaign, 600)
     explorer.tell(

@@ -41,7 +41,9 @@ def scored(campaign, design, *rivals):
 def screened(campaign, graph):
     """The screen of a graph, with GPUs forwarding if they may, and the campaign's packed job."""
     cluster = campaign.cluster
-    fabric = fabric_of(graph, cluster.gpus_per_server, campaign.limits.gpu_forwarding)
+    fabric = fabric_of(
+        graph, cluster.gpus_per_server, campaign.limits.gpu_forwarding, cluster.port_pairing
+    )
     return Screen(fabric, cluster), Loads(campaign).screened(
         place_job(campaign.workloads[0], cluster)
     )

@@ -17,8 +17,8 @@ from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.timing import Trial
 from fabricsearch.simulate.result import Result
-from fabricsearch.simulate.routing.network import NONE, switch_network
-from fabricsearch.simulate.routing.ports import gpu_ports
+from fabricsearch.simulate.routing.fabric import fabric_of
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.workload.job import place_job
 
 FAMILIES = ("fat-tree", "rail-optimized", "rail-only", "hpn", "zcube", "bcube", "dragonfly")
@@ -55,8 +55,9 @@ def rechecked(folder):
 
 
 def network_and_ports(graph, campaign):
-    network = switch_network(graph, connectivity(graph, campaign)[0])
-    return network, gpu_ports(graph, network, campaign.cluster.gpus_per_server)
+    cluster, forwarding = campaign.cluster, connectivity(graph, campaign).forwarding
+    fabric = fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing)
+    return fabric.network, fabric.ports
 
 
 class Timing(NamedTuple):

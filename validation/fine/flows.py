@@ -105,11 +105,13 @@ class _Speller:
                         yield Flow(weight, share * size_bytes, hops, links)
 
     def _apart(self, sender, receiver):
-        ends = product(
-            *(leaves[leaves != NONE] for leaves in self._case.ports.leaf[[sender, receiver]])
-        )
-        length = min((int(self._distance[pair]) for pair in ends), default=UNREACHABLE)
-        return inf if length == UNREACHABLE else length
+        outs, intos = self._case.ports.leaf[[sender, receiver]].tolist()
+        in_position = zip(outs, intos, strict=True) if self._case.ports.by_position else ()
+        for ends in in_position, product(outs, intos):
+            lengths = [int(self._distance[pair]) for pair in ends if NONE not in pair]
+            if (length := min(lengths, default=UNREACHABLE)) < UNREACHABLE:
+                return length
+        return inf
 
     def _is_live(self, gpu):
         return self._apart(gpu, gpu) == 0

@@ -22,6 +22,8 @@ ALL_TO_ALL_MS = {
     "dragonfly": 5.2,
 }
 GPT3 = {"layers": 96, "hidden": 12288, "seq_len": 2048}
+PAIRED_FREELY = {"port_pairing": "best"}
+"""The paper's routing chooses both ends' ports, as stock NCCL does not."""
 
 
 def collective_s(family, collective, gpus, radix, routing, gpus_per_server, seeds=1):
@@ -32,7 +34,9 @@ def collective_s(family, collective, gpus, radix, routing, gpus_per_server, seed
         workload |= {"model": model, "parallel": {"ep": gpus}}
     else:
         workload["collective"] = collective
-    campaign = small_campaign(gpus, workload, radix, routing, gpus_per_server=gpus_per_server)
+    campaign = small_campaign(
+        gpus, workload, radix, routing, gpus_per_server=gpus_per_server, **PAIRED_FREELY
+    )
     case = Case(campaign, textbook(family, campaign).graph)
     if collective == "all-to-all":
         case.only("all_to_all")
@@ -45,7 +49,14 @@ def gpt3_campaign(collective, routing):
     workload = {"parallel": parallel, "global_batch": 1536, "collective": collective}
     workload |= UNTUNED | {"model": GPT3 | {"causal": False}}
     return small_campaign(
-        4096, workload, 64, routing, scattered_share=0, drained_share=0, nic_failover="server"
+        4096,
+        workload,
+        64,
+        routing,
+        scattered_share=0,
+        drained_share=0,
+        nic_failover="server",
+        **PAIRED_FREELY,
     )
 
 

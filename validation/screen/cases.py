@@ -21,6 +21,7 @@ from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import check_routed, stranded
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from validation.screen.rules import is_crossed
 
 HARDWARE = {
     "switches": [{"name": "switch", "price": 9000, "ports": {"200": 512, "400": 512}}],
@@ -63,7 +64,8 @@ def is_accepted(campaign, graph, forwarding):
 def random_case(seed, routed=True):
     """Half have each `nic_failover`, and two in three must survive any switch.
 
-    Unless it is `routed`, the job may have a message with no route.
+    Unless it is `routed`, the job may have a message with no route. Six in seven pair their ports
+    by position, if that leaves the rest true.
     """
     random, failover = Random(seed), ("server", "port")[seed // 2 % 2]
     regular, must_survive, forwarding = random.random() < 0.5, seed % 3 != 0, seed % 5 == 0
@@ -86,7 +88,11 @@ def random_case(seed, routed=True):
         if forwards != forwarding or (must_survive and cut_off.any()):
             continue
         if not routed or is_accepted(campaign, graph, forwarding):
-            return Case(campaign, graph)
+            cluster = campaign.cluster.model_copy(update={"port_pairing": "position"})
+            stock = campaign.model_copy(update={"cluster": cluster})
+            loses = must_survive and connectivity(graph, stock).gpus_cut_off.any()
+            crossed = not forwarding and is_crossed(graph, size)
+            return Case(campaign if seed % 7 == 6 or loses or crossed else stock, graph)
 
 
 def _divisors(number):
@@ -117,7 +123,7 @@ def _campaign(random, regular, routing, forwarding, failover):
     }
     cluster = {"gpus": gpus, "gpus_per_server": size, "host_gbps": random.choice([400, 1600])}
     cluster["scale_up_gbps"] = random.choice([300, 3600, 3600])
-    cluster["nic_failover"] = failover
+    cluster |= {"nic_failover": failover, "port_pairing": "best"}
     cluster |= {"gpus_per_host": _divisors(size)[-2:][0], "hosts_out": 0.1}
     limits = {"gpu_forwarding": forwarding, "max_nics_per_gpu": 2, "max_tiers": 4}
     limits["lossless_classes"] = 0

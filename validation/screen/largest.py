@@ -64,7 +64,7 @@ def counted_gaps(campaign):
     """How far each phase's pace on the sprayed `THIN_TREE` is from the counted one."""
     campaign, cluster = campaign.model_copy(update={"routing": "spray"}), campaign.cluster
     graph = build_graph(THIN_TREE, cluster.gpus)
-    screen = Screen(fabric_of(graph, cluster.gpus_per_server, False), cluster)
+    screen = Screen(fabric_of(graph, cluster.gpus_per_server, False, cluster.port_pairing), cluster)
     for workload, shuffle in product(campaign.workloads, (None, SCATTERED)):
         job = place_job(workload, cluster, shuffle)
         loads = {each.collective: each.load for each in Loads(campaign).screened(job).transfers}
@@ -77,7 +77,7 @@ def counted_gaps(campaign):
 def plain_gaps(campaign, graph, failures):
     """How far the packed, scattered and worst failed steps are from those with no short cuts."""
     cluster, (forwarding, cut_off) = campaign.cluster, connectivity(graph, campaign)
-    fabric = fabric_of(graph, cluster.gpus_per_server, forwarding)
+    fabric = fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing)
     screen = Screen(fabric, cluster)
     plain = Screen(fabric, cluster, plain=True)
     packed = _jobs(campaign, None)

@@ -14,7 +14,7 @@ import numpy as np
 
 from fabricsearch.simulate.screen.load import batches_of
 from validation.screen.peaks import expected_peaks
-from validation.screen.rules import carriers
+from validation.screen.rules import carriers, ports_in_order, shares_by_position
 
 
 class Loaded(NamedTuple):
@@ -35,6 +35,8 @@ class NaiveFabric:
             for copy in range(links if failed not in (a, b) else 0):
                 self.links_from[a].append((a, b, gbps, copy))
                 self.links_from[b].append((b, a, gbps, copy))
+        self.failed, by_position = failed, cluster.port_pairing == "position" and not forwarding
+        self.ports = ports_in_order(graph) if by_position else defaultdict(list)
         self.distance_to = cache(self._distance_to)
         self.chances = cache(self._chances)
         self.route = cache(self._route)
@@ -75,14 +77,22 @@ class NaiveFabric:
         return found
 
     def _apart(self, sender, receiver):
-        ends = product(self.links_from[sender], self.links_from[receiver])
+        ends = self._in_position(sender, receiver)
+        ends = ends or product(self.links_from[sender], self.links_from[receiver])
         return min((self.distance_to(into[1])[out[1]] for out, into in ends), default=inf)
 
     def _route(self, sender, receiver, group):
         """The GPUs whose ports are used, and the chance of each pair of links and its share."""
         size, live = self.cluster.gpus_per_server, self.links_from.__getitem__
         out, into = carriers(self.apart, live, size, (sender, receiver), group)
-        return out, into, self._pairing(self.links_from[out], self.links_from[into])
+        shares = {(*pair, share): 1.0 for pair, share in self._in_position(out, into).items()}
+        return out, into, shares or self._pairing(self.links_from[out], self.links_from[into])
+
+    def _in_position(self, sender, receiver):
+        def joined(out, into):
+            return self.failed != into[1] and self.distance_to(into[1])[out[1]] < inf
+
+        return shares_by_position(self.ports[sender], self.ports[receiver], joined)
 
     def _pairing(self, outs, intos):
         ranked = defaultdict(list)

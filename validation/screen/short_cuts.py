@@ -28,7 +28,11 @@ def plain_scores(campaign, graph, packed, scattered):
     """For each workload: its packed, scattered and worst failed step times."""
     cluster, (forwarding, cut_off) = campaign.cluster, connectivity(graph, campaign)
     switches = np.arange(graph.switches, dtype=np.int32)
-    screen = Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster, plain=True)
+    screen = Screen(
+        fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing),
+        cluster,
+        plain=True,
+    )
     for job, shuffled in zip(packed, scattered, strict=True):
         job, failure_s = job.on(screen.pace), None
         if not cut_off.any():

@@ -26,7 +26,9 @@ def differences(case):
     """
     (campaign, graph), cluster = case, case.campaign.cluster
     forwarding, cut_off = connectivity(graph, campaign)
-    screen = Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
+    screen = Screen(
+        fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing), cluster
+    )
     loads = Loads(campaign)
     packed, scattered = (
         loads.screened(place_job(campaign.workloads[0], cluster, shuffle))
@@ -52,7 +54,10 @@ def differences(case):
         gaps["worst failure"] = _gap([worst.step_s], [worst_s])
     if cluster.nic_failover == "port":
         size, every = cluster.gpus_per_server, range(graph.gpus, graph.gpus + graph.switches)
-        lost = [size * servers_lost(graph, size, forwarding, switch) for switch in every]
+        by_position = cluster.port_pairing == "position"
+        lost = [
+            size * servers_lost(graph, size, forwarding, switch, by_position) for switch in every
+        ]
         gaps["cut off"] = float(cut_off.tolist() != lost)
     return gaps
 
@@ -68,6 +73,7 @@ def _check(seed):
     features = {
         campaign.routing: True,
         campaign.cluster.nic_failover: True,
+        campaign.cluster.port_pairing: True,
         "loses servers": connectivity(graph, campaign).gpus_cut_off.any(),
         "odd size": graph.gpus & (graph.gpus - 1) != 0,
         "several ports": np.sum(graph.a < graph.gpus) > graph.gpus,

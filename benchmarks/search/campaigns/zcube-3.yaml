@@ -1,7 +1,7 @@
 # Held out from tuning. Three ports a GPU and 24 a switch, which just fit a three-level ZCube.
 # Prices are illustrative.
 name: zcube-3
-cluster: {gpus: 512, host_gbps: 600}
+cluster: {gpus: 512, host_gbps: 600, port_pairing: best}
 hardware:
   switches:
     - {name: 24x200G, price: 6000, watts: 300, ports: {200: 24}}

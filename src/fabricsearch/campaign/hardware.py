@@ -22,6 +22,8 @@ from fabricsearch.campaign.presets import GPUS, TRAY_GPUS, GpuName
 MAX_GPUS = 131_072
 MAX_PARTS = 64
 
+PortPairing = Literal["position", "best"]
+
 Protocol = Annotated[Name, AnyCase] | None
 
 
@@ -57,6 +59,8 @@ class Cluster(Section):
     """Caps all of one GPU's NIC traffic (PCIe). Default: the fastest NIC's total, up to 450."""
     nic_failover: Annotated[Literal["port", "server"], AnyCase] = "port"
     """port: a GPU survives only on another of its own ports. server: also through its server's."""
+    port_pairing: Annotated[PortPairing, AnyCase] = "position"
+    """position: port i talks to its peer's port i, as in NCCL. best: ports pair as is shortest."""
     scattered_share: Share = 0.1
     """Weight of a scattered job placement in step time."""
     hosts_out: Annotated[float, Field(ge=0, le=0.5)] = 0.01

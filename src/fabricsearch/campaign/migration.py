@@ -67,6 +67,7 @@ _UP_TO_0_5_0 = _Assumed(
     unless="drained_share",
     cluster={
         "drained_share": 0,
+        "port_pairing": "best",
     },
     model={"expert_groups": 1, "top_groups": 1},
 )

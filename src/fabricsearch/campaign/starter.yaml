@@ -12,6 +12,7 @@ cluster:
   # gpu_tflops: 500 # sustained while computing; FP8 is higher, and a mixture of experts lower
   # host_gbps: 450 # PCIe caps a GPU's NIC traffic, so it decides whether 800G is worth buying
   # nic_failover: port # server, if your library can relay around a dead NIC; stock NCCL cannot
+  # port_pairing: position # best, if your library can pair a NIC's ports crosswise; stock NCCL cannot
   # scattered_share: 0.1 # weight of a scattered job placement in step time
   # hosts_out: 0.01 # share of hosts out of use in the drained placement, which ranks skip
   # drained_share: 0.45 # that placement's weight; the packed one has the rest

@@ -18,6 +18,7 @@ from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
+from fabricsearch.fabric.pairing import first_crossing
 from fabricsearch.fabric.placing import most_steps, place
 from fabricsearch.fabric.purchase import purchase
 from fabricsearch.fabric.reach import Reach, connectivity
@@ -42,6 +43,7 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     compact, gpus, switches = _connected(design, campaign, catalogue)
     order, limits, floor = canonical_order(compact), campaign.limits, floor_of(campaign.cluster)
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
+    _check_pairing(compact, campaign)
     _check_survival(compact, campaign)
     _check_deadlock(compact, limits.lossless_classes)
     plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
@@ -54,6 +56,7 @@ def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     limits = campaign.limits
     if not limits.survive_any_switch and limits.max_cost is limits.max_watts is None:
         compact, gpus, switches = _connected(design, campaign, catalogue)
+        _check_pairing(compact, campaign)
         longest = most_steps(compact.tier, floor_of(campaign.cluster))
         speeds = {gbps for ports in switches.ports for gbps, _ in ports}
         if any(
@@ -118,6 +121,19 @@ def _check_reach(compact: Compact, may_forward: bool) -> None:
             "connectivity",
             f"gpu{pair[0]} cannot reach gpu{pair[1]} with at most one scale-up hop at each end"
             + ("" if may_forward else " (limits.gpu_forwarding is false)"),
+        )
+
+
+def _check_pairing(compact: Compact, campaign: Campaign) -> None:
+    if campaign.cluster.port_pairing == "best" or campaign.limits.gpu_forwarding:
+        return
+    if crossing := first_crossing(compact):
+        gpu, peer, position = crossing
+        raise Unbuildable(
+            "connectivity",
+            f"gpu{gpu} and gpu{peer} can reach each other, but no switches join their ports "
+            f"numbered {position + 1}, and NCCL connects each port to the same port of its peer. "
+            "Join them, or set cluster.port_pairing: best if your library pairs ports freely",
         )
 
 

@@ -13,6 +13,7 @@ from operator import or_
 
 import numpy as np
 
+from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.islands import Contacts, Members
 from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
 
@@ -131,6 +132,14 @@ class Losses:
             rifts[parted] |= self._servers_of(member)
         sides = [(own, self._folded(parted)) for parted, own in rifts.items() if parted]
         return self._servers - _most_kept(sides, self._servers, self._servers - lost)
+
+    def least_of(self, rifts: Iterable[tuple[Integers, Integers]]) -> int:
+        """The servers to lose if each rift parts one set of members from another."""
+        sides = [(self._all_servers(one), self._all_servers(other)) for one, other in rifts]
+        return self._servers - _most_kept(sides, self._servers, 0)
+
+    def _all_servers(self, members: Integers) -> int:
+        return reduce(or_, map(self._servers_of, members.tolist()))
 
     def _leaves(self, member: int) -> list[int]:
         leaves: list[int] = self._leaf[self._first[member] : self._first[member + 1]]

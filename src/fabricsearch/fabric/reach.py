@@ -2,7 +2,8 @@
 
 Two GPUs have a route between their own ports exactly when they touch the same island of switches.
 Forwarding GPUs join islands. Under `nic_failover: server` a GPU may also take one scale-up hop at
-each end of a path, so it is enough that their servers do.
+each end of a path, so it is enough that their servers do. `pairing` has what changes if ports
+pair by position.
 """
 
 from functools import cache, cached_property
@@ -29,6 +30,7 @@ from fabricsearch.fabric.islands import (
 )
 from fabricsearch.fabric.losses import Losses, doubtful_leaves, is_doubtful_split
 from fabricsearch.fabric.numbering import kinds_of_rows
+from fabricsearch.fabric.pairing import first_crossing, lost_by_position
 from fabricsearch.fabric.portable import Int32s
 from fabricsearch.fabric.splitting import splits_of
 
@@ -45,12 +47,20 @@ class Connectivity(NamedTuple):
 def connectivity(wiring: Compact | Graph, campaign: Campaign) -> Connectivity:
     """Whether the GPUs of an assembled wiring forward, and what each switch's failure cuts off."""
     compact = compact_of(wiring, campaign.cluster.gpus_per_server)
-    by_port = campaign.cluster.nic_failover == "port"
-    cut_off, plain = Reach.cut_off_by_port if by_port else Reach.cut_off, Reach(compact, False)
+    by_port, plain = campaign.cluster.nic_failover == "port", Reach(compact, False)
+    by_position = campaign.cluster.port_pairing == "position"
+
+    def cut_off(reach: Reach) -> Integers:
+        return reach.cut_off_by_port(by_position and reach is plain) if by_port else reach.cut_off()
+
     if not campaign.limits.gpu_forwarding:
         return Connectivity(False, cut_off(plain))
     joined = Reach(compact, True)
-    if plain.unreachable_gpus() or (by_port and _forwarding_joins(plain, joined)):
+    if (
+        plain.unreachable_gpus()
+        or (by_port and _forwarding_joins(plain, joined))
+        or (by_position and first_crossing(compact))
+    ):
         return Connectivity(True, cut_off(joined))
     without = cut_off(plain)
     if without.any() and (forwarded := cut_off(joined)).max() < without.max():
@@ -119,9 +129,11 @@ class Reach:
         lost = self._servers_lost(server_members(self.compact), self.of_servers)
         return np.minimum(lost, self._servers - 1) * self.compact.server_gpus
 
-    def cut_off_by_port(self) -> Integers:
+    def cut_off_by_port(self, by_position: bool = False) -> Integers:
         """The same under `nic_failover: port`, where each GPU must reach all that it did."""
         lost = self._servers_lost(gpu_members(self.compact), self.of_gpus)
+        if by_position and (self.of_gpus.size == self.compact.gpus).sum() < 2:
+            lost = lost_by_position(self.compact, self.islands, lost)
         return lost * self.compact.server_gpus
 
     def _servers_lost(self, members: Members, contacts: Contacts) -> Integers:

@@ -40,6 +40,12 @@ _PHASES: dict[PhaseName, str] = {
     "shards": "a layer's sharded weights",
 }
 _ROUTING = {"ecmp": "ECMP", "spray": "spraying"}
+_PORT_PAIRING = {
+    "position": "Each port of a GPU talks to the same port of its peer, as in stock NCCL, so cable "
+    "every GPU's ports in the order that the exports give.",
+    "best": "The library must pair two GPUs' ports for the shortest paths. Stock NCCL pairs them "
+    "by position, which may be slower.",
+}
 _NIC_FAILOVER = {
     "port": (
         "Some traffic leaves its server through the NIC of another GPU, as with NCCL's PXN.",
@@ -157,6 +163,8 @@ def routing_section(needs: RoutingNeeds, campaign: Campaign) -> Section:
         sentences.append(
             "Hosts must use all their ports, even where one pair is nearer than another."
         )
+    if needs.port_pairing:
+        sentences.append(_PORT_PAIRING[needs.port_pairing])
     relays, failover = _NIC_FAILOVER[campaign.cluster.nic_failover]
     if needs.scale_up_hops:
         sentences.append(relays)

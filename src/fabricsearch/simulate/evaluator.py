@@ -79,7 +79,7 @@ class Evaluator:
         reach = connectivity(candidate.wiring.compact, self.campaign)
         if kind is Recheck:
             free_spares()
-            fabric = Fabric(candidate.wiring.compact, reach.forwarding)
+            fabric = self._fabric(candidate, reach)
             return Recheck(self._fine, fabric.network, fabric.ports, candidate.wiring.key)
         return self._screen(candidate, reach, in_turn)
 
@@ -121,8 +121,12 @@ class Evaluator:
         return screen, jobs, worst_failures(screen, jobs, None, MOST_LISTED, reach.gpus_cut_off)
 
     def _screen(self, candidate: Candidate, reach: Connectivity, spread: Spread) -> Screen:
-        fabric = Fabric(candidate.wiring.compact, reach.forwarding)
+        fabric = self._fabric(candidate, reach)
         return Screen(fabric, self.campaign.cluster, spread, self.placed.loads.by_key)
+
+    def _fabric(self, candidate: Candidate, reach: Connectivity) -> Fabric:
+        pairing = self.campaign.cluster.port_pairing
+        return Fabric(candidate.wiring.compact, reach.forwarding, pairing)
 
     def _result(
         self,

@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.campaign.model import Routing
 
 PhaseName = Literal[
@@ -75,6 +76,8 @@ class RoutingNeeds(Struct, frozen=True):
     """In links, scale-up hops included."""
     lossless_classes: int
     """So many keep the shortest paths between all leaves from deadlock."""
+    port_pairing: PortPairing | None = None
+    """None if no GPU has a second port."""
 
 
 class Explanation(Struct, frozen=True):

@@ -87,7 +87,8 @@ class StressTest:
     def screen(self, graph: Graph, forwarding: bool) -> Screen:
         """Of any graph. Its work is not divided, since no other machine has that graph."""
         cluster = self._campaign.cluster
-        return Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
+        fabric = fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing)
+        return Screen(fabric, cluster)
 
     def mean_s(self, screen: Screen, jobs: list[ScreenedJob]) -> float:
         """The step time over the workloads, in one placement."""

@@ -50,12 +50,26 @@ def test_a_dead_gpu_relays_through_the_next_live_one():
 
 
 @pytest.mark.parametrize("receiver", [1, 4, 5])
-def test_zcube_uses_both_ports_and_direct_links(receiver):
-    fabric = fabric_of(build_graph(ZCUBE, 16), 1, forwarding=False)
+@pytest.mark.parametrize(("pairing", "crossed"), [("best", 0.5), ("position", 0)])
+def test_zcube_uses_both_ports_and_direct_links_if_they_may_cross(receiver, pairing, crossed):
+    fabric = fabric_of(build_graph(ZCUBE, 16), 1, False, pairing)
     network, ports = fabric.network, fabric.ports
     shares = np.empty((2, 2))
     pair_ports(ports, distances(network), 0, receiver, NONE, shares)
-    assert shares.tolist() == [[0, 0.5], [0.5, 0]]
+    assert shares.tolist() == [[0.5 - crossed, crossed], [crossed, 0.5 - crossed]]
+
+
+@pytest.mark.parametrize(
+    ("dead", "quarters"),
+    [([], [1, 1, 1, 1]), ([1], [1, 0, 2, 1]), ([7], [2, 1, 1, 0]), ([0, 7], [0, 3, 1, 0])],
+)
+def test_positions_share_evenly_and_a_dead_one_fails_over_to_the_next(dead, quarters):
+    gbps = np.array([[100, 200, 400, 400]] * 2, np.int32)
+    ports = Ports(1, False, np.arange(8, dtype=np.int32).reshape(2, 4), gbps, True)
+    distance, shares = np.full((8, 8), 2, np.int16), np.empty((4, 4))
+    distance[dead] = distance[:, dead] = UNREACHABLE
+    pair_ports(ports, distance, 0, 1, NONE, shares)
+    assert (4 * shares).tolist() == np.diag(quarters).tolist()
 
 
 @pytest.mark.parametrize("seed", range(60))

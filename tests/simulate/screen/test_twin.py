@@ -22,7 +22,9 @@ def test_what_other_wirings_left_in_the_caches_changes_no_bit():
     def paces(case, afresh):
         (campaign, graph), cluster = case, case.campaign.cluster
         forwarding, cut_off = connectivity(graph, campaign)
-        screen = Screen(fabric_of(graph, cluster.gpus_per_server, forwarding), cluster)
+        screen = Screen(
+            fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing), cluster
+        )
         plans, peaks = (caches := screen.router.engine.caches).plans, caches.peaks
         for memo in (
             plans.whole.plans,

@@ -80,3 +80,36 @@ def test_two_flows_a_pair_are_hashed_unless_a_campaign_says_otherwise():
         for own in (workload, workload | {"flows_per_pair": 1})
     )
     assert usual_s <= 3.01 and single_s > 1.4 * usual_s
+
+
+EXPERTS = {"layers": 16, "hidden": 4096, "seq_len": 4096, "top_k": 8, "expert_hidden": 1024}
+
+
+def exposed_s(family, traffic, gpus, stage, **cluster):
+    """On switches of which ZCube's cube is full, with nothing but the fabric taking time."""
+    cluster |= {"gpus": gpus, "gpu_tflops": 1e6, "scale_up_gbps": 100_000, "hop_latency_us": 0}
+    cluster |= {"scattered_share": 0, "drained_share": 0}
+    workload, side = ONE_ALL_REDUCE, round(gpus**0.5)
+    if traffic == "all-to-all":
+        workload = {"model": EXPERTS | {"experts": gpus}, "parallel": {"ep": gpus}}
+        workload |= {"dispatcher": "alltoall", "gradient_bytes": 0.001, "weight_bytes": 0.001}
+    question = campaign(cluster, workload, (2, 200), {400: side, 200: 2 * side})
+    return packed_s(question, family, stage)
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+@pytest.mark.parametrize(
+    ("traffic", "gpus", "least"),
+    [
+        ("all-to-all", 256, 1.48),
+        ("all-to-all", 1024, 1.73),
+        ("ring", 256, 1.5),
+        ("ring", 1024, 1.25),
+    ],
+)
+def test_zcube_equals_hpn_only_if_ports_may_cross(traffic, gpus, least, stage):
+    """`least` is the mean load on the links between switches over that on the ports."""
+    hpn_s, zcube_s = (exposed_s(family, traffic, gpus, stage) for family in ("hpn", "zcube"))
+    assert zcube_s > (least - 0.005) * hpn_s
+    crossed_s = exposed_s("zcube", traffic, gpus, stage, port_pairing="best")
+    assert crossed_s == pytest.approx(hpn_s, rel=0.01)

@@ -4,10 +4,12 @@ from functools import cached_property
 
 import numpy as np
 
+from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.fabric.compact import Compact, compact_of, graph_of_compact
 from fabricsearch.fabric.graph import Graph, gpu_rows
-from fabricsearch.simulate.routing.network import Indices, Network, switch_network
-from fabricsearch.simulate.routing.ports import Ports, gpu_ports
+from fabricsearch.fabric.positions import of_ports, port_rows
+from fabricsearch.simulate.routing.network import NONE, Indices, Network, switch_network
+from fabricsearch.simulate.routing.ports import Ports
 
 
 class Fabric:
@@ -16,10 +18,14 @@ class Fabric:
     The screen needs only the compact form. What names single GPUs is made on first use.
     """
 
-    def __init__(self, compact: Compact, forwarding: bool) -> None:
+    def __init__(self, compact: Compact, forwarding: bool, pairing: PortPairing) -> None:
         self.compact, self.forwarding = compact, forwarding
         self.node_of: Indices = np.arange(compact.switch_count, dtype=np.int32)
         """For each switch of the graph, from 0."""
+        # A host that forwards chooses the port by its own routes.
+        by_position = pairing == "position" and not forwarding
+        self.port_rows = port_rows(compact, by_position)
+        self.by_position = by_position and self.port_rows.shape[1] > 1
 
     def graph_node(self, node: int) -> int:
         """What the graph calls a switch of the network."""
@@ -38,10 +44,16 @@ class Fabric:
     @cached_property
     def ports(self) -> Ports:
         """Those that lead to the leaves."""
-        return gpu_ports(self.graph, self.network, self.compact.server_gpus)
+        servers, size = self.compact.servers, self.compact.server_gpus
+        of_class = self.port_rows.reshape(len(servers.size), -1)
+        rows = of_class[servers.class_of].reshape(self.compact.gpus, -1)
+        leaf, gbps = of_ports(servers.leaf, rows, NONE), of_ports(servers.gbps, rows, 0)
+        return Ports(size, self.forwarding, leaf, gbps, self.by_position)
 
 
-def fabric_of(graph: Graph, gpus_per_server: int, forwarding: bool) -> Fabric:
+def fabric_of(
+    graph: Graph, gpus_per_server: int, forwarding: bool, pairing: PortPairing = "position"
+) -> Fabric:
     """The fabric of any graph, whose switches may be in any order."""
     network, split = switch_network(graph, forwarding), gpu_rows(graph)
     renamed = np.append(np.arange(graph.gpus), graph.gpus + network.node_of[graph.gpus :])
@@ -51,7 +63,7 @@ def fabric_of(graph: Graph, gpus_per_server: int, forwarding: bool) -> Fabric:
     )
     rows = (column[order] for column in (*ends, graph.gbps, graph.links))
     fabric = Fabric(
-        compact_of(Graph(graph.gpus, graph.switches, *rows), gpus_per_server), forwarding
+        compact_of(Graph(graph.gpus, graph.switches, *rows), gpus_per_server), forwarding, pairing
     )
     fabric.graph, fabric.network, fabric.node_of = graph, network, network.node_of[graph.gpus :]
     return fabric

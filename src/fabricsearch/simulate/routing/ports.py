@@ -2,7 +2,8 @@
 
 Route it in three steps: `gpu_distances` once for the two servers, `choose_gpus` for the scale-up
 hops, and `pair_ports` for the two GPUs chosen. No share that a message expects depends on how
-switches or ports are numbered, nor on rotating the GPUs of every server alike.
+switches are numbered, nor on rotating the GPUs of every server alike, or the ports of every GPU.
+Unless ports pair by position, none depends on their order at all.
 """
 
 from typing import NamedTuple
@@ -11,9 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.graph import Graph, gpu_rows
 from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices, Network
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 Team = NDArray[np.bool_]
@@ -27,37 +27,14 @@ _WORST = -(2**62)
 
 
 class Ports(NamedTuple):
-    """The arrays are indexed by GPU and port. A GPU with fewer ports has leaf NONE in the rest."""
+    """The arrays are indexed by GPU and port. One that is missing has leaf NONE and no speed."""
 
     gpus_per_server: int
     forwarding: bool
     leaf: Indices
     gbps: Indices
-
-
-def gpu_ports(graph: Graph, network: Network, gpus_per_server: int) -> Ports:
-    """One port for each link of each GPU."""
-    rows = gpu_rows(graph)
-    leaf, gbps = _port_tables(graph.gpus, network.node_of, *(column[:rows] for column in graph[2:]))
-    return Ports(gpus_per_server, bool(network.node_of[0] != NONE), leaf, gbps)
-
-
-@kernel
-def _port_tables(
-    gpus: int, node_of: Indices, gpu: Indices, switch: Indices, speed: Indices, links: Indices
-) -> tuple[Indices, Indices]:
-    most = count = 0
-    for row in range(len(gpu)):
-        count = links[row] + (count if row and gpu[row] == gpu[row - 1] else 0)
-        most = max(most, count)
-    leaf = np.full((gpus, max(1, most)), NONE, np.int32)
-    gbps = np.zeros_like(leaf)
-    for row in range(len(gpu)):
-        count = count if row and gpu[row] == gpu[row - 1] else 0
-        for port in range(count, count + links[row]):
-            leaf[gpu[row], port], gbps[gpu[row], port] = node_of[switch[row]], speed[row]
-        count += links[row]
-    return leaf, gbps
+    by_position: bool = False
+    """Whether port i of one GPU is paired with port i of another."""
 
 
 def host_gbps(ports: Ports, cluster: Cluster) -> int:
@@ -77,7 +54,7 @@ class ServerPair(NamedTuple):
     example: Indices
     """By kind: its first GPU."""
     length: Indices
-    """Between the nearest leaves of a sending and a receiving kind."""
+    """Between the nearest leaves that a sending and a receiving kind can pair."""
     nearest: Indices
     """By receiving kind: its least length from the sending server."""
     stand_in: Indices
@@ -101,16 +78,21 @@ def gpu_distances(ports: Ports, distance: Distances, source: int, target: int) -
                     stand_in[side, gpu] = gpu
         lend_ports(stand_in[side])
     length = np.full((senders, receivers), UNREACHABLE, np.int32)
+    in_position = np.full((senders, receivers), UNREACHABLE, np.int32)
     nearest, ends = np.full(receivers, UNREACHABLE, np.int32), np.empty(receivers, np.int32)
     for port in range(leaf.shape[1]):
         for other in range(receivers):
             ends[other] = leaf[target * size + example[1, other], port]
         for one in range(senders):
-            for start in leaf[source * size + example[0, one]]:
-                if start != NONE:
+            for own, start in enumerate(leaf[source * size + example[0, one]]):
+                if start != NONE and ports.by_position and own == port:
+                    _lower_lengths(distance, start, ends, in_position, one)
+                elif start != NONE:
                     _lower_lengths(distance, start, ends, length, one)
     for one in range(senders):
         for other in range(receivers):
+            if in_position[one, other] < UNREACHABLE:
+                length[one, other] = in_position[one, other]
             nearest[other] = min(nearest[other], length[one, other])
     return ServerPair(kind, example, length, nearest, stand_in)
 
@@ -249,13 +231,16 @@ def pair_ports(
 ) -> float:
     """Set `out[i, j]` to the share of a message that goes from port i to port j. Returns its Gbps.
 
-    Ports are paired one to one for the most bandwidth, then the least total length, then the most
-    even lengths. (If GPUs forward, the least even: the even paths would pass through the two
-    GPUs themselves.) A pairing shares the message by the speeds of its pairs. `turn` picks one of
-    the equally good pairings, as a hashed message has one flow a port. With NONE they share evenly,
+    Where `_pair_in_position` applies, speeds do not count and 0 is returned. Otherwise ports are
+    paired one to one for the most bandwidth, then the least total length, then the most even
+    lengths. (If GPUs forward, the least even: the even paths would pass through the two GPUs
+    themselves.) A pairing shares the message by the speeds of its pairs. `turn` picks one of the
+    equally good pairings, as a hashed message has one flow a port. With NONE they share evenly,
     which is also what a hashed message expects. All shares are 0 if the GPUs are not joined.
     """
     count = len(out)
+    if ports.by_position and _pair_in_position(ports, distance, sender, receiver, out):
+        return 0.0
     if count == 1:
         out[0, 0] = 1.0
     elif count == 2:
@@ -285,6 +270,28 @@ def pair_ports(
         for j in range(count):
             out[i, j] /= max(total, 1.0)
     return total / pairings
+
+
+@inner_kernel
+def _pair_in_position(
+    ports: Ports, distance: Distances, sender: int, receiver: int, out: Floats
+) -> bool:
+    """As NCCL's queue pairs do, the positions share a message evenly, whatever their speeds.
+
+    One that is not joined passes its share to the next that is. Says whether any is joined.
+    """
+    count, used, heir = len(out), 0, NONE
+    for i in range(count - 1, -1, -1):
+        for j in range(count):
+            out[i, j] = 0.0
+        used += max(ports.gbps[sender, i], ports.gbps[receiver, i]) > 0
+        if _merit(ports, distance, sender, receiver, i, i) > 0:
+            heir = i
+    for i in range(count - 1 if heir != NONE else -1, -1, -1):
+        if _merit(ports, distance, sender, receiver, i, i) > 0:
+            heir = i
+        out[heir, heir] += (max(ports.gbps[sender, i], ports.gbps[receiver, i]) > 0) / used
+    return heir != NONE
 
 
 @inner_kernel

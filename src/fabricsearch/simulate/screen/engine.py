@@ -53,12 +53,14 @@ class Engine(Struct):
     switches: Network
     """Each on its own, and no GPUs."""
     rows: ClassRows
+    port_rows: Vector[Int32]
     apart: Vector[Int32]
     """The switches that are merged with no others."""
     rotations: Vector[Rotation]
     gpus_per_server: int
     host_gbps: float
     scale_up_gbps: float
+    by_position: int
     forwarding: int
 
     servers: Servers
@@ -84,8 +86,9 @@ def start(engine: Engine) -> None:
     )
     lasting, top = workspace.lasting, workspace.scratch.top
     servers = engine.servers = servers_of(
-        lasting, engine.rows, engine.gpus_per_server, whole.leaves
+        lasting, engine.rows, engine.port_rows, engine.gpus_per_server, whole.leaves
     )
+    servers.by_position = engine.by_position
     if engine.forwarding:
         hosts.node_of = empty(lasting, np.int32, len(servers.classes) * servers.gpus)
         whole = with_gpus(workspace, whole, servers, hosts.node_of)

@@ -6,6 +6,7 @@ from typing import get_args
 
 import numpy as np
 
+from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.lossless import lossless_classes
 from fabricsearch.simulate.explanation import (
@@ -46,9 +47,14 @@ def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
     """What some jobs need of the routing."""
     needs = [screen.needs(load) for job in jobs for load in job.loads]
     longest, relayed, indirect = np.reshape(needs, (-1, 3)).max(axis=0, initial=0).tolist()
-    forwarding = screen.fabric.forwarding
-    classes = lossless_classes(screen.fabric.compact)
-    return RoutingNeeds(bool(relayed), bool(indirect), forwarding, int(longest), classes)
+    fabric = screen.fabric
+    pairing: PortPairing | None = None
+    if fabric.port_rows.shape[1] > 1:
+        pairing = "position" if fabric.by_position else "best"
+    classes = lossless_classes(fabric.compact)
+    return RoutingNeeds(
+        bool(relayed), bool(indirect), fabric.forwarding, int(longest), classes, pairing
+    )
 
 
 def _parts(screen: Screen, job: ScreenedJob) -> StepParts:

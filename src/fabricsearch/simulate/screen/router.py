@@ -132,11 +132,13 @@ class Router:
                 opposite=links.opposite,
             ),
             rows=ClassRows(**{name: getattr(servers, name) for name in ClassRows.__annotations__}),
+            port_rows=fabric.port_rows.ravel(),
             apart=apart,
             rotations=rotations_in(len(servers.class_of), compact.server_gpus),
             gpus_per_server=compact.server_gpus,
             host_gbps=cluster.host_gbps,
             scale_up_gbps=cluster.scale_up_gbps,
+            by_position=fabric.by_position,
             forwarding=fabric.forwarding,
         )
         kernels.start(self.engine)

@@ -202,7 +202,9 @@ def _distance(planner: Planner, state: _State, out: int, into: int) -> int:
 def _length(planner: Planner, state: _State, sender: int, receiver: int) -> int:
     ports, least = planner.servers.ports, UNREACHABLE
     out, into = state.source.stand_in[sender] * ports, state.target.stand_in[receiver] * ports
-    for end in range(into, into + ports):
+    for port in range(ports * planner.servers.by_position):
+        least = min(least, _distance(planner, state, out + port, into + port))
+    for end in range(into, into + ports * (least == UNREACHABLE)):
         for start in range(out, out + ports):
             least = min(least, _distance(planner, state, start, end))
     return least

@@ -362,7 +362,8 @@ def _carry_alike(
 def _ports_of(exchange: TwoServers) -> Ports:
     shape = (2 * exchange.gpus, exchange.ports)
     leaf, gbps = table_of(exchange.place, shape), table_of(exchange.gbps, shape)
-    return Ports(exchange.gpus, exchange.two_gpus.forwarding > 0, leaf, gbps)
+    two = exchange.two_gpus
+    return Ports(exchange.gpus, two.forwarding > 0, leaf, gbps, two.by_position > 0)
 
 
 @inlined

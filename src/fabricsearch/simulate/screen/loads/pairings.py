@@ -48,6 +48,7 @@ class TwoGpus(Struct):
     scratch: Arena
     known: Vector[KnownPairing]
     forwarding: int
+    by_position: int
     ports: int
     lengths: Vector[Int32]
     """By the sender's port and the receiver's."""
@@ -59,7 +60,7 @@ class TwoGpus(Struct):
 
 @helper
 def new_two_gpus(arena: Arena, ports: int) -> TwoGpus:
-    """Its first four fields are yet to be set."""
+    """Its first five fields are yet to be set."""
     two = new(arena, TwoGpus)
     two.ports, two.tokens = ports, empty(arena, np.int64, ports * (ports + 2))
     two.lengths, two.gbps = empty(arena, np.int32, ports * ports), empty(arena, np.int32, 2 * ports)
@@ -71,7 +72,7 @@ def new_two_gpus(arena: Arena, ports: int) -> TwoGpus:
 @inlined
 def pairing_of(two: TwoGpus) -> Pairing:
     """It lasts as long as what is in its `arena`."""
-    key = two.forwarding
+    key = two.forwarding + 2 * two.by_position
     for index, length in enumerate(two.lengths):
         key = plus(key, two.tokens[index], length)
     for index, gbps in enumerate(two.gbps):
@@ -93,7 +94,7 @@ def _paired(two: TwoGpus) -> Pairing:
         table_of(counting(scratch, 2 * ports), (2, ports)),
         table_of(two.gbps, (2, ports)),
     )
-    fabric = Ports(one, two.forwarding > 0, leaf, speeds)
+    fabric = Ports(one, two.forwarding > 0, leaf, speeds, two.by_position > 0)
     distance, table = table_of(between, (2 * ports, 2 * ports)), table_of(shares, (ports, ports))
     gbps = pair_ports(fabric, distance, one - 1, one, one * NONE, table)
     pairing, nearest, count = new(two.arena, Pairing), UNREACHABLE, 0
@@ -107,7 +108,8 @@ def _paired(two: TwoGpus) -> Pairing:
         if share > 0:
             pair, count = pairing.pairs[count], count + 1
             pair.out, pair.into, pair.share = out, into, share
-            pair.square = share * (min(two.gbps[out], two.gbps[ports + into]) / gbps)
+            flow = min(two.gbps[out], two.gbps[ports + into]) / gbps if gbps else share
+            pair.square = share * flow
             pairing.sent[out] += share
             pairing.received[into] += share
             pairing.farthest = max(pairing.farthest, two.lengths[cell])

@@ -109,6 +109,7 @@ def new_planner(
     two = planner.two_gpus = new_two_gpus(lasting, servers.ports)
     two.arena, two.scratch, two.known = cache.whole.arena, workspace.scratch, cache.pairings
     two.forwarding = planner.forwarding = forwarding
+    two.by_position = servers.by_position
     return planner
 
 
@@ -178,7 +179,7 @@ def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
         if seen.key != pair:
             seen.key, seen.geometry = pair, _geometry(planner, one, other)
         geometry = seen.geometry
-    return geometry ^ motif.key ^ planner.forwarding << 32
+    return geometry ^ motif.key ^ (planner.forwarding + 2 * planner.servers.by_position) << 32
 
 
 @inlined

@@ -14,9 +14,7 @@ class ClassRows(Struct):
 
     class_of: Vector[Int32]
     size: Vector[Int32]
-    first_row: Vector[Int32]
     gbps: Vector[Int32]
-    links: Vector[Int32]
     place: Vector[Int32]
     first_place: Vector[Int32]
     place_leaf: Vector[Int32]
@@ -28,7 +26,7 @@ class ServerClass(Struct):
     leaves: Vector[Int32]
     """By place."""
     place: Vector[Int32]
-    """By port. NONE where a GPU has fewer ports than others."""
+    """By port. NONE where a GPU lacks one."""
     gbps: Vector[Int32]
     shape: int
     """A key for those two, whichever the leaves are."""
@@ -44,6 +42,8 @@ class Servers(Struct):
     """In a server."""
     ports: int
     """The most that a GPU has."""
+    by_position: int
+    """As in `Ports`."""
     width: int
     """The columns of a `Profile`."""
     most_places: int
@@ -60,15 +60,13 @@ class Servers(Struct):
 
 
 @helper
-def servers_of(arena: Arena, rows: ClassRows, gpus: int, leaves: int) -> Servers:
-    """From the compact wiring's rows, which may stand for several links each."""
+def servers_of(
+    arena: Arena, rows: ClassRows, port_rows: Vector[Int32], gpus: int, leaves: int
+) -> Servers:
+    """From the compact wiring's rows, and each port's. `by_position` is yet to be set."""
     servers, owner = new(arena, Servers), empty(arena, np.int32, len(rows.place_leaf))
-    servers.gpus, servers.ports, servers.class_of = gpus, 1, rows.class_of
-    for gpu in range(len(rows.first_row) - 1):
-        ports = gbps = 0
-        for row in range(rows.first_row[gpu], rows.first_row[gpu + 1]):
-            ports, gbps = ports + rows.links[row], gbps + rows.links[row] * rows.gbps[row]
-        servers.ports, servers.most_gbps = max(servers.ports, ports), max(servers.most_gbps, gbps)
+    servers.gpus, servers.class_of = gpus, rows.class_of
+    servers.ports = len(port_rows) // (len(rows.size) * gpus)
     servers.width = 2 * (servers.ports + 1) * gpus
     servers.classes = zeros(arena, ServerClass, len(rows.size))
     for number in range(len(rows.size)):
@@ -80,12 +78,14 @@ def servers_of(arena: Arena, rows: ClassRows, gpus: int, leaves: int) -> Servers
         for place in range(len(own.leaves)):
             owner[rows.first_place[number] + place] = number
         for gpu in range(gpus):
-            port, first = gpu * servers.ports, rows.first_row[number * gpus + gpu :]
-            for row in range(first[0], first[1]):
-                for _ in range(rows.links[row]):
+            gbps = 0
+            for port in range(gpu * servers.ports, (gpu + 1) * servers.ports):
+                row = port_rows[number * len(own.place) + port]
+                if row != NONE:
                     own.place[port], own.gbps[port] = rows.place[row], rows.gbps[row]
                     token = mix(port << 20 | rows.place[row], rows.gbps[row])
-                    own.shape, port = plus(own.shape, token, 1), port + 1
+                    own.shape, gbps = plus(own.shape, token, 1), gbps + rows.gbps[row]
+            servers.most_gbps = max(servers.most_gbps, gbps)
         own.shape = mix(own.shape, gpus << 20 | servers.ports)
     servers.on_leaf = grouped(arena, rows.place_leaf, owner, leaves)
     servers.ranked, servers.rank, count = (

@@ -4,6 +4,9 @@ The candidates are rotations of servers within blocks and of GPUs within servers
 leaves that have the same GPUs, as two planes do. One counts if some renaming of the switches then
 restores every link. If it keeps a load's traffic too, the switches that it exchanges are alike for
 that load.
+
+Where ports pair by position, a leaf's colour has its ports' positions too. The only swap is then
+one that shifts the ports of every GPU alike.
 """
 
 import numpy as np
@@ -86,7 +89,7 @@ def symmetries_of(
     found = new(lasting, Symmetries)
     found.workspace, found.network, found.servers = workspace, network, servers
     found.rotations, found.candidates = rotations, zeros(lasting, Automorphism, len(rotations))
-    found.colours = _colours_after(found, counting(scratch, len(servers.classes)), 0)
+    found.colours = _colours_after(found, counting(scratch, len(servers.classes)), 0, 0)
     found.refined = copied(lasting, found.colours)
     refine(scratch, network, found.refined, 0)
     numbering, orbit = new_numbering(scratch, network.leaves), counting(scratch, len(network.size))
@@ -101,8 +104,26 @@ def symmetries_of(
             count, failed = (count + 1, failed) if join(orbit, image) else (count, failed + 1)
             if failed == _MOST_FAILED_SWAPS:
                 break
+    for shift in range(1, servers.ports * servers.by_position):
+        if not count and servers.ports % shift == 0:
+            swaps[0].image = _shifting(found, shift)
+            count = int(len(swaps[0].image) > 0)
     found.swaps = swaps[:count]
     return found
+
+
+@helper
+def _shifting(symmetries: Symmetries, shift: int) -> Vector[Int32]:
+    """An automorphism that moves every port so many positions on, or an empty vector."""
+    workspace, network = symmetries.workspace, symmetries.network
+    scratch, leaves = workspace.scratch, network.leaves
+    unmoved = counting(scratch, len(symmetries.servers.classes))
+    before = _colours_after(symmetries, unmoved, 0, shift)
+    image = _matched(scratch, before[:leaves], symmetries.colours[:leaves])
+    if len(image):
+        refine(scratch, network, before, 0)
+        image = _automorphism(workspace, network, before, copied(scratch, symmetries.refined))
+    return copied(workspace.lasting, image)
 
 
 @helper
@@ -169,7 +190,7 @@ def _guessed(symmetries: Symmetries, number: int) -> Vector[Int32]:
         candidate.state, top = _GUESSED, scratch.top
         moved = nones(scratch, np.int32, len(symmetries.servers.classes))
         if _moves_classes(symmetries.servers.class_of, rotation, moved) or rotation.turn:
-            candidate.colours = _colours_after(symmetries, moved, rotation.turn)
+            candidate.colours = _colours_after(symmetries, moved, rotation.turn, 0)
             guess = _matched(scratch, candidate.colours[:leaves], symmetries.colours[:leaves])
             candidate.image = copied(symmetries.workspace.lasting, guess)
         release(scratch, top)
@@ -192,8 +213,10 @@ def _moves_classes(class_of: Vector[Int32], rotation: Rotation, moved: Vector[In
 
 
 @helper
-def _colours_after(symmetries: Symmetries, moved: Vector[Int32], turn: int) -> Vector[int]:
-    """The colours when each class has been moved, and its GPUs turned."""
+def _colours_after(
+    symmetries: Symmetries, moved: Vector[Int32], turn: int, shift: int
+) -> Vector[int]:
+    """The colours when each class has been moved, its GPUs turned, and their ports shifted."""
     network, servers = symmetries.network, symmetries.servers
     colours = empty(symmetries.workspace.lasting, np.int64, len(network.size))
     for node in range(len(colours)):
@@ -205,7 +228,9 @@ def _colours_after(symmetries: Symmetries, moved: Vector[Int32], turn: int) -> V
             for port in range(gpu * servers.ports, (gpu + 1) * servers.ports):
                 if own.place[port] != NONE:
                     leaf = own.leaves[own.place[port]]
-                    colours[leaf] = plus(colours[leaf], mix(turned, own.gbps[port]), 1)
+                    position = (port + shift) % servers.ports if servers.by_position else 0
+                    token = mix(turned, position << 24 | own.gbps[port])
+                    colours[leaf] = plus(colours[leaf], token, 1)
     return colours
 
 

@@ -1,0 +1,126 @@
+"""What pairing ports by position does to which GPUs can reach which.
+
+NCCL connects each port of a GPU to the same port of its peer, and needs all those connections when
+it starts. A wiring is *crossed* if two GPUs that share an island lack one. If it is not, sharing an
+island means having a route, as it does where ports pair freely. Only a few failures then differ.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.compact import Compact
+from fabricsearch.fabric.graph import Integers, components
+from fabricsearch.fabric.islands import Islands, gpu_members, islands_of
+from fabricsearch.fabric.losses import Losses
+from fabricsearch.fabric.numbering import kinds_of_rows
+from fabricsearch.fabric.portable import Int32s, loop, scramble, wrap, zero_hashes, zeros
+from fabricsearch.fabric.positions import EMPTY, of_ports, port_rows
+
+
+class Crossing(NamedTuple):
+    """Two GPUs that share an island, and a position, from 0, whose ports no switches join."""
+
+    gpu: int
+    peer: int
+    position: int
+
+
+def first_crossing(compact: Compact) -> Crossing | None:
+    """None if the wiring is not crossed."""
+    servers, size = compact.servers, compact.server_gpus
+    if _has_no_choice(compact):
+        return None
+    island = islands_of(compact, compact.switches).of[servers.leaf]
+    if island.min() == island.max():
+        return None
+    table = of_ports(island, port_rows(compact, True))
+    *members, position = _crossed_members(table.ravel(), table.shape[1], compact.switch_count)
+    if position == EMPTY:
+        return None
+    one, other = (int((servers.class_of == m // size).argmax()) * size + m % size for m in members)
+    return Crossing(one, other, position)
+
+
+def lost_by_position(compact: Compact, islands: Islands, lost: Integers) -> Integers:
+    """The servers `lost` to each switch, with those that only ports of unlike positions would save.
+
+    A switch that loses servers in any case keeps its count. A GPU that has fewer ports than others
+    is left out, since NCCL wraps round and pairs its ports with more than one position.
+    """
+    if _has_no_choice(compact):
+        return lost
+    leaf, lost = of_ports(compact.servers.leaf, port_rows(compact, True)), lost.copy()
+    suspects = _suspects(leaf.ravel(), leaf.shape[1], islands)
+    for switch in np.flatnonzero((suspects > 0) & (lost == 0)).tolist():
+        lost[switch] = _lost_to(compact, islands, leaf, switch)
+    return lost
+
+
+def _has_no_choice(compact: Compact) -> bool:
+    """Whether there is only one server, or no GPU has two leaves."""
+    return len(compact.servers.class_of) == 1 or bool(np.diff(compact.servers.first_row).max() == 1)
+
+
+def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int) -> int:
+    """Of the GPUs that have all their ports in its island."""
+    after = islands.of.copy()
+    if islands.splits[down] > 0:
+        first, peer, *_ = compact.switches
+        own = np.repeat(np.arange(len(after)), np.diff(first))
+        live = (own != down) & (peer != down)
+        after = components(len(after), own[live], peer[live])
+    after[down] = EMPTY
+    members = np.flatnonzero((of_ports(islands.of, leaf) == islands.of[down]).all(axis=1))
+    table = after[leaf[members]]
+    kind, example, _ = kinds_of_rows(table.ravel(), table.shape[1])
+    partings = (~((table[example] == own) & (own != EMPTY)).any(axis=1) for own in table[example])
+    rifts = [
+        (members[kind == k], members[row[kind]]) for k, row in enumerate(partings) if row.any()
+    ]
+    return Losses(gpu_members(compact), islands.of).least_of(rifts) if rifts else 0
+
+
+@loop
+def _crossed_members(island: Int32s, width: int, switches: int) -> tuple[int, int, int]:
+    """Each island remembers, for each position, the first port there of a GPU that touches it."""
+    seen = zeros(switches * width)
+    for first in range(0, len(island), width):
+        for port in range(first, first + width):
+            for position in range(width if island[port] != EMPTY else 0):
+                own, cell = island[first + position], island[port] * width + position
+                if own != EMPTY and not seen[cell]:
+                    seen[cell] = first + position + 1
+                elif own != EMPTY and island[seen[cell] - 1] != own:
+                    return (seen[cell] - 1) // width, first // width, position
+    return 0, 0, EMPTY
+
+
+@loop
+def _suspects(leaf: Int32s, width: int, islands: Islands) -> Int32s:
+    """The switches that may part two GPUs that have all their ports in one island.
+
+    Such a switch splits that island. Or it is a leaf that has unlike positions on two GPUs, and
+    half of the ports of one.
+    """
+    switches = len(islands.of)
+    suspect: Int32s = zeros(switches)
+    whole, has_half, positions = zeros(switches), zeros(switches), zero_hashes(switches)
+    for first in range(0, len(leaf), width):
+        within = 0
+        for port in range(first, first + width):
+            if leaf[first] != EMPTY and leaf[port] != EMPTY:
+                within += islands.of[leaf[port]] == islands.of[leaf[first]]
+        for port in range(first, first + width * (within == width)):
+            own, count = wrap(0), 0
+            for position in range(width):
+                if leaf[first + position] == leaf[port]:
+                    own, count = wrap(own + scramble(position)), count + 1
+            whole[islands.of[leaf[port]]] = 1
+            has_half[leaf[port]] |= 2 * count >= width
+            suspect[leaf[port]] |= positions[leaf[port]] != 0 and positions[leaf[port]] != own
+            positions[leaf[port]] = own
+    for switch in range(switches):
+        splits = islands.splits[switch] > 0 and whole[islands.of[switch]] > 0
+        suspect[switch] = splits or (suspect[switch] > 0 and has_half[switch] > 0)
+    return suspect

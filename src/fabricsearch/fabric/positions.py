@@ -1,0 +1,167 @@
+"""The order of each GPU's ports, which exports number and stock NCCL pairs.
+
+Ports go by speed, plane, wing and leaf, so that those of one position are in one plane on every
+GPU. A *plane* is a set of switches that are joined without a GPU. Where planes meet at the top, as
+in a core that they share, a *wing* is a set that is joined without the highest tiers.
+"""
+
+import numpy as np
+
+from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
+from fabricsearch.fabric.graph import components
+from fabricsearch.fabric.islands import islands_of
+from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+
+EMPTY = -1
+_LEAST_WING = 2
+"""In tiers."""
+
+
+def leaf_order(compact: Compact) -> Int32s:
+    """For each leaf, the key by which a GPU sorts those of its ports that have one speed."""
+    planes, switches = islands_of(compact, compact.switches).of, compact.switch_count
+    first_row, leaf = compact.servers.first_row, compact.servers.leaf
+    of_plane, of_leaf = (_colours(first_row, own, switches) for own in (planes[leaf], leaf))
+    colours, has_wings = int(of_leaf.max()) + 1, compact.tier.max() > _LEAST_WING
+    of_wing = _wing_colours(compact, colours) if has_wings and of_plane.max() + 1 < colours else 0
+    keys: Int32s = (of_plane[planes] * colours + of_wing) * colours + of_leaf
+    return keys
+
+
+def port_rows(compact: Compact, by_position: bool) -> Int32s:
+    """The row of each port, or EMPTY, indexed by GPU of a class and by port.
+
+    Unless they go `by_position`, ports are in the order of their rows. If they do, a GPU with fewer
+    than others is taken to have lost some: the rest keep the positions that their leaves have.
+    """
+    servers = compact.servers
+    width = _most_ports(servers.first_row, servers.links)
+    rows = _rows_in_turn(servers.first_row, servers.links, width)
+    if by_position and width > 1:
+        _sort_ports(rows, width, servers, leaf_order(compact))
+        _leave_gaps(rows, width, servers.leaf, compact.switch_count)
+    return rows.reshape(-1, width)
+
+
+def of_ports(column: Int32s, rows: Int32s, empty: int = EMPTY) -> Int32s:
+    """A column of the rows, in the shape of `port_rows`."""
+    values: Int32s = np.append(column, np.int32(empty)).take(rows)
+    return values
+
+
+def _wing_colours(compact: Compact, most: int) -> Int32s | int:
+    """Of the largest wings that part each GPU's leaves with at `most` so many colours, or 0."""
+    servers, tier, (first, peer, *_) = compact.servers, compact.tier, compact.switches
+    own = np.repeat(np.arange(len(tier)), np.diff(first))
+    pairs = len(_meetings(servers.first_row, servers.leaf).a)
+    for top in range(int(tier.max()) - 1, _LEAST_WING - 1, -1):
+        below = (own < peer) & (tier[own] <= top) & (tier[peer] <= top)
+        wings = components(len(tier), own[below], peer[below])
+        if len(_meetings(servers.first_row, wings[servers.leaf]).a) == pairs:
+            colours = _colours(servers.first_row, wings[servers.leaf], len(tier))
+            if colours.max() < most:
+                return colours.take(wings)
+    return 0
+
+
+def _colours(first_row: Int32s, reached: Int32s, switches: int) -> Int32s:
+    """Few numbers, which differ for any two switches that one GPU's rows have `reached`."""
+    return _first_free_colours(*switch_links(_meetings(first_row, reached), switches)[:2])
+
+
+@loop
+def _meetings(first_row: Int32s, reached: Int32s) -> Links:
+    room = 0
+    for gpu in range(len(first_row) - 1):
+        rows = first_row[gpu + 1] - first_row[gpu]
+        room += rows * (rows - 1) // 2
+    a, b, at = zeros(room), zeros(room), 0
+    for gpu in range(len(first_row) - 1):
+        for row in range(first_row[gpu], first_row[gpu + 1]):
+            for other in range(first_row[gpu], row):
+                if reached[row] != reached[other]:
+                    a[at], b[at], at = reached[row], reached[other], at + 1
+    nothing = zeros(at)
+    return Links(a[:at], b[:at], nothing, nothing)
+
+
+@loop
+def _first_free_colours(first: Int32s, peer: Int32s) -> Int32s:
+    """Going breadth first, two are enough wherever two can be."""
+    nodes, done, found = len(first) - 1, 0, 0
+    colour: Int32s = zeros(nodes)
+    queue, place, taken_for = zeros(nodes), zeros(nodes), zeros(nodes + 1)
+    for root in range(nodes):
+        if not place[root]:
+            queue[found], place[root], found = root, found + 1, found + 1
+        while done < found:
+            node, done = queue[done], done + 1
+            for edge in range(first[node], first[node + 1]):
+                if not place[peer[edge]]:
+                    queue[found], place[peer[edge]], found = peer[edge], found + 1, found + 1
+                elif place[peer[edge]] < done:
+                    taken_for[colour[peer[edge]]] = done
+            while taken_for[colour[node]] == done:
+                colour[node] += 1
+    return colour
+
+
+@loop
+def _most_ports(first_row: Int32s, links: Int32s) -> int:
+    most = 1
+    for gpu in range(len(first_row) - 1):
+        ports = 0
+        for row in range(first_row[gpu], first_row[gpu + 1]):
+            ports += links[row]
+        most = max(most, ports)
+    return most
+
+
+@loop
+def _rows_in_turn(first_row: Int32s, links: Int32s, width: int) -> Int32s:
+    rows: Int32s = zeros((len(first_row) - 1) * width)
+    for gpu in range(len(first_row) - 1):
+        port = gpu * width
+        for row in range(first_row[gpu], first_row[gpu + 1]):
+            for _ in range(links[row]):
+                rows[port], port = row, port + 1
+        for unused in range(port, (gpu + 1) * width):
+            rows[unused] = EMPTY
+    return rows
+
+
+@loop
+def _sort_ports(rows: Int32s, width: int, servers: ServerClasses, key: Int32s) -> None:
+    """By insertion, which leaves ties in the order of their leaves."""
+    for first in range(0, len(rows), width):
+        for port in range(first + 1, first + width):
+            at, row = port, rows[port]
+            while at > first and row != EMPTY and _precedes(servers, key, row, rows[at - 1]):
+                rows[at], at = rows[at - 1], at - 1
+            rows[at] = row
+
+
+@inner
+def _precedes(servers: ServerClasses, key: Int32s, row: int, other: int) -> bool:
+    if servers.gbps[row] != servers.gbps[other]:
+        return bool(servers.gbps[row] < servers.gbps[other])
+    return bool(key[servers.leaf[row]] < key[servers.leaf[other]])
+
+
+@loop
+def _leave_gaps(rows: Int32s, width: int, leaf: Int32s, switches: int) -> None:
+    """Move a short GPU's ports up, each towards its leaf's position on some GPU that has all."""
+    usual = zeros(switches)
+    for first in range(0, len(rows), width):
+        if rows[first + width - 1] != EMPTY:
+            for position in range(width - 1, -1, -1):
+                usual[leaf[rows[first + position]]] = position
+    for first in range(0, len(rows), width):
+        position = 0
+        while position < width and rows[first + width - 1] == EMPTY:
+            row = rows[first + position]
+            if row != EMPTY and usual[leaf[row]] > position:
+                for port in range(first + width - 1, first + position, -1):
+                    rows[port] = rows[port - 1]
+                rows[first + position] = EMPTY
+            position += 1
