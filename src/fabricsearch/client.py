@@ -10,5 +10,16 @@ from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.cli.client.saved import Saved
 from fabricsearch.cli.errors import ServiceError, Unreachable
+from fabricsearch.report.filters import Filters, Question
 
-__all__ = ["Client", "InputError", "Remote", "Saved", "ServiceError", "Unreachable", "to_frame"]
+__all__ = [
+    "Client",
+    "Filters",
+    "InputError",
+    "Question",
+    "Remote",
+    "Saved",
+    "ServiceError",
+    "Unreachable",
+    "to_frame",
+]

@@ -133,7 +133,7 @@ def test_a_case_that_moves_all_steps_alike_keeps_the_knee(error, factor, count):
     before = trials[0].results
     after = [replace(result, step_time_s=factor * result.step_time_s) for result in before]
     moved = [firmness._moved(*each) for each in zip(before, before, after, strict=True)]
-    ranking = firmness._ranking_then(overview, trials[1], moved)
+    ranking = firmness._ranking_then(overview, overview.ranking, trials[1], moved)
     assert ranking.order[0].key == overview.ranking.order[0].key == members[error < 0.003].key
     assert [point.error for point in ranking.wirings] == pytest.approx([error, error])
     section = firmness.firmness_section(overview, UNFILTERED, trials, [before, after])

@@ -118,7 +118,7 @@ def test_a_filter_that_the_knee_passes_leaves_it_the_pick(seed):
     knee = pick_rows(seen)[0].point
     assert pick_rows(seen, Filters(knee.cost, knee.step_time_s))[0].point == knee
     assert pick_rows(seen, Filters(knee.cost - 1))[0].point.cost < knee.cost
-    assert pick_section(seen, Filters(1)).sentences == ["Nothing passes the filters."]
+    assert pick_section(seen, Filters(1)).sentences[0] == "Nothing passes the filters."
 
 
 def test_the_opening_names_the_neighbours_and_the_gain_over_the_textbook():

@@ -328,7 +328,7 @@ def test_a_page_warns_of_a_better_buy_under_the_filters_as_the_terminal_does(pag
     (tmp_path / "other.html").write_text(report_html(overview, {}), encoding="utf-8")
     page.goto((tmp_path / "other.html").as_uri())
     page.get_by_label("Budget").fill("300")
-    nothing, hope = pick_section(overview, Filters(300)).sentences
+    nothing, hope, _ = pick_section(overview, Filters(300)).sentences
     assert page.locator("#repick p").inner_text() == f"{nothing} {hope}"
 
 

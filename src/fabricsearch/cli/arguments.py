@@ -16,11 +16,12 @@ if TYPE_CHECKING:
     from fabricsearch.cli.client.remote import Remote
     from fabricsearch.cli.client.source import Source
     from fabricsearch.fabric.design import Design
-    from fabricsearch.report.filters import Filters
+    from fabricsearch.report.filters import Question
+    from fabricsearch.report.overview import Overview
     from fabricsearch.report.records import Proposal
     from fabricsearch.simulate.result import Result
 
-StageName = Literal["screen", "fine"]
+StageName = Literal["screen", "fine", "final"]
 
 CampaignFile = Annotated[Path, typer.Argument(metavar="CAMPAIGN", help="A campaign file.")]
 CampaignArgument = Annotated[
@@ -42,7 +43,9 @@ IdArgument = Annotated[str, typer.Argument(metavar="ID", help="A campaign on the
 SourceArgument = Annotated[
     str, typer.Argument(metavar="ID", help="A campaign's ID, a run's folder or an archive.")
 ]
-StageOption = Annotated[StageName, typer.Option(help="The quick screen, or the fine re-check.")]
+StageOption = Annotated[
+    StageName, typer.Option(help="The quick screen, the fine re-check, or the finalists' scores.")
+]
 
 _ROLES = (
     "recommended|likely best value|cheapest|fastest|most resilient|knee|as fast,? for less|"
@@ -114,12 +117,18 @@ def proposals_about(arguments: list[str], source: "Source | None") -> "list[Prop
 def open_saved(
     argument: str,
     source: "Source | None",
-    filters: "Filters | None" = None,
-    gpu_price: float | None = None,
+    question: "Question | None" = None,
     stage: StageName = "fine",
 ) -> "tuple[Source, Result] | None":
-    """The saved result that a DESIGN argument names, if it names one, and its campaign."""
+    """The saved result that a DESIGN argument names, if it names one, and its campaign.
+
+    A role is that of the shortlist for the `question`, which is settled first if one is given.
+    """
+    from msgspec.structs import replace
+
+    from fabricsearch.cli.client.source import with_role
     from fabricsearch.report.progress import archived_notes, unfinished_notes
+    from fabricsearch.report.provisional import provisional_notes
 
     if not (key := _as_key(argument)):
         return None
@@ -131,7 +140,21 @@ def open_saved(
         kept = holder.contenders(stage) if status.archived else []
         for warning in (*unfinished_notes(status, stage), *archived_notes(status, kept)):
             note(warning)
-    return holder, holder.named(key[2], filters, gpu_price, stage)
+        if question:
+            overview = answered(holder, question, stage)
+            for warning in provisional_notes(overview, question.filters):
+                note(warning)
+            result = with_role(overview, key[2], question.filters)
+            return holder, replace(result, design=holder.complete(result.design))
+    return holder, holder.named(key[2], stage=stage)
+
+
+def answered(source: "Source", question: "Question", stage: StageName) -> "Overview":
+    """The overview for a question, with the progress of its settling shown."""
+    from fabricsearch.cli.progress import LiveProgress
+
+    with LiveProgress() as progress:
+        return source.answer(question, stage, progress.settling)
 
 
 def open_design(

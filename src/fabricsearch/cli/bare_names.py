@@ -23,7 +23,7 @@ def put_forward(overview: "Overview") -> "list[Result]":
     from fabricsearch.report.shortlist import shortlist
 
     offers = [row.point.result for row in pick_rows(overview) if row.is_offer]
-    return offers + [each.result for each in shortlist(overview.ranking)]
+    return offers + [each.result for each in shortlist(overview.ranking_for())]
 
 
 def worth_ordering(overview: "Overview") -> "list[Result]":

@@ -7,8 +7,6 @@ import typer
 
 from fabricsearch.campaign.errors import InputError
 
-_MOST_GPU_PRICE = 10**9
-
 
 def _amount(text: str, small: bool = False) -> float:
     from fabricsearch.report.filters import figure
@@ -20,15 +18,12 @@ def _amount(text: str, small: bool = False) -> float:
 
 
 def _price(text: str) -> float:
-    """A filter that is read a thousand times too small admits nothing, but a price would pick."""
-    from fabricsearch.campaign.fields import THOUSANDS
-    from fabricsearch.campaign.thousands import two_readings
+    from fabricsearch.report.filters import price
 
-    if THOUSANDS.fullmatch(digits := text.strip().lstrip("$€£¥")):
-        raise typer.BadParameter(two_readings(digits))
-    if not 0 <= (price := float(_amount(text))) <= _MOST_GPU_PRICE:
-        raise typer.BadParameter(f"{text!r} is not from 0 to {_MOST_GPU_PRICE:,}.")
-    return price
+    try:
+        return price(text)
+    except InputError as error:
+        raise typer.BadParameter(str(error)) from None
 
 
 def _small_amount(text: str) -> float:

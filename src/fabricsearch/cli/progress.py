@@ -8,7 +8,7 @@ from rich.progress import BarColumn, Progress, TextColumn
 
 from fabricsearch.cli.output import note
 from fabricsearch.report.progress import progress_line, share_done
-from fabricsearch.report.records import Status
+from fabricsearch.report.records import Standing, Status
 from fabricsearch.report.text import printable
 
 _PLAIN_LINE_S = 5
@@ -49,7 +49,17 @@ class LiveProgress:
     def update(self, status: Status) -> None:
         """Show the latest status."""
         line = progress_line(status) + (f" ({printable(status.message)})" if status.message else "")
-        self._bar.update(self._task, total=1, completed=share_done(status), description=line)
-        if self._plain and (not status.active or time.monotonic() >= self._next_line_at_s):
+        self._show(line, share_done(status), is_last=not status.active)
+
+    def settling(self, standing: Standing) -> None:
+        """Show how far a question has got."""
+        if standing.left and not standing.problem:
+            what = "finalists" if standing.stage == "final" else "challengers"
+            line = f"settling the pick: {standing.scored:,} scored, {standing.left:,} {what} left"
+            self._show(line, standing.scored / (standing.scored + standing.left))
+
+    def _show(self, line: str, share: float, is_last: bool = False) -> None:
+        self._bar.update(self._task, total=1, completed=share, description=line)
+        if self._plain and (is_last or time.monotonic() >= self._next_line_at_s):
             self._next_line_at_s = time.monotonic() + _PLAIN_LINE_S
             note(line)

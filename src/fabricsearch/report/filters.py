@@ -1,9 +1,11 @@
-"""Keep the wirings that a buyer could accept."""
+"""A buyer's question: a GPU price, and the filters that keep the wirings they could accept."""
 
 import re
-from collections.abc import Callable
+import shlex
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from decimal import Decimal
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
@@ -12,6 +14,10 @@ from fabricsearch.report import text
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.records import Front
 
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+
+MOST_GPU_PRICE = 10**9
 _FIGURE = re.compile(
     r"[$€£¥]?(-?(?:[1-9]\d{0,2}(?:,\d{3})+|\d*)(?:\.\d*)?(?:e[+-]?\d+)?) ?(ms|[kmb]?)[ws]?",
     re.ASCII,
@@ -25,7 +31,7 @@ _MULTIPLES = {"": "1", "k": "1e3", "m": "1e6", "b": "1e9", "ms": "1e-3"}
 class Figure(float):
     """A number as somebody typed it. Its `digits` tell `60M` from `60.00M`."""
 
-    digits = ""
+    digits = typed = ""
 
 
 def figure(typed: str, small: bool = False) -> Figure:
@@ -38,10 +44,29 @@ def figure(typed: str, small: bool = False) -> Figure:
         if (match := _FIGURE.fullmatch(plain)) and not doubtful.search(plain):
             digits = match[1].replace(",", "")
             number = Figure(Decimal(digits) * Decimal(_MULTIPLES[match[2]]))
-            number.digits = digits
+            number.digits, number.typed = digits, plain
             return number
     examples = "0.9 or 1.25, with a decimal point" if small else "1.5M or 60,000,000"
     raise InputError(f"{typed[:100]!r} is not a number such as {examples}.")
+
+
+class Bound(NamedTuple):
+    """A limit on one of a point's fields: the most, or with a sign of -1 the least."""
+
+    field: str
+    limit: float
+    show: Callable[[float], str]
+    sign: int = 1
+
+    def keeps(self, value: float | None) -> bool:
+        if value is None:
+            return False
+        if self.sign * value <= self.sign * self.limit:
+            return True
+        if not isinstance(self.limit, Figure):
+            return False
+        shown = figure(self.show(value))
+        return shown == self.limit and shown.digits == self.limit.digits
 
 
 class Filters(msgspec.Struct, frozen=True):
@@ -53,12 +78,18 @@ class Filters(msgspec.Struct, frozen=True):
     max_watts: float | None = None
 
     def admits(self, point: Point) -> bool:
-        return (
-            _keeps(self.max_cost, point.cost, text.money)
-            and _keeps(self.max_step_time_s, point.step_time_s, text.seconds)
-            and _keeps(self.min_resilience, point.resilience, text.resilience, sign=-1)
-            and _keeps(self.max_watts, point.watts, text.power)
-        )
+        return all(bound.keeps(getattr(point, bound.field)) for bound in self.bounds())
+
+    def bounds(self) -> Iterator[Bound]:
+        """Those that are set."""
+        if self.max_cost is not None:
+            yield Bound("cost", self.max_cost, text.money)
+        if self.max_step_time_s is not None:
+            yield Bound("step_time_s", self.max_step_time_s, text.seconds)
+        if self.min_resilience is not None:
+            yield Bound("resilience", self.min_resilience, text.resilience, sign=-1)
+        if self.max_watts is not None:
+            yield Bound("watts", self.max_watts, text.power)
 
     def apply(self, front: Front) -> Front:
         """The front without the members that break a bound, in the same order."""
@@ -70,14 +101,54 @@ class Filters(msgspec.Struct, frozen=True):
 UNFILTERED = Filters()
 
 
-def _keeps(
-    bound: float | None, value: float | None, show: Callable[[float], str], sign: int = 1
-) -> bool:
-    if bound is None or value is None:
-        return bound is None
-    if sign * value <= sign * bound:
-        return True
-    if not isinstance(bound, Figure):
-        return False
-    shown = figure(show(value))
-    return shown == bound and shown.digits == bound.digits
+class Question(msgspec.Struct, frozen=True):
+    """What decides a pick. With no price, the campaign's own holds."""
+
+    gpu_price: float | None = None
+    filters: Filters = UNFILTERED
+
+    @classmethod
+    def read(cls, gpu_price: str | None = None, **bounds: str | None) -> "Question":
+        """From figures as they were typed, under the names of `Filters`."""
+        small = "max_step_time_s", "min_resilience"
+        given = {name: typed for name, typed in bounds.items() if typed is not None}
+        filters = Filters(**{name: figure(typed, name in small) for name, typed in given.items()})
+        return cls(None if gpu_price is None else price(gpu_price), filters)
+
+    def typed(self) -> dict[str, str]:
+        """What `read` turns back into it."""
+        values = {"gpu_price": self.gpu_price} | msgspec.structs.asdict(self.filters)
+        return {name: _typed(value) for name, value in values.items() if value is not None}
+
+    def options(self) -> str:
+        """The same for the command line, each after a space."""
+        return "".join(
+            f" --{name.removesuffix('_s').replace('_', '-')} {shlex.quote(typed)}"
+            for name, typed in self.typed().items()
+        )
+
+    def campaign_of(self, campaign: "Campaign") -> "Campaign":
+        """As if it had stated this price."""
+        if self.gpu_price is None:
+            return campaign
+        cluster = campaign.cluster.model_copy(update={"gpu_price": self.gpu_price})
+        return campaign.model_copy(update={"cluster": cluster})
+
+
+def price(typed: str) -> float:
+    """A filter that is read a thousand times too small admits nothing, but a price would pick."""
+    from fabricsearch.campaign.fields import THOUSANDS
+    from fabricsearch.campaign.thousands import two_readings
+
+    if THOUSANDS.fullmatch(digits := typed.strip().lstrip("$€£¥")):
+        raise InputError(two_readings(digits))
+    if not 0 <= (amount := float(figure(typed))) <= MOST_GPU_PRICE:
+        raise InputError(f"{typed!r} is not from 0 to {MOST_GPU_PRICE:,}.")
+    return amount
+
+
+def _typed(value: float) -> str:
+    """A fraction gets an exponent, so that it is taken neither as shown nor for thousands."""
+    if isinstance(value, Figure):
+        return value.typed
+    return str(int(value)) if value >= 1000 and value % 1 == 0 else f"{Decimal(str(value)):e}"

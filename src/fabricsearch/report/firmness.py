@@ -1,6 +1,7 @@
 """How firm the pick is: the best few wirings, screened again under other assumptions."""
 
 from collections.abc import Iterator
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -79,6 +80,7 @@ def firmness_section(
         why = "is too slow to screen" if before[0] == UNTRIED else "cannot be built by this version"
         return Section(TITLE, [f"That is not known: the pick {why}."])
     rows, keys, changes, failures = [], [], [], []
+    field = _field(overview, filters)
     for trial, after in zip(tried[1:], screens[1:], strict=True):
         moved = [
             _moved(result, old, new)
@@ -89,7 +91,7 @@ def firmness_section(
         if after[0] == UNTRIED or not moved:
             row = [str(after[0]), "", "", "", ""]
         else:
-            ranking, weighed = _ranking_then(overview, trial, moved), {r.key for r in moved}
+            ranking, weighed = _ranking_then(overview, field, trial, moved), {r.key for r in moved}
             best = next((p for p in ranking.passing(filters) if p.key in weighed), None)
             row = _row(ranking, filters, saved[0], best)
         rows.append([trial.case, *row])
@@ -115,13 +117,32 @@ def firmness_section(
     )
 
 
-def _ranking_then(overview: Overview, trial: Trial, moved: list[Result]) -> Ranking:
+def _field(overview: Overview, filters: Filters) -> Ranking:
+    """The wirings that decide the pick, and the others as far behind it as their fine scores are.
+
+    So a family that no finalist stands for can still win under another assumption.
+    """
+    decided, fine = overview.ranking_for(filters), overview.ranking
+    [pick, *_], known = decided.passing(filters), {point.key for point in decided.wirings}
+    was = next((point for point in fine.wirings if point.key == pick.key), pick)
+    if was is pick:
+        return decided
+    behind = takewhile(lambda point: point is not was, reversed(fine.order))
+    ratio = pick.step_time_s / was.step_time_s
+    others = [_slowed(point, ratio) for point in behind if point.key not in known]
+    return fine.of(overview.points([*(point.result for point in decided.wirings), *others]))
+
+
+def _ranking_then(overview: Overview, field: Ranking, trial: Trial, moved: list[Result]) -> Ranking:
     """The knee depends on all the wirings, so those that were not tried move as the first did."""
     tried = {result.key: result for result in trial.results}
     [was], [now] = points([tried[moved[0].key]]), points(moved[:1])
     ratio = now.step_time_s / was.step_time_s
-    others = [_slowed(point, ratio) for point in overview.ranking.wirings if point.key not in tried]
-    return Ranking(trial.varied, overview.points([*moved, *others]))
+    others = [_slowed(point, ratio) for point in field.wirings if point.key not in tried]
+    wirings = overview.points([*moved, *others])
+    if field is overview.ranking:
+        return Ranking(trial.varied, wirings)
+    return field.of(wirings, trial.varied)
 
 
 def _row(ranking: Ranking, filters: Filters, saved: Result, best: Point | None) -> list[str]:
@@ -180,9 +201,10 @@ def _slowed(point: Point, ratio: float) -> Result:
 
 def _wirings(overview: Overview, filters: Filters) -> list[Point]:
     """The pick, its neighbours, the finalists, and the best of each usable family."""
-    ranking = overview.ranking
-    ranked = ranking.passing(filters)
-    finalists = {finalist.result.key for finalist in shortlist(ranking, filters)}
+    if not (listed := shortlist(overview.ranking_for(filters), filters)):
+        return []
+    ranked = _field(overview, filters).passing(filters)
+    finalists = {finalist.result.key for finalist in listed}
     families: dict[str, Point] = {}
     for point in usable(ranked):
         families.setdefault(family_of(point.result.design), point)

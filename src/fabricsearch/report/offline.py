@@ -81,7 +81,7 @@ def report_html(
 def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
     """The finalists and the users' own wirings in full, and sketches of as many others as fit."""
     campaign, members = overview.campaign, overview.front.members
-    studied = [finalist.result for finalist in shortlist(overview.ranking)]
+    studied = [finalist.result for finalist in shortlist(overview.ranking_for())]
     studied += [point.result for point in points(overview.own_wirings())]
     jobs = {result.key: _Job(campaign, result, simulated=True) for result in studied}
     marked = points(overview.marked)

@@ -19,7 +19,8 @@ def version_of(simulator: str) -> int | None:
 
 def outdated_notes(simulator: str) -> list[str]:
     """A warning to go with that simulator's scores, if a later one has replaced it."""
-    version, ours = version_of(simulator), version_of(SIMULATOR["fine"])
+    current = {name.rpartition("-")[0]: version_of(name) for name in SIMULATOR.values()}
+    version, ours = version_of(simulator), current.get(simulator.rpartition("-")[0])
     if version is None or ours is None or version >= ours:
         return []
     faults = next((f" {words}" for last, words in _FAULTS.items() if version <= last), "")

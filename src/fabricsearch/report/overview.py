@@ -7,10 +7,11 @@ from typing import TYPE_CHECKING
 
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
+from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.progress import awaits_rechecks
-from fabricsearch.report.records import Front, Proposal, Status
+from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.report.rivals import (
     Contest,
     Gap,
@@ -52,6 +53,14 @@ class Overview:
     """
     is_only_files: bool = False
     """Whether it is read from files with no store behind them, such as an archive's."""
+    verdicts: Sequence[Result] = ()
+    """Every final result, and every failed re-check."""
+    argument: str = ""
+    """What commands call the campaign, if not by its ID."""
+    gpu_price: float | None = None
+    """One that was given in place of the campaign's own."""
+    standing: Standing | None = None
+    """That of the one question for which this overview is used, if it has been worked out."""
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""
@@ -66,7 +75,7 @@ class Overview:
     def gap(self) -> Gap:
         """Of those. The search may have scored one too, which shows only among `every_result`."""
         stage = self.front.stage
-        known = "screen" if stage == "fine" else "fine"
+        known = other_stage(stage)
         remedy = f"score it with --stage {stage}"
         if outdated_notes(self.front.simulator):
             remedy = "score it in a new campaign"
@@ -85,7 +94,7 @@ class Overview:
     def contest(self) -> Contest:
         """A finished search has re-checked all that could matter, but not users' later wirings."""
         here = {result.key for result in (*self.front.members, *self.marked)}
-        own = (result for result in self.other_marked if result.source == "user")
+        own = (result for result in self.other_marked if result.is_own)
         unfinished = awaits_rechecks(self.status, self.front.stage)
         screened = self.screen_front if unfinished else ()
         others = {result.key: result for result in (*screened, *own)}
@@ -99,21 +108,41 @@ class Overview:
     @cached_property
     def ranking(self) -> "Ranking":
         """What judges the front's members, and every other wiring that is at hand."""
-        from fabricsearch.report.ranking import Ranking  # It loads numpy.
+        from fabricsearch.report.question import failed_keys  # It loads numpy.
+        from fabricsearch.report.ranking import Ranking
 
         results = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
-        return Ranking(self.campaign, self.points(results.values()))
+        failed = failed_keys(self.verdicts)
+        sound = (result for key, result in results.items() if key not in failed)
+        return Ranking(self.campaign, self.points(sound))
+
+    def ranking_for(self, filters: Filters = UNFILTERED) -> "Ranking":
+        """What gives the pick and the shortlist: final scores, if that question has them."""
+        from fabricsearch.report.question import deciding, failed_keys
+
+        if self.front.stage != "fine":
+            return self.ranking
+        if (name := tuple(Question(None, filters).typed().items())) not in self._rankings:
+            failed = failed_keys(self.verdicts)
+            finals = self.points(result for result in self.verdicts if result.key not in failed)
+            self._rankings[name] = deciding(self.ranking, self.ranking.of(finals), filters)
+        return self._rankings[name]
 
     def at_gpu_price(self, price: float) -> "Overview":
         """As if the campaign had stated that price."""
-        cluster = self.campaign.cluster.model_copy(update={"gpu_price": price})
-        return replace(self, campaign=self.campaign.model_copy(update={"cluster": cluster}))
+        if price == self.campaign.cluster.gpu_price:
+            return self
+        return replace(self, campaign=Question(price).campaign_of(self.campaign), gpu_price=price)
+
+    @cached_property
+    def _rankings(self) -> "dict[object, Ranking]":
+        return {}
 
     @cached_property
     def _latest(self) -> list[Result]:
         scored_at = {proposal.key: proposal.scored_at for proposal in reversed(self.proposals)}
         here = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
-        keys = {r.key: r for r in (*self.other_marked, *self.marked) if r.source == "user"}
+        keys = {r.key: r for r in (*self.other_marked, *self.marked) if r.is_own}
         own = [here.get(key, result) for key, result in keys.items()]
         own.sort(key=lambda result: (-scored_at.get(result.key, 0), -result.position))
         return own[:OWN_WIRINGS_SHOWN]
@@ -132,9 +161,14 @@ def given_names(proposals: Iterable[Proposal]) -> dict[str, str]:
     return {key: ", ".join(given[:NAMES_SHOWN]) for key, given in names.items()}
 
 
+def other_stage(stage: Stage) -> Stage:
+    """That by which an overview knows the users' wirings that lack its own stage's scores."""
+    return "screen" if stage == "fine" else "fine"
+
+
 def weighs_all(status: Status, stage: Stage) -> bool:
     """Whether an overview has every result of its stage, and not only the contenders."""
-    are_few = stage == "fine" or status.saved[stage] <= MOST_SCREENS_WEIGHED
+    are_few = stage != "screen" or status.saved[stage] <= MOST_SCREENS_WEIGHED
     return are_few and not status.active and not status.archived
 
 

@@ -113,9 +113,9 @@ def templates() -> Environment:
 def front_page(overview: Overview) -> FrontPage:
     """What a campaign's page shows, apart from single designs."""
     ranking = overview.ranking
-    by_key = {point.key: point for point in ranking.wirings}
+    by_key = {point.key: point for point in overview.ranking_for().wirings}
     front = {member.key for member in overview.front.members}
-    finalists = shortlist(ranking)
+    finalists = shortlist(overview.ranking_for())
     roles = {finalist.result.key: finalist.roles for finalist in finalists}
     marked = overview.points(overview.marked)
     labelled = {point.key for point in family_bests(marked) + points(overview.own_wirings())}
@@ -125,7 +125,7 @@ def front_page(overview: Overview) -> FrontPage:
         for point in ranking.order
         if point.key in shown or point.key in roles
     ]
-    value_title, values = value_column(ranking, finalists)
+    value_title, values = value_column(overview.ranking_for(), finalists)
     cards = [
         (point, f.roles, tie_note(point, [by_key[tie] for tie in f.ties]), value)
         for f, value in zip(finalists, values, strict=True)
@@ -193,7 +193,7 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         training_cost=None if price is None else ranking.training_cost(point, price),
         cells=point.cells(),
         on_front=on_front,
-        own=result.source == "user",
+        own=result.is_own,
         known_as=result.known_as,
         label=(point.given_name or point.origin) if labelled else None,
         roles=roles,

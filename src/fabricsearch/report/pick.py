@@ -1,7 +1,5 @@
 """The recommendation: one wiring, what it gains, and whether to trust the search."""
 
-from typing import NamedTuple
-
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.downtime import downtime
@@ -10,41 +8,15 @@ from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import COLUMNS, Point
 from fabricsearch.report.progress import archived_notes, trust_sentence
+from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import beating
-from fabricsearch.report.shortlist import ALIKE_COST, BEST_VALUE, price_range, shortlist
-
-_RIVAL = "textbook design"
-
-
-class Row(NamedTuple):
-    """A wiring, and why it stands beside the pick."""
-
-    why: str
-    point: Point
-
-    @property
-    def is_offer(self) -> bool:
-        """The best textbook design is only there to be compared with."""
-        return not self.why.endswith(_RIVAL)
+from fabricsearch.report.shortlist import BEST_VALUE, Row, beside_the_pick, price_range, shortlist
 
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
-    """The pick and those to hold it against, or none. pick.js chooses the same for a page."""
-    ranking = overview.ranking
-    if not (passing := ranking.passing(filters)):
-        return []
-    pick, family, offers = passing[0], passing[0].result.known_as, ranking.worthwhile(passing)
-    dearer = (p for p in offers if p.cost > pick.cost * (1 + ALIKE_COST))
-    choices = {
-        "Recommended": passing,
-        "To spend less": [p for p in offers if p.cost < pick.cost * (1 - ALIKE_COST)],
-        "To spend more": [p for p in dearer if ranking.buys_more(p, pick)],
-        f"Best {'other ' * bool(family)}{_RIVAL}": [
-            p for p in passing if p.result.known_as not in (None, family)
-        ],
-    }
-    return [Row(why, best[0]) for why, best in choices.items() if best]
+    """The pick and those to hold it against, by the most precise scores that can decide it."""
+    return beside_the_pick(overview.ranking_for(filters), filters)
 
 
 def cautions(overview: Overview) -> list[str]:
@@ -93,8 +65,11 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
     """What every view of a campaign opens with."""
     if not (rows := pick_rows(overview, filters)):
         reason = "Nothing passes the filters." if overview.front.members else "The front is empty."
-        return Section("No recommendation", [reason, *_unweighed(overview, filters)])
-    pick, ranking = rows[0].point, overview.ranking
+        return Section(
+            "No recommendation",
+            [reason, *_unweighed(overview, filters), *provisional_notes(overview, filters)],
+        )
+    pick, ranking = rows[0].point, overview.ranking_for(filters)
     columns = ["", *COLUMNS[:5], "Cost change", "Time change"]
     cells = [[why, *p.cells()[:5], *p.difference(pick)[2:4]] for why, p in rows]
     if (price := ranking.gpu_price) is not None:
@@ -109,10 +84,11 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
             *_reasons(overview, filters, pick),
-            *(_gain(overview, pick, row) for row in rows if "textbook" in row.why),
+            *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
             *_risks(ranking, filters, pick),
             *_unweighed(overview, filters),
+            *standing_notes(overview, filters),
             *cautions(overview),
         ],
         Table(columns, cells, words=(0, 1, 2), keys=[point.key for _, point in rows]),
@@ -120,15 +96,16 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
 
 
 def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
-    if (price := overview.ranking.gpu_price) is not None:
+    ranking = overview.ranking_for(filters)
+    if (price := ranking.gpu_price) is not None:
         whole = text.money(overview.campaign.cluster.gpus * price + pick.cost)
         among = "" if overview.every_result else " of the front, the textbook designs and your own"
         return [
             f"It has the least training cost{among}: the price of the whole cluster ({whole}, at "
             f"{text.money(price)} a GPU) times the step time, with what failures lose.",
-            *_off_the_front(overview, filters, pick),
+            *_off_the_front(ranking, filters, pick),
         ]
-    ranking, finalists = overview.ranking, shortlist(overview.ranking, filters)
+    finalists = shortlist(ranking, filters)
     [prices] = (finalist.gpu_prices for finalist in finalists if finalist.result.key == pick.key)
     [value] = overview.points(f.result for f in finalists if BEST_VALUE in f.roles)
     verdict = "At every GPU price some other finalist trains for less."
@@ -143,11 +120,11 @@ def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
     why = "It is the knee, the best balance of cost, step time and resilience."
     if pick not in ranking.serious(ranking.wirings):
         why = "The filters leave no wiring near the knee, so this is the likely best value."
-    return [f"{why} {verdict}", advice, *_off_the_front(overview, filters, pick)]
+    return [f"{why} {verdict}", advice, *_off_the_front(ranking, filters, pick)]
 
 
-def _off_the_front(overview: Overview, filters: Filters, pick: Point) -> list[str]:
-    if not (better := beating(pick, overview.ranking.passing(filters))):
+def _off_the_front(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
+    if not (better := beating(pick, ranking.passing(filters))):
         return []
     return [f"{better[0].name} beats it on the front's scores, but loses more time to failures."]
 
@@ -164,11 +141,11 @@ def _unweighed(overview: Overview, filters: Filters) -> list[str]:
     return [screened_note(overview, best)] if best and best.result.stage == "screen" else []
 
 
-def _gain(overview: Overview, pick: Point, row: Row) -> str:
-    ranking, textbook = overview.ranking, row.point
+def _gain(ranking: Ranking, pick: Point, row: Row) -> str:
+    textbook = row.point
     other = f"the {row.why.lower()}, {textbook.name}"
     if (price := ranking.gpu_price) is not None:
-        whole = overview.campaign.cluster.gpus * price + pick.cost
+        whole = ranking.campaign.cluster.gpus * price + pick.cost
         extra = ranking.training_cost(textbook, price) / ranking.useful_step_s(pick) - whole
         return f"The same training would cost {_more_or_less(extra)} on {other}."
     step = pick.step_time_s / textbook.step_time_s - 1

@@ -14,7 +14,7 @@ KEY_DIGITS = 8
 COLUMNS = ["Wiring", "Family", "Cost", "Step time", "Resilience", "Worst switch down", "Power"]
 
 # Differences in step time below these shares mean nothing, even where no hashing is involved.
-RESOLUTION: dict[Stage, float] = {"screen": 0.005, "fine": 0.001}
+RESOLUTION: dict[Stage, float] = {"screen": 0.005, "fine": 0.001, "final": 0.001}
 
 
 class Point(Struct, frozen=True):
@@ -35,7 +35,7 @@ class Point(Struct, frozen=True):
     @property
     def origin(self) -> str | None:
         """Whose wiring it is, if it is not the search's own."""
-        yours = "yours" if self.result.source == "user" else None
+        yours = "yours" if self.result.is_own else None
         if self.given_name:
             yours = f"yours: {self.given_name}"
         return ", ".join(filter(None, [self.result.known_as, yours])) or None

@@ -20,6 +20,11 @@ _EXHAUSTED = "A longer search would add nothing."
 _STALLED = (
     "The search stalled, so a better wiring may be missing. Try another seed before you order."
 )
+_SCORES: dict[Stage, tuple[str, str]] = {
+    "screen": ("Screen scores, which are quick estimates", "screened"),
+    "fine": ("Fine scores, from simulating the whole step", "re-checked"),
+    "final": ("Final scores, from many draws of the whole step", "finalists"),
+}
 _ENDINGS = {
     "budget": "the whole budget was searched",
     "exhausted": "no new wiring could be found",
@@ -41,9 +46,11 @@ def share_done(status: Status) -> float:
 def progress_line(status: Status) -> str:
     """The state, the counts, and what is left or how long it took."""
     if status.reusing and status.active:
-        reused = sum(status.saved.values())
+        reused = status.all_saved.total()
         return f"{status.state}: {reused:,} of {status.reusing:,} earlier results priced again"
     counts = f"{status.spent:,} of {status.budget:,} screened, {status.saved['fine']:,} re-checked"
+    if finalists := status.all_saved["final"]:
+        counts += f", {text.count(finalists, 'finalist')}"
     if (others := status.saved["screen"] - status.spent) > 0:
         counts += f", {others:,} reused or your own"
     if status.finished_at:
@@ -87,11 +94,8 @@ def _seconds_for(screens: int, rechecks: int, status: Status) -> float:
 def stage_note(front: Front) -> str:
     """Which scores a front holds, and of what."""
     members = text.count(len(front.members), "wiring")
-    note = (
-        f"Fine scores, from simulating the whole step: {members} of {front.saved:,} re-checked."
-        if front.stage == "fine"
-        else f"Screen scores, which are quick estimates: {members} of {front.saved:,} screened."
-    )
+    scores, counted = _SCORES[front.stage]
+    note = f"{scores}: {members} of {front.saved:,} {counted}."
     if front.failed:
         note += f" {front.failed:,} could not be scored, so the front may lack them."
     return note

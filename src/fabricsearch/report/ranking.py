@@ -77,6 +77,13 @@ class Ranking:
         """The wirings are all of one stage, and come cheapest first."""
         self.campaign, self.wirings, self.gpu_price = campaign, wirings, campaign.cluster.gpu_price
         self._counts: dict[str, Counts] = {}
+        self._whole = self
+
+    def of(self, wirings: list[Point], campaign: Campaign | None = None) -> "Ranking":
+        """For a few of its wirings, perhaps with other scores. The knee keeps its scale."""
+        few = Ranking(campaign or self.campaign, wirings)
+        few._whole = self._whole if self.wirings else few
+        return few
 
     @cached_property
     def order(self) -> list[Point]:
@@ -93,7 +100,8 @@ class Ranking:
         """
         if not self.wirings:
             return []
-        scale, keys = Scale(map(self.counts, self._serious)), {p.key for p in self._serious}
+        scale = Scale(map(self._whole.counts, self._whole._serious))
+        keys = {point.key for point in self._serious}
         rest = (point for point in self.wirings if point.key not in keys)
         by_value = self.by_training_cost(self._serious, self.guessed_price)  # This breaks ties.
         left, order = sorted(by_value, key=lambda point: scale.score(self.counts(point))), []
@@ -115,7 +123,7 @@ class Ranking:
     @property
     def guessed_price(self) -> float:
         """The GPU price at which GPUs cost ten times the cheapest serious fabric."""
-        return GPUS_OVER_FABRIC * self._serious[0].cost / self.campaign.cluster.gpus
+        return GPUS_OVER_FABRIC * self._whole._serious[0].cost / self.campaign.cluster.gpus
 
     def by_training_cost(self, wirings: Iterable[Point], gpu_price: float) -> list[Point]:
         """The least first."""
@@ -126,7 +134,7 @@ class Ranking:
 
     def counts(self, point: Point) -> Counts:
         if point.key not in self._counts:
-            useful_s = _useful_step_s(point, self.campaign)
+            useful_s = useful_step_s(point, self.campaign)
             fragility = -point.resilience if self.job_survives(point) else 0
             self._counts[point.key] = Counts(point.cost, useful_s, fragility)
         return self._counts[point.key]
@@ -203,11 +211,12 @@ class Ranking:
 
 def contender_table(wirings: Iterable[Point], campaign: Campaign) -> Points:
     """A row each, of all that the order or a filter looks at. A dominated one is never first."""
-    rows = [(p.cost, _useful_step_s(p, campaign), *_bounded(p)) for p in wirings]
+    rows = [(p.cost, useful_step_s(p, campaign), *_bounded(p)) for p in wirings]
     return np.array(rows, dtype=np.float64).reshape(-1, 5)
 
 
-def _useful_step_s(point: Point, campaign: Campaign) -> float:
+def useful_step_s(point: Point, campaign: Campaign) -> float:
+    """Its step time with its share of what failures lose."""
     return point.step_time_s * (1 + downtime(point.result, campaign).lost)
 
 

@@ -1,5 +1,6 @@
 """The records that users read: a campaign's front, its status and their proposals."""
 
+from collections import Counter
 from typing import Literal
 
 from msgspec import Struct
@@ -36,6 +37,26 @@ class Proposal(Struct, frozen=True):
     """When that was last done, in Unix time."""
 
 
+class Standing(Struct, frozen=True, kw_only=True):
+    """Whether a question's pick is settled, or what it waits for."""
+
+    settled: bool
+    stage: Stage | None = None
+    """That at which wirings are still to be scored."""
+    left: int = 0
+    """How many those are. Their scores may call for more."""
+    scored: int = 0
+    """By this request so far."""
+    gap: float = 0
+    """Screens count as challengers if they would win with this share off their training cost."""
+    beyond: int = 0
+    """The least likely of those, which are not re-checked for their number."""
+    upto: int = 0
+    """The position of the newest result that it takes into account."""
+    problem: str | None = None
+    """Why what is left cannot be scored now."""
+
+
 class Status(Struct, frozen=True, kw_only=True):
     """How far a campaign has got."""
 
@@ -55,6 +76,9 @@ class Status(Struct, frozen=True, kw_only=True):
     spent: int = 0
     """Screen results that count toward the budget: not reused ones, nor users' own."""
     saved: dict[Stage, int]
+    """Of the stages `screen` and `fine`, as `failed` is."""
+    also_saved: dict[Stage, int] = {}
+    """Of the other stages."""
     failed: int = 0
     duplicates: int = 0
     """Proposals that led to a known key."""
@@ -80,6 +104,11 @@ class Status(Struct, frozen=True, kw_only=True):
     """How long it lay ended before it was extended."""
     search: Trust | None = None
     """How the front has moved of late, and which families were tried."""
+
+    @property
+    def all_saved(self) -> Counter[Stage]:
+        """The results of every stage."""
+        return Counter(self.saved | self.also_saved)
 
     @property
     def active(self) -> bool:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -24,6 +25,19 @@ LEANINGS = {
     "leans to speed": (1, 8, 1),
     "leans to resilience": (1, 1, 8),
 }
+_RIVAL = "textbook design"
+
+
+class Row(NamedTuple):
+    """A wiring, and why it stands beside the pick."""
+
+    why: str
+    point: Point
+
+    @property
+    def is_offer(self) -> bool:
+        """The best textbook design is only there to be compared with."""
+        return not self.why.endswith(_RIVAL)
 
 
 class Finalist(Struct, frozen=True):
@@ -36,6 +50,23 @@ class Finalist(Struct, frozen=True):
     """Its step time with its share of what failures lose."""
     gpu_prices: tuple[float, float | None] | None
     """Those between which it trains for less than any other finalist. None is no end."""
+
+
+def beside_the_pick(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Row]:
+    """The pick and those to hold it against, or none. pick.js chooses the same for a page."""
+    if not (passing := ranking.passing(filters)):
+        return []
+    pick, family, offers = passing[0], passing[0].result.known_as, ranking.worthwhile(passing)
+    dearer = (p for p in offers if p.cost > pick.cost * (1 + ALIKE_COST))
+    choices = {
+        "Recommended": passing,
+        "To spend less": [p for p in offers if p.cost < pick.cost * (1 - ALIKE_COST)],
+        "To spend more": [p for p in dearer if ranking.buys_more(p, pick)],
+        f"Best {'other ' * bool(family)}{_RIVAL}": [
+            p for p in passing if p.result.known_as not in (None, family)
+        ],
+    }
+    return [Row(why, best[0]) for why, best in choices.items() if best]
 
 
 def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]:

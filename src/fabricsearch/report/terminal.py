@@ -67,7 +67,7 @@ def shortlist_view(
         notes.append(f"{len(kept):,} of them are within the limits given.")
     heading, finalists = (
         Section(overview.status.name, notes),
-        shortlist_section(overview.ranking, filters),
+        shortlist_section(overview.ranking_for(filters), filters),
     )
     opening = filter(None, [heading, pick_section(overview, filters), firmness, finalists])
     return sections_view([*opening, *benchmark_sections(overview)])

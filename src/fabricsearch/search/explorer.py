@@ -20,7 +20,7 @@ from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.trust import TrustTracker, with_nothing_left
-from fabricsearch.simulate.result import NO_FRONT, Result, Rivals
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
 MAX_FRUITLESS = 20_000
@@ -45,7 +45,7 @@ class Explorer:
         max_in_flight: int | None = None,
         proposer: Proposer | None = None,
     ) -> None:
-        self.budget = budget
+        self.campaign, self.budget = campaign, budget
         self.spent = 0
         """Saved screen results that the search or the textbook supplied."""
         self.duplicates = 0
@@ -85,10 +85,10 @@ class Explorer:
         return task or (self._rechecks.take() if fine else None)
 
     def tell(self, result: Result) -> None:
-        """Take in a saved result of either stage, whoever asked for it."""
+        """Take in a saved result of any stage, whoever asked for it."""
         self._rechecks.tell(result)
         self._trust.add(result)
-        if result.stage == "fine":
+        if result.stage in RECHECKS:
             return
         self.spent += result.source in ("search", "textbook")
         self._fruitless = 0
@@ -113,7 +113,7 @@ class Explorer:
 
         `excess` is the share by which it is over a limit on a total.
         """
-        if task.stage == "fine":
+        if task.stage in RECHECKS:
             self._rechecks.abandon(task)
         elif not self._end_screen(task):
             return
@@ -170,22 +170,27 @@ class Explorer:
 
     def lost(self, task: Task) -> None:
         """Nobody is working on the task any more, so hand it out again."""
-        if task.stage == "fine":
+        if task.stage in RECHECKS:
             self._rechecks.give_back(task)
         elif self._end_screen(task):
             (self._late if task.design in self._handed_back else self._waiting).appendleft(task)
 
     def want(self, task: Task) -> None:
         """Hand out a task that the search would not ask for by itself, unless it is saved."""
-        if task.stage == "fine":
+        if task.stage in RECHECKS:
             self._rechecks.request(task)
         elif all(task.design != each.design for each in self._unfinished()):
             self._wanted.append(task)
             self.proposer.claim(task.design)
 
-    def recheck_own(self, key: str) -> None:
-        """A user has proposed this wiring, whose screen has been told."""
-        self._rechecks.request_own(key)
+    def recheck(self, key: str, is_own: bool = False) -> None:
+        """Re-check a wiring whose screen has been told. It is a user's own if they proposed it."""
+        self._rechecks.request_screened(key, is_own)
+
+    @property
+    def abandoned(self) -> set[str]:
+        """The keys of the re-checks that could not be run."""
+        return self._rechecks.abandoned
 
     def extend(self, budget: int) -> None:
         """Set a new total budget."""

@@ -3,7 +3,9 @@
 from array import array
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from zlib import crc32
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -15,7 +17,7 @@ from fabricsearch.search.residuals import Indices, Residuals
 from fabricsearch.search.task import Task
 from fabricsearch.search.traits import Traits
 from fabricsearch.search.waves import MANY, band_wave, front_wave
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import RECHECKS, Result
 
 EARLY_WAVES = (0.75, 0.9, 0.97)
 """The shares of the screens after which a wave goes out, so that little is left for the end."""
@@ -23,8 +25,26 @@ _FIRST_SCORES, _MOST_SCORES = 100, 1500
 """Guesses wait for so many fine scores, or for half of those asked for, and use at most the second.
 Their work grows with its cube."""
 _COST = 0
+_ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
 """Scores that agree so far are a tie, as the order of a sum moves their last bits."""
+
+
+class _Queue:
+    """One stage's re-checks, by key."""
+
+    def __init__(self) -> None:
+        self.pending: dict[str, Task] = {}
+        """Queued or running."""
+        self.ended: dict[str, Point | None] = {}
+        """With their scores, if they have any."""
+        self.waiting: deque[Task] = deque()
+
+    def take(self) -> Task | None:
+        while self.waiting:
+            if (task := self.waiting.popleft()).key in self.pending:
+                return task
+        return None
 
 
 class Rechecks:
@@ -32,7 +52,8 @@ class Rechecks:
 
     A wave covers the screen's front, and the band: whatever the fine front might still fail to
     match. The band leaves out a wiring that ties with a cheaper one of the same tiers, as its side
-    links do nothing, and it could win only by its hash seeds.
+    links do nothing, and it could win only by its hash seeds. Whoever settles a question may
+    request more, at any stage.
     """
 
     def __init__(self) -> None:
@@ -43,9 +64,10 @@ class Rechecks:
         self._index: dict[str, int] = {}
         self._builds: dict[str, list[Point]] = defaultdict(list)
         """The screen scores of each textbook family's builds."""
-        self._fine: dict[str, Point | None] = {}
-        self._pending: dict[str, Task] = {}
-        self._queue: deque[Task] = deque()
+        self._queues = {stage: _Queue() for stage in RECHECKS}
+        self._fine, self._pending = self._queues["fine"].ended, self._queues["fine"].pending
+        self.abandoned: set[str] = set()
+        """The keys of those that could not be run."""
         self._screens_reviewed = 0
         self._pending_reviewed = 0
         """After the last review, or 0 if that asked for nothing."""
@@ -56,63 +78,66 @@ class Rechecks:
     @property
     def pending(self) -> int:
         """Re-checks that are queued or running."""
-        return len(self._pending)
+        return sum(len(queue.pending) for queue in self._queues.values())
 
     @property
     def complete(self) -> bool:
         """Whether the last review was of everything, and all that it asked for is saved."""
-        return not self._changed and not self._pending
+        return not self._changed and not self.pending
 
     def queued(self) -> list[Task]:
         """Those that wait for a worker, in order."""
-        return [task for task in self._queue if task.key in self._pending]
+        queues = self._queues.values()
+        return [task for queue in queues for task in queue.waiting if task.key in queue.pending]
 
     def tell(self, result: Result) -> None:
-        """Take in a saved result of either stage."""
+        """Take in a saved result of any stage."""
         point = point_of(result)
-        self._changed = True
-        if result.stage == "fine":
-            self._fine[result.key] = point
-            self._pending.pop(result.key, None)
+        self._changed |= result.stage != "final"
+        if queue := self._queues.get(result.stage):
+            queue.ended[result.key] = point
+            queue.pending.pop(result.key, None)
+            self.abandoned.discard(result.key)
         elif point and result.key not in self._index:
-            source = "search" if result.source == "reused" else result.source
-            task = Task("fine", result.design, source, result.known_as, result.key)
+            task = Task.recheck("fine", result)
             self._traits.designs.append(result.design)
             self._index[result.key] = len(self._tasks)
             self._tasks.append(task)
             self._screen_points.extend(point)
-            self._frames.append(_frame_of(result.design))
+            self._frames.append(frame_of(result.design))
             leads_family = result.known_as and self._add_build(result.known_as, point)
             if leads_family or result.source == "user":
                 self.request(task)
 
     def request(self, task: Task) -> None:
         """Queue a re-check, unless it is saved or pending."""
-        if task.key and task.key not in self._fine and task.key not in self._pending:
-            self._pending[task.key] = task
-            self._queue.append(task)
+        queue = self._queues[task.stage]
+        if task.key and task.key not in queue.ended and task.key not in queue.pending:
+            queue.pending[task.key] = task
+            queue.waiting.append(task)
 
-    def request_own(self, key: str) -> None:
-        """The same for a screened wiring, as a user's."""
+    def request_screened(self, key: str, is_own: bool) -> None:
+        """The same for a wiring whose screen has been told, perhaps as a user's."""
         if key in self._index:
-            self.request(replace(self._tasks[self._index[key]], source="user"))
+            task = self._tasks[self._index[key]]
+            self.request(replace(task, source="user") if is_own else task)
 
     def take(self) -> Task | None:
         """The next re-check to run."""
-        while self._queue:
-            if (task := self._queue.popleft()).key in self._pending:
-                return task
-        return None
+        return next(filter(None, map(_Queue.take, self._queues.values())), None)
 
     def give_back(self, task: Task) -> None:
         """Queue a re-check again, as its worker was lost."""
-        if task.key in self._pending and task not in self._queue:
-            self._queue.appendleft(task)
+        queue = self._queues[task.stage]
+        if task.key in queue.pending and task not in queue.waiting:
+            queue.waiting.appendleft(task)
 
     def abandon(self, task: Task) -> None:
         """Stop waiting for a re-check that cannot be run."""
-        if task.key and self._pending.pop(task.key, None):
-            self._fine[task.key] = None
+        queue = self._queues[task.stage]
+        if task.key and queue.pending.pop(task.key, None):
+            queue.ended[task.key] = None
+            self.abandoned.add(task.key)
             self._changed = True
 
     def review(self, screens_to_come: int) -> None:
@@ -152,7 +177,7 @@ class Rechecks:
             return self._indices([])
         checked, fine = self._indices(scored), as_points(scored.values())
         residuals = Residuals(screen, self._traits, checked[-_MOST_SCORES:], fine[-_MOST_SCORES:])
-        candidates = self._unasked(_cheapest_of_ties(screen, np.array(self._frames)))
+        candidates = self._unasked(cheapest_of_ties(screen, np.array(self._frames)))
         return band_wave(residuals, candidates, self._indices(self._pending), fine)
 
     def _request_all(self, indices: Indices, screen: Points) -> None:
@@ -170,14 +195,14 @@ class Rechecks:
         return np.array([self._index[key] for key in keys if key in self._index], dtype=np.intp)
 
 
-def _frame_of(design: Design) -> int:
-    """The same for genomes that differ only in their side links."""
+def frame_of(design: Design) -> int:
+    """The same for genomes that differ only in their side links, and in every process."""
     if not isinstance(design, Genome):
-        return hash(design)
-    return hash(tuple([replace(t, dimensions=()) if t.dimensions else t for t in design.tiers]))
+        return crc32(_ENCODE(design))
+    return crc32(_ENCODE([replace(t, dimensions=()) if t.dimensions else t for t in design.tiers]))
 
 
-def _cheapest_of_ties(screen: Points, frames: NDArray[np.int64]) -> Indices:
+def cheapest_of_ties(screen: Points, frames: NDArray[np.int64]) -> Indices:
     """The wirings that cost least among those of their frame, step time and resilience."""
     scores = screen[:, 1:].round(_DIGITS)
     order = np.lexsort((screen[:, _COST], scores[:, 1], scores[:, 0], frames))

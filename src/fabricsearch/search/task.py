@@ -5,18 +5,26 @@ from typing import Literal
 from msgspec import Struct
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.simulate.result import Rivals, Stage
+from fabricsearch.simulate.result import Result, Rivals, Stage
 
 
 class Task(Struct, frozen=True, gc=False):
-    """One evaluation. Its result must carry the same `design`, `source` and `known_as`."""
+    """One evaluation. Its result must carry the same `design`, `source`, `known_as` and
+    `challenger`."""
 
     stage: Stage
     design: Design
     source: Literal["search", "textbook", "user", "reused"] = "search"
     known_as: str | None = None
     key: str | None = None
-    """Known for a fine task, whose wiring has been screened."""
+    """Known for a re-check, whose wiring has been scored before."""
     rivals: Rivals | None = None
     """A dear screen may be refused as `beaten`, or handed back for its `effort`, as they say. With
     None it is scored whatever it takes."""
+    challenger: bool = False
+
+    @classmethod
+    def recheck(cls, stage: Stage, result: Result) -> "Task":
+        """The search's task for a later stage of a saved result's wiring."""
+        source = "search" if result.source == "reused" or result.challenger else result.source
+        return cls(stage, result.design, source, result.known_as, result.key)

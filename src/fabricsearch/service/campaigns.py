@@ -153,21 +153,31 @@ class Campaigns(Readers):
         self, team: str | None, campaign: str, design: Design, stage: Stage
     ) -> bytes:
         """The design's result as JSON. If it is new, a worker scores it and it is saved first."""
-        header = await self.header(team, campaign)
+        await self.header(team, campaign)
         if isinstance(design, CableList) and design.csv:
             design = await self.store_design(team, campaign, design)
         if found := await self._find(campaign, Wanted.design(stage, design)):
             return found
-        workers = self._context.workers
+        key = await self.score(campaign, Task(stage, design, "user"))
+        if found := await self._find(campaign, Wanted.key(stage, key)):
+            return found
+        raise await self._closed(campaign)
+
+    async def score(self, campaign: str, task: Task) -> str:
+        """Have a user's task scored and saved, and return its key. It checks no team."""
+        header, workers = await self.header(None, campaign), self._context.workers
         workers.evaluating[campaign] += 1
         try:
-            key = await self._evaluations.run(campaign, header, Task(stage, design, "user"))
+            key = await self._evaluations.run(campaign, header, task)
         finally:
             workers.evaluating -= Counter([campaign])
-        if key and (found := await self._find(campaign, Wanted.key(stage, key))):
-            return found
-        await self._fresh_view(team, campaign)
-        raise Conflict(f"campaign {campaign} takes no more results")
+        if not key:
+            raise await self._closed(campaign)
+        return key
+
+    def evaluators(self) -> int:
+        """How many the workers of this server have."""
+        return sum(each.hello.evaluators for each in self._context.workers.connections.values())
 
     async def saved(self, campaign: str, stage: Stage, key: str) -> bytes | None:
         """A wiring's result as JSON, in a campaign that the caller is known to have access to."""
@@ -261,6 +271,10 @@ class Campaigns(Readers):
             if await landed(self._store, Transaction(guards, deletes=everything)):
                 return
             [headers] = (await self._store.read(records[0])).spans
+
+    async def _closed(self, campaign: str) -> Conflict:
+        await self._fresh_view(None, campaign)  # It raises if the campaign has been deleted.
+        return Conflict(f"campaign {campaign} takes no more results")
 
     async def _create(
         self, once: Once, header: Header, campaign: Campaign, origin: Origin | None

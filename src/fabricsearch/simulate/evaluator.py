@@ -54,7 +54,7 @@ class Evaluator:
         given up with Unbuildable, as `giving_up` says.
         """
         reach = connectivity(candidate.wiring.compact, self.campaign)
-        if stage == "fine":
+        if stage != "screen":
             return self._result(candidate, stage, reach, *self._recheck(candidate, reach))
         return self._result(candidate, stage, reach, self._screened(candidate, reach, rivals))
 

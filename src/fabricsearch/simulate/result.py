@@ -1,14 +1,31 @@
 """The record of one evaluation. Servers import this, so it loads no kernel."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.design import Design
 
-Stage = Literal["screen", "fine"]
+Stage = Literal["screen", "fine", "final"]
+ALL_STAGES: tuple[Stage, ...] = get_args(Stage)
+"""Stored rows hold a stage's place here, so a new one goes last. Older campaigns lack it."""
 STAGES: tuple[Stage, ...] = ("screen", "fine")
+"""Those that streams, a status's `saved` and a run's results.jsonl give without being asked."""
+EXTRA_STAGES = tuple(stage for stage in ALL_STAGES if stage not in STAGES)
+RECHECKS: tuple[Stage, ...] = ("fine", "final")
+"""Those that simulate the whole step, each more precisely than the last."""
+
+Selection = Stage | Literal["all"] | None
+"""Which results are wanted. None is those of `STAGES`."""
+
+
+def selected(selection: Selection) -> tuple[Stage, ...]:
+    """The stages that it stands for."""
+    if selection is None:
+        return STAGES
+    return ALL_STAGES if selection == "all" else (selection,)
+
 
 Scores = tuple[float, float, float]
 """A cost, a step time and a resilience."""
@@ -30,7 +47,7 @@ NO_FRONT = Rivals(most_s=10.0)
 """For the first wirings of a search. One that is handed back comes again once there is a front."""
 
 # Raise these with any change to the genome, the key or a score's last bit.
-SIMULATOR: dict[Stage, str] = {"screen": "screen-5", "fine": "fine-5"}
+SIMULATOR: dict[Stage, str] = {"screen": "screen-5", "fine": "fine-5", "final": "final-1"}
 
 
 class WorkloadScore(Struct, frozen=True, gc=False):
@@ -81,9 +98,21 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     known_as: str | None = None
     """The textbook family, if it is one of that family's builds."""
     source: Literal["search", "textbook", "user", "reused"] = "search"
+    challenger: bool = False
+    """Scored to settle a user's question, so its source is `user` though nobody proposed it."""
     design: Design
     needs: bytes = b""
     """What the wiring needs from a catalogue, packed, to price it again."""
+
+    @property
+    def is_own(self) -> bool:
+        """Whether a user proposed the wiring."""
+        return self.source == "user" and not self.challenger
+
+    @property
+    def is_verdict(self) -> bool:
+        """Whether it overrules the wiring's earlier scores in a pick: it is final, or it failed."""
+        return self.stage == "final" or (self.stage in RECHECKS and self.outcome == "failed")
 
     def __post_init__(self) -> None:
         if self.simulator in _OF_0_5_0 and self.needs:

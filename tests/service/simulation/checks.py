@@ -6,10 +6,16 @@ import hashlib
 import json
 from collections import Counter
 
+import msgspec
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.report.filters import Question
+from fabricsearch.report.question import Evidence
 from fabricsearch.service.api.codings import Encoder
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Progress, decode
+from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import Span, prefix
 from tests.service.simulation.pool import FATAL, is_beaten
 from tests.service.simulation.promises import require
@@ -70,7 +76,7 @@ def _check_exact(world, campaign, stage, front):
     require((front["saved"], front["failed"], front["members"]) == expected, "exact_fronts")
 
 
-async def all_results(world, campaign, stage=None, after=0):
+async def all_results(world, campaign, stage="all", after=0):
     async def read(api):
         pages = [page async for page in api.results(None, campaign, stage, after)]
         results = [json.loads(line) for page in pages for line in page.splitlines()]
@@ -88,6 +94,26 @@ async def check_results(world, campaign):
     expected = [r for r in world.store.results[campaign] if r["position"] <= upto]
     require(results == expected, "whole_streams")
     require(len({(r["stage"], r["key"]) for r in results}) == len(results), "saved_once")
+    unasked = await all_results(world, campaign, None)
+    expected = [result for result in results if result["stage"] in STAGES]
+    require([r for r in unasked if r["position"] <= upto] == expected, "whole_streams")
+
+
+async def check_verdicts(world, campaign):
+    """They hold every final result that was saved before they were asked for."""
+    before = [result for result in world.store.results[campaign] if result["stage"] == "final"]
+    verdicts = json.loads(await world.call(lambda api: api.verdicts(None, campaign)))
+    require(all(result in verdicts for result in before), "fresh_reads")
+    require(all(result in world.store.results[campaign] for result in verdicts), "durable")
+
+
+def check_settled(world, campaign, question, upto, left_out=()):
+    """The results up to that position leave nothing to score."""
+    [text] = world.store.select(Span(layout.campaign_input(campaign)))
+    saved = [result for result in world.store.results[campaign] if result["position"] <= upto]
+    asked = Campaign.model_validate_json(decode(text, bytes))
+    evidence = Evidence(asked, msgspec.convert(saved, list[Result]))
+    require(not evidence.plan(question, unscorable=left_out).keys, "settled")
 
 
 async def check_lookup(world, campaign):
@@ -130,15 +156,20 @@ async def check_done(world, campaign, exactly):
     for key, scores in world.physics.unscored[decode(text, bytes)].items():
         is_saved = any(result["key"] == key for result in screens)
         require(is_saved or is_beaten(scores, front), "nothing_left_out")
-    require(all(result["outcome"] == "scored" for result in log), "genuine")
+    for result in log:
+        fails = result["stage"] == "final" and world.physics.fails_at_last(result["key"])
+        require(result["outcome"] == ("failed" if fails else "scored"), "genuine")
     left_out = [world.physics.key_of(each.design) for each in status.search.left_out]
     require(all(world.physics.kind_of(key) in FATAL for key in left_out), "genuine")
     require(not left_out or "may be incomplete" in status.message, "nothing_left_out")
     fatal = world.physics.crashed[decode(text, bytes)]
     require(not exactly or fatal <= set(left_out), "nothing_left_out")
     require(status.disagreements == 0, "genuine")
-    counts = Counter(screen=0, fine=0) | Counter(result["stage"] for result in log)
-    require((status.spent, status.saved) == (spent, counts), "exact_counts")
+    check_settled(world, campaign, Question(), status.final_position, left_out)
+    require(any(result["stage"] == "final" for result in saved) or not offers, "settled")
+    counts = Counter(result["stage"] for result in log)
+    require((status.spent, status.all_saved) == (spent, counts), "exact_counts")
+    require(tuple(status.saved) == STAGES, "exact_counts")
 
 
 def check_summaries(world, campaign, cable_lists):

@@ -74,3 +74,4 @@ async def archive_while_evaluating(world, campaign, fills_up):
         await leak_a_summary(world, campaign)
         await archive()
     await checks.check_front(world, campaign, "fine")
+    await checks.check_verdicts(world, campaign)

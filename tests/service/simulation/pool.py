@@ -59,6 +59,10 @@ class Physics:
         """Under a new quote."""
         return key[-1] != "0"
 
+    def fails_at_last(self, key):
+        """Whether its final result has no scores."""
+        return self.awkward_share > 0 and key[-2] in "01"
+
     def key_of(self, design):
         number = int.from_bytes(_digest(msgspec.json.encode(design))) % self.wirings
         return _digest(b"%d" % number).hex()
@@ -68,7 +72,7 @@ class Physics:
         return KINDS[index] if index < len(KINDS) else "plain"
 
     def seconds_for(self, key, stage):
-        return self.screen_s * (3 if stage == "fine" else 1)
+        return self.screen_s * (1 if stage == "screen" else 3)
 
     def outcome(self, job, parts, given):
         """It depends on all that a piece is sent."""
@@ -77,14 +81,16 @@ class Physics:
     def result(self, key, stage, design, campaign_json):
         """Coarse scores, so that there are ties. Each campaign has its own."""
         numbers = _digest(key.encode() + campaign_json)
+        named = {"key": key, "stage": stage, "simulator": SIMULATOR[stage], "design": design}
+        if stage == "final" and self.fails_at_last(key):
+            return Result(**named, outcome="failed", reason="a draw left it with no route")
+        later_s = {"screen": 0, "fine": numbers[3] % 2 / 4, "final": numbers[3] % 4 / 8}
         return Result(
-            key=key,
-            stage=stage,
-            simulator=SIMULATOR[stage],
-            step_time_s=1 + numbers[0] % 8 + (numbers[3] % 2 / 4 if stage == "fine" else 0),
+            **named,
+            step_time_s=1 + numbers[0] % 8 + later_s[stage],
             resilience=numbers[1] % 4 / 4,
             cost=1000 * (1 + numbers[2] % 8),
-            design=design,
+            watts=1 + numbers[4] % 8,
         )
 
 
@@ -209,7 +215,7 @@ class _Evaluator:
         physics = self._physics
         await self._work(job, physics.screen_s)
         if physics.still_fits(result.key) and not (
-            physics.loses_rechecks and result.stage == "fine"
+            physics.loses_rechecks and result.stage != "screen"
         ):
             afresh = physics.result(result.key, result.stage, job.design, job.campaign_json)
             afresh = msgspec.structs.replace(afresh, known_as=result.known_as)

@@ -6,7 +6,7 @@ import logging
 from unittest import mock
 
 from fabricsearch.service.log import layout
-from fabricsearch.simulate.result import STAGES
+from fabricsearch.simulate.result import ALL_STAGES
 from fabricsearch.store.base import prefix
 from tests.service.simulation import checks, endings, reusing, users
 from tests.service.simulation.loop import now, run_virtually
@@ -99,9 +99,12 @@ async def _check_the_calm(world, kept, faulty):
     for campaign in kept:
         await checks.check_done(world, campaign, exactly=not faulty)
         await reusing.check_reused(world, campaign)
+        standing = await users.ask(world, campaign)
+        require(standing.settled, "settled", standing.problem)
+        await checks.check_verdicts(world, campaign)
         await checks.check_results(world, campaign)
         await checks.check_lookup(world, campaign)
-        for stage in STAGES:
+        for stage in ALL_STAGES:
             await checks.check_front(world, campaign, stage)
         checks.check_summaries(world, campaign, users.CABLE_LISTS)
         require(faulty or (await world.status(campaign)).repeated == 0, "no_waste")

@@ -7,11 +7,13 @@ from types import SimpleNamespace
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.report.filters import Filters, Question
 from fabricsearch.service.api.proposals import note_proposal
 from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.common.errors import Conflict, NotFound
-from fabricsearch.simulate.result import STAGES
+from fabricsearch.service.questions import Questions
+from fabricsearch.simulate.result import ALL_STAGES
 from tests.service.simulation import checks
 from tests.service.simulation.promises import require
 from tests.service.simulation.reusing import submit_reusing
@@ -32,10 +34,10 @@ async def designer(world, name, storm, reuses):
         with contextlib.suppress(NotFound):
             campaign = await submit_reusing(world, name, sent, earlier)
     campaign = campaign or await world.submit(sent, name)
-    fronts = {stage: {} for stage in STAGES}
+    fronts = {stage: {} for stage in ALL_STAGES}
     while not storm.done():
         await asyncio.sleep(random.uniform(0, 1.5))
-        stage, dice = random.choice(STAGES), random.random()
+        stage, dice = random.choice(ALL_STAGES), random.random()
         if dice < 0.15:
             fronts[stage] = await checks.check_front_changes(world, campaign, stage, fronts[stage])
             await checks.check_private(world, campaign, stage, fronts[stage]["upto"])
@@ -48,10 +50,12 @@ async def designer(world, name, storm, reuses):
             await checks.check_results(world, campaign)
         elif dice < 0.55:
             await checks.check_lookup(world, campaign)
+            await checks.check_verdicts(world, campaign)
         elif dice < 0.6:
             await propose_a_saved_wiring(world, campaign)
         elif dice < 0.8:
             await evaluate(world, campaign, stage)
+            await ask(world, campaign)
         elif dice < 0.98:
             budget += 20
             await extend(world, campaign, budget, cancel_first=dice > 0.94 and world.trouble > 0)
@@ -118,6 +122,26 @@ async def evaluate(world, campaign, stage):
         )
         require(result in world.store.results[campaign], "stored_score")
         require(result["key"] == world.physics.key_of(design), "stored_score")
+
+
+async def settle(api, campaign, question, tell=lambda _: None):
+    async def compute(team, function, *arguments):
+        return function(*arguments)
+
+    return await Questions(api, api._store, compute).settle(None, campaign, question, tell)
+
+
+async def ask(world, campaign):
+    """A later question. Whoever says that it is settled has seen all that was saved before."""
+    random, before = world.random, checks.newest_position(world, campaign)
+    filters = Filters(max_watts=random.randint(1, 8), min_resilience=random.choice([None, 0.5]))
+    question = Question(random.choice([None, 10, 1000]), filters)
+    standing = await world.call(lambda api: settle(api, campaign, question))
+    require(standing.settled != bool(standing.problem), "settled")
+    if standing.settled:
+        require(standing.upto >= before, "fresh_reads")
+        checks.check_settled(world, campaign, question, standing.upto)
+    return standing
 
 
 async def propose(world, campaign, result, name):

@@ -13,7 +13,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.service.system.files import atomic_path, pretty_json
-from fabricsearch.simulate.result import SIMULATOR, STAGES
+from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR
 
 
 def write_archive(source: Source, path: Path) -> str:
@@ -32,10 +32,12 @@ def write_archive(source: Source, path: Path) -> str:
         with zipfile.ZipFile(unfinished, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
             written = write_records(source, lambda name: archive.open(name, "w", force_zip64=True))
             archive.writestr(STATUS, pretty_json(status))
-        fronts = [Saved(unfinished).front(stage) for stage in STAGES]
-        if any(each.upto != written or each.saved != status.saved[each.stage] for each in fronts):
+        fronts = [Saved(unfinished).front(stage) for stage in ALL_STAGES]
+        if any(
+            each.upto != written or each.saved != status.all_saved[each.stage] for each in fronts
+        ):
             raise Failure(f"Campaign {status.id} gained a result meanwhile. Archive it again.")
-        if is_older(SIMULATOR, {each.stage: each.simulator for each in fronts}):
+        if is_older(SIMULATOR, {each.stage: each.simulator for each in fronts if each.simulator}):
             raise Failure(
                 f"Campaign {status.id} is of a later release, whose results may have fields that"
                 " this one would leave out. Upgrade it first."
@@ -49,4 +51,4 @@ def _checked_cursor(path: Path, campaign: str) -> str:
     problems = found.problems if found.campaign == campaign else ["It holds another campaign."]
     if problems:
         raise Failure("\n".join([f"Nothing was dropped, as {path} fails its audit:", *problems]))
-    return Prefix().plus_results(saved.results()).cursor
+    return Prefix().plus_results(saved.results("all")).cursor

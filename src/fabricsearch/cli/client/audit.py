@@ -11,7 +11,7 @@ from msgspec import Struct
 from fabricsearch.cli.client.saved import Saved
 from fabricsearch.cli.client.source import Source
 from fabricsearch.report.records import Front, Status
-from fabricsearch.simulate.result import STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 
 
 class StageAudit(Struct, frozen=True):
@@ -36,8 +36,8 @@ class Audit(Struct, frozen=True):
 def audit(source: Source) -> Audit:
     """The campaign may be running: results are read last, so they cover what was read before."""
     status = source.status()
-    fronts = {stage: source.front(stage) for stage in STAGES}
-    results = list(source.results())
+    fronts = {stage: source.front(stage) for stage in ALL_STAGES}
+    results = list(source.results("all"))
     if isinstance(source, Saved):
         source.check_the_rest(results)
     problems = list(_log_problems(status, results))
@@ -51,10 +51,10 @@ def audit(source: Source) -> Audit:
         stages[stage] = StageAudit(front.upto, len(prefix), len(expected), not wrong, len(twice))
         problems += [f"The {stage} front {problem}" for problem in wrong]
         problems += _some(f"Saved twice at the {stage} stage", twice)
-        if len(prefix) < status.saved[stage]:
+        if len(prefix) < status.all_saved[stage]:
             problems.append(
-                f"The status counts {status.saved[stage]:,} {stage} results, but the front that was"
-                f" read after it covers {len(prefix):,}."
+                f"The status counts {status.all_saved[stage]:,} {stage} results, but the front"
+                f" that was read after it covers {len(prefix):,}."
             )
     return Audit(status.id, not problems, stages, problems)
 

@@ -18,15 +18,16 @@ import msgspec
 
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.client.source import Source
+from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.client.transport import Broken, Request, Transport
 from fabricsearch.cli.errors import ServiceError
 from fabricsearch.fabric.design import Design
-from fabricsearch.report.records import Front, Proposal, Status
+from fabricsearch.report.filters import Question
+from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.service.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken, Streamed
 from fabricsearch.service.api.tokens import Grant
 from fabricsearch.service.log.token_records import Role, Token
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import Result, Selection, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
@@ -34,6 +35,7 @@ if TYPE_CHECKING:
 _log = logging.getLogger(__name__)
 _POLL_S = 0.25
 _SLOW_TIMEOUT_S = 20
+_PATIENT = {"Prefer": "processing"}
 _REVOKING_S = 10
 _RESULT, _STREAMED = msgspec.json.Decoder(Result), msgspec.json.Decoder(Streamed)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
@@ -161,6 +163,9 @@ class Remote(Source):
     def marked(self, stage: Stage = "fine") -> list[Result]:
         return _decode(self._get("/marked", stage=stage), type=list[Result])
 
+    def verdicts(self) -> list[Result]:
+        return _decode(self._get("/verdicts"), type=list[Result])
+
     def contenders(self, stage: Stage = "fine") -> list[Result]:
         return _decode(self._get("/contenders", stage=stage), type=list[Result])
 
@@ -171,7 +176,7 @@ class Remote(Source):
         return self._get(f"/cables/{_segment(sha256)}").decode()
 
     def stream(
-        self, stage: Stage | None = None, after: int | str = 0
+        self, stage: Selection = None, after: int | str = 0
     ) -> Iterator[tuple[list[Result], str]]:
         """A broken one resumes on another server, which refuses if its log has other results."""
         retries = self._transport.retries()
@@ -184,6 +189,31 @@ class Remote(Source):
                 return
             except Broken as error:
                 self._transport.fail_over(retries, error)
+
+    def standing(self, question: Question = OWN_QUESTION) -> Standing:
+        request = Request("GET", f"{self._path}/question", question.typed(), headers=_PATIENT)
+        return _decode(self._transport.send(request), type=Standing)
+
+    def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
+        """If its server is lost, another carries on from what was saved."""
+        request = Request("POST", f"{self._path}/question", question.typed())
+        retries = self._transport.retries()
+        while True:
+            try:
+                for line in _lines(self._transport.attempt(request, retries)):
+                    tell(standing := _decode(line, type=Standing))
+                    if standing.settled or standing.problem:
+                        return standing
+                    retries = self._transport.retries() if standing.scored else retries
+                raise Broken("the answer ended before the question was settled")
+            except Broken as error:
+                self._transport.fail_over(retries, error)
+            except ServiceError as error:
+                if error.status != HTTPStatus.FORBIDDEN:
+                    raise
+                standing = self.standing(question)
+                problem = None if standing.settled else "this token only reads"
+                return msgspec.structs.replace(standing, problem=standing.problem or problem)
 
     def wait(
         self, progress: Callable[[Status], object] = lambda _: None, patience_s: float = math.inf
@@ -218,7 +248,7 @@ class Remote(Source):
             name = name or default_name(design)
         body = _encode({"design": value, "stage": stage} | ({"name": name} if name else {}))
         # Work ends when its caller leaves, so the server is asked for signs of life instead.
-        patient = {"Prefer": "processing"} | _once()
+        patient = _PATIENT | _once()
         request = Request("POST", f"{self._path}/evaluations", {}, body, patient, _SLOW_TIMEOUT_S)
         answer = self._transport.send(request, patience_s)
         if isinstance(design, Path):
@@ -261,6 +291,13 @@ def default_name(file: Path) -> str | None:
     if file.suffix.lower() == ".json":
         return None
     return file.name.encode(errors="replace").decode()[:MAX_PROPOSAL_NAME]
+
+
+def _lines(chunks: Iterable[bytes]) -> Iterator[bytes]:
+    rest = b""
+    for chunk in chunks:
+        *lines, rest = (rest + chunk).split(b"\n")
+        yield from lines
 
 
 def _whole_positions(chunks: Iterable[bytes]) -> Iterator[tuple[list[Result], str]]:

@@ -2,12 +2,13 @@
 
 import contextlib
 import hashlib
+import heapq
 import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
-from itertools import groupby
+from itertools import chain, groupby
 from operator import attrgetter
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, TypeVar
@@ -16,12 +17,22 @@ import msgspec
 
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.client.source import Source
+from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
+from fabricsearch.cli.errors import Failure
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.records import Front, Proposal, Status
+from fabricsearch.report.filters import Question
+from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.service.reader.prefix import Place, Prefix, place_in, position_of
 from fabricsearch.service.system.files import pretty_json
-from fabricsearch.simulate.result import STAGES, Result, Stage
+from fabricsearch.simulate.result import (
+    ALL_STAGES,
+    EXTRA_STAGES,
+    STAGES,
+    Result,
+    Selection,
+    Stage,
+    selected,
+)
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
@@ -35,7 +46,12 @@ STORE = "store.sqlite"
 RESULTS = "results.jsonl"
 MARKED = "marked.json"
 PROPOSALS = "proposals.json"
-FRONTS: dict[Stage, str] = {"fine": "front.json", "screen": "front-screen.json"}
+FRONTS: dict[Stage, str] = {stage: f"front-{stage}.json" for stage in ALL_STAGES}
+FRONTS["fine"] = "front.json"
+_EXTRA_RESULTS = "results-{}.jsonl"
+LOGS: dict[str, tuple[Stage, ...]] = {RESULTS: STAGES}
+LOGS |= {_EXTRA_RESULTS.format(stage): (stage,) for stage in EXTRA_STAGES}
+"""The stages in each file of results. Scripts that read the first meet none that is new."""
 _ZIP_ERRORS = zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeDecodeError
 
 
@@ -80,6 +96,11 @@ class Saved(Source):
 
     def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
         _check_stage(stage)
+        if self._predates(stage):
+            fine = self.front("fine", upto)
+            return msgspec.structs.replace(
+                fine, stage=stage, simulator="", saved=0, failed=0, members=[]
+            )
         last = self._decode(FRONTS[stage], self._read(FRONTS[stage]), Front)
         if upto is None:
             return last
@@ -95,22 +116,29 @@ class Saved(Source):
         )
 
     def stream(
-        self, stage: Stage | None = None, after: int | str = 0
+        self, stage: Selection = None, after: int | str = 0
     ) -> Iterator[tuple[list[Result], str]]:
-        if stage is not None:
-            _check_stage(stage)
+        for each in (stages := selected(stage)):
+            _check_stage(each)
         position, prefix = position_of(place := place_in(after)), Prefix()
         for at, results in groupby(self._every_result(), attrgetter("position")):
             if prefix.position <= position < at:
                 self._check_place(place, prefix, at)
             prefix = prefix.plus_results(together := list(results))
-            if at > position and (wanted := [r for r in together if stage in (None, r.stage)]):
+            if at > position and (wanted := [r for r in together if r.stage in stages]):
                 yield wanted, prefix.cursor
         if prefix.position <= position:
             self._check_place(place, prefix, prefix.position)
 
+    def verdicts(self) -> list[Result]:
+        failed = self.results("fine") if self.front().failed else ()
+        return [result for result in chain(failed, self._extra("final")) if result.is_verdict]
+
     def marked(self, stage: Stage = "fine") -> list[Result]:
         _check_stage(stage)
+        if stage not in STAGES:
+            proposed = {proposal.key for proposal in self.proposals()}
+            return [r for r in self._extra(stage) if r.known_as or r.is_own or r.key in proposed]
         both = self._decode(MARKED, self._read(MARKED), list[Result])
         return [result for result in both if result.stage == stage]
 
@@ -119,8 +147,28 @@ class Saved(Source):
             return []
         return self._decode(PROPOSALS, self._read(PROPOSALS), list[Proposal])
 
+    def standing(self, question: Question = OWN_QUESTION) -> Standing:
+        from fabricsearch.report.question import Evidence
+
+        evidence = Evidence(self.input(), self._every_result())
+        return evidence.plan(question, self.proposals()).standing()
+
+    def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
+        """A run's folder is scored on this machine's cores, and its files are written again."""
+        if (standing := self.standing(question)).settled:
+            return standing
+        from fabricsearch.cli.local.run import settle_in
+
+        tell(standing)
+        try:
+            return settle_in(self._path, question, tell)
+        except (InputError, Failure, OSError) as refusal:
+            return msgspec.structs.replace(standing, problem=str(refusal))
+        finally:
+            self._status, self._has_given_records = None, False
+
     def has_results(self) -> bool:
-        return all((self._root / name).is_file() for name in FRONTS.values())
+        return all((self._root / name).is_file() for name in map(FRONTS.__getitem__, STAGES))
 
     def cable_list(self, sha256: str) -> str:
         return self._read(_cable_file(sha256)).decode()
@@ -141,18 +189,34 @@ class Saved(Source):
             if hashlib.sha256(self._read(_cable_file(sha256))).hexdigest() != sha256:
                 raise self._damaged(_cable_file(sha256), "it does not have that hash")
 
+    def _predates(self, stage: Stage) -> bool:
+        """Whether a release that lacked the stage wrote it."""
+        if stage in STAGES or (self._root / FRONTS[stage]).is_file():
+            return False
+        return not (self._root / STATUS).is_file() or stage not in self.status().also_saved
+
+    def _log(self, name: str) -> Iterator[Result]:
+        count = 0
+        with self._open(name) as lines:
+            status = self._status and self._decode(STATUS, self._status, Status)
+            for line in lines:
+                count += 1
+                yield self._decode(name, line, Result)
+        if status and count < (saved := sum(status.all_saved[stage] for stage in LOGS[name])):
+            raise self._damaged(name, f"it has {count:,} of the {saved:,} results of {STATUS}")
+
+    def _argument(self) -> str:
+        return str(self._path)
+
     def _has_store(self) -> bool:
         return (self._path / STORE).is_file()
 
     def _every_result(self) -> Iterator[Result]:
-        count = 0
-        with self._open(RESULTS) as lines:
-            status = self._status and self._decode(STATUS, self._status, Status)
-            for line in lines:
-                count += 1
-                yield self._decode(RESULTS, line, Result)
-        if status and count < (saved := sum(status.saved.values())):
-            raise self._damaged(RESULTS, f"it has {count:,} of the {saved:,} results of {STATUS}")
+        logs = self._log(RESULTS), *map(self._extra, EXTRA_STAGES)
+        return iter(heapq.merge(*logs, key=attrgetter("position")))
+
+    def _extra(self, stage: Stage) -> Iterable[Result]:
+        return () if self._predates(stage) else self._log(_EXTRA_RESULTS.format(stage))
 
     def _check_place(self, place: Place, own: Prefix, last: int) -> None:
         if isinstance(place, Prefix) and place != own:
@@ -221,11 +285,12 @@ def write_records(source: Source, create: Create) -> int:
     with create(PROPOSALS) as file:
         file.write(pretty_json(source.proposals()))
     last_position, cable_lists = 0, set()
-    with create(RESULTS) as file:
-        for result in source.results():
-            file.write(msgspec.json.encode(result) + b"\n")
-            last_position = result.position
-            cable_lists.add(_long_list_of(result))
+    for name, stages in LOGS.items():
+        with create(name) as file:
+            for result in source.results(None if stages == STAGES else stages[0]):
+                file.write(msgspec.json.encode(result) + b"\n")
+                last_position = max(last_position, result.position)
+                cable_lists.add(_long_list_of(result))
     for sha256 in sorted(filter(None, cable_lists)):
         with create(_cable_file(sha256)) as file:
             file.write(source.cable_list(sha256).encode())
@@ -233,8 +298,8 @@ def write_records(source: Source, create: Create) -> int:
 
 
 def _check_stage(stage: str) -> None:
-    if stage not in STAGES:
-        raise InputError(f"{stage!r} is not a stage. Give {' or '.join(STAGES)}.")
+    if stage not in ALL_STAGES:
+        raise InputError(f"{stage!r} is not a stage. Give {' or '.join(ALL_STAGES)}.")
 
 
 def _long_list_of(result: Result) -> str | None:

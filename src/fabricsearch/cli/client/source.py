@@ -4,7 +4,7 @@ import dataclasses
 import re
 import string
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -13,16 +13,19 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.report.records import Front, Proposal, Status
-from fabricsearch.simulate.result import STAGES, Result, Stage
+from fabricsearch.report.filters import UNFILTERED, Filters, Question
+from fabricsearch.report.records import Front, Proposal, Standing, Status
+from fabricsearch.simulate.result import ALL_STAGES, Result, Selection, Stage
 
 if TYPE_CHECKING:
     from pandas import DataFrame
 
     from fabricsearch.campaign.model import Campaign
-    from fabricsearch.report.filters import Filters
     from fabricsearch.report.overview import Overview
 
+Tell = Callable[[Standing], object]
+"""Is told how the settling of a question goes."""
+OWN_QUESTION = Question()
 _WHOLE_KEY, _KEYS_LISTED = 32, 5
 
 
@@ -43,13 +46,17 @@ class Source(ABC):
 
     @abstractmethod
     def stream(
-        self, stage: Stage | None = None, after: int | str = 0
+        self, stage: Selection = None, after: int | str = 0
     ) -> Iterator[tuple[list[Result], str]]:
         """The results of each position, in order, with the cursor to resume from after them."""
 
     @abstractmethod
     def marked(self, stage: Stage = "fine") -> list[Result]:
         """The results of the textbook designs and of users' own."""
+
+    @abstractmethod
+    def verdicts(self) -> list[Result]:
+        """Every final result, and every failed re-check."""
 
     @abstractmethod
     def proposals(self) -> list[Proposal]:
@@ -59,8 +66,25 @@ class Source(ABC):
     def cable_list(self, sha256: str) -> str:
         """The text of a user's cable list."""
 
-    def results(self, stage: Stage | None = None, after: int | str = 0) -> Iterator[Result]:
-        """The results of one stage or both, in position order, after a cursor or a position."""
+    @abstractmethod
+    def standing(self, question: Question = OWN_QUESTION) -> Standing:
+        """Whether the pick at a GPU price and within filters is settled. This scores nothing."""
+
+    @abstractmethod
+    def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
+        """Score what that pick lacks. If that cannot be done here, the answer has a `problem`."""
+
+    def answer(
+        self, question: Question, stage: Stage = "fine", tell: Tell = lambda _: None
+    ) -> "Overview":
+        """An overview for one question, whose pick has been settled if that can be done."""
+        can_tell = stage == "fine" and not self.status().archived
+        standing = self.settle(question, tell) if can_tell else None
+        overview = dataclasses.replace(self.overview(stage), standing=standing)
+        return overview if question.gpu_price is None else overview.at_gpu_price(question.gpu_price)
+
+    def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
+        """The results of one stage, of `all`, or else of screen and fine, after a cursor."""
         for together, _ in self.stream(stage, after):
             yield from together
 
@@ -76,13 +100,18 @@ class Source(ABC):
         ranking = Ranking(self.input(), points(self.results(stage)))
         return [point.result for point in ranking.contenders()]
 
-    def frame(self, stage: Stage | None = None) -> "DataFrame":
+    def frame(self, stage: Selection = None) -> "DataFrame":
         """The results as a pandas data frame."""
         return to_frame(self.results(stage))
 
     def overview(self, stage: Stage = "fine") -> "Overview":
         """What it takes to show and judge one of this campaign's fronts."""
-        from fabricsearch.report.overview import Overview, needs_screen_front, weighs_all
+        from fabricsearch.report.overview import (
+            Overview,
+            needs_screen_front,
+            other_stage,
+            weighs_all,
+        )
 
         status = self.status()  # First, so that `done` vouches for the front.
         proposals = self.proposals()
@@ -93,21 +122,27 @@ class Source(ABC):
             status,
             front=self.front(stage),
             marked=self.marked(stage),
-            other_marked=self.marked("screen" if stage == "fine" else "fine"),
+            other_marked=self.marked(other_stage(stage)),
             screen_front=self.front("screen").members if needs_screen else [],
             proposals=proposals,
             every_result=list(weighed(stage)),
             is_only_files=not self._has_store(),
+            verdicts=self.verdicts(),
+            argument=self._argument(),
         )
 
     def whole_overview(self, stage: Stage = "fine") -> "Overview":
         """The same with the text of its cable lists, which a report needs to study them."""
-        overview = self.overview(stage)
+        return self.completed(self.overview(stage))
+
+    def completed(self, overview: "Overview") -> "Overview":
+        """One of its overviews, with the text of its cable lists filled in."""
         own = [replace(r, design=self.complete(r.design)) for r in overview.marked]
         whole = {result.key: result for result in own}
         members = [whole.get(member.key, member) for member in overview.front.members]
         front = replace(overview.front, members=members)
-        return dataclasses.replace(overview, front=front, marked=own)
+        verdicts = [replace(r, design=self.complete(r.design)) for r in overview.verdicts]
+        return dataclasses.replace(overview, front=front, marked=own, verdicts=verdicts)
 
     def design(self, key: str) -> Design:
         """The whole design whose key begins with these digits, or of a role on the shortlist."""
@@ -118,7 +153,7 @@ class Source(ABC):
     def named(
         self,
         name: str,
-        filters: "Filters | None" = None,
+        filters: Filters | None = None,
         gpu_price: float | None = None,
         stage: Stage = "fine",
     ) -> Result:
@@ -128,7 +163,7 @@ class Source(ABC):
         else:
             overview = self.overview(stage)
             overview = overview if gpu_price is None else overview.at_gpu_price(gpu_price)
-            result = _finalist(overview, name.lower(), filters)
+            result = with_role(overview, name, filters or UNFILTERED)
         return replace(result, design=self.complete(result.design))
 
     def complete(self, design: Design) -> Design:
@@ -136,6 +171,10 @@ class Source(ABC):
         if isinstance(design, CableList) and not design.csv:
             return CableList(csv=self.cable_list(design.sha256))
         return design
+
+    def _argument(self) -> str:
+        """What commands call it, if not by its ID."""
+        return ""
 
     def _has_store(self) -> bool:
         return True
@@ -155,19 +194,19 @@ class Source(ABC):
         return found.popitem()[1]
 
     def _likeliest_first(self) -> Iterator[Iterable[Result]]:
-        yield chain.from_iterable(self.front(stage).members for stage in STAGES)
-        yield chain.from_iterable(map(self.marked, STAGES))
+        yield chain.from_iterable(self.front(stage).members for stage in ALL_STAGES)
+        yield chain.from_iterable(map(self.marked, ALL_STAGES))
         if self.status().archived:
-            yield chain.from_iterable(map(self.contenders, STAGES))
+            yield chain.from_iterable(map(self.contenders, ALL_STAGES))
         else:
-            yield self.results()
+            yield self.results("all")
 
 
-def _finalist(overview: "Overview", role: str, filters: "Filters | None") -> Result:
-    from fabricsearch.report.filters import UNFILTERED
+def with_role(overview: "Overview", role: str, filters: Filters) -> Result:
+    """The one finalist that has a role on the shortlist."""
     from fabricsearch.report.shortlist import shortlist
 
-    finalists = shortlist(overview.ranking, filters or UNFILTERED)
+    finalists, role = shortlist(overview.ranking_for(filters), filters), role.lower()
     found = [each.result for each in finalists if _words(role) in map(_words, each.roles)]
     if len(found) > 1:
         keys = ", ".join(result.key for result in found)

@@ -126,14 +126,15 @@ def export(
 ) -> None:
     """Write a wiring's bill of materials, cable list or graph.
 
-    With a role such as recommended, give the options that you gave to `shortlist`.
+    With a role such as recommended, give the options that you gave to `shortlist`. Like that,
+    this first scores what the pick lacks.
     """
     from fabricsearch.cli.destination import check_destination, output_path
     from fabricsearch.fabric.assemble import assemble
     from fabricsearch.report import text
     from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
-    from fabricsearch.report.filters import UNFILTERED, Filters
+    from fabricsearch.report.filters import UNFILTERED, Filters, Question
     from fabricsearch.report.point import KEY_DIGITS
     from fabricsearch.simulate.routable import check_routes
 
@@ -144,7 +145,7 @@ def export(
     ports = tuple(nics.replace(",", " ").split())
     options = ExportOptions(server_name, server_port, site, manufacturer, gpu_type, ports)
     notes, has_run = [], False
-    if saved := open_saved(design, source, filters, gpu_price, stage):
+    if saved := open_saved(design, source, Question(gpu_price, filters), stage):
         holder, result = saved
         question, wanted = priced_as_saved(question, holder, result)
         notes = saved_notes(result, holder.proposals())

@@ -3,7 +3,7 @@
 import sys
 from contextlib import suppress
 from itertools import chain, islice
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -12,6 +12,7 @@ from fabricsearch.cli.arguments import (
     SourceArgument,
     StageName,
     StageOption,
+    answered,
     file_to_write,
     open_source,
 )
@@ -96,9 +97,13 @@ def shortlist(
     ] = False,
     json: JsonOption = False,
 ) -> None:
-    """Recommend a wiring, beside a few unlike finalists."""
-    from fabricsearch.report.filters import UNFILTERED, Filters
+    """Recommend a wiring, beside a few unlike finalists.
+
+    It first scores the wirings that could win at this price and within these filters.
+    """
+    from fabricsearch.report.filters import UNFILTERED, Filters, Question
     from fabricsearch.report.progress import archived_notes, unfinished_notes
+    from fabricsearch.report.provisional import provisional_notes
     from fabricsearch.report.shortlist import shortlist as finalists
     from fabricsearch.report.terminal import shortlist_view
 
@@ -106,16 +111,17 @@ def shortlist(
         raise InputError("Give --firmness or --json, not both.")
     campaign = open_source(source)
     filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
-    overview = campaign.whole_overview(stage) if firmness else campaign.overview(stage)
-    if gpu_price is not None:
-        overview = overview.at_gpu_price(gpu_price)
+    overview = answered(campaign, Question(gpu_price, filters), stage)
+    overview = campaign.completed(overview) if firmness else overview
     if json:
         _note_if_outdated(overview.front.simulator)
         status = overview.status
         kept = overview.every_result
         for warning in (*unfinished_notes(status, stage), *archived_notes(status, kept)):
             note(warning)
-        print_json(finalists(overview.ranking, filters))
+        for warning in provisional_notes(overview, filters):
+            note(warning)
+        print_json(finalists(overview.ranking_for(filters), filters))
         return
     show(shortlist_view(overview, filters, _firmness(overview, filters) if firmness else None))
     if (filters, gpu_price, stage) != (UNFILTERED, None, "fine"):
@@ -141,7 +147,9 @@ def _firmness(overview: "Overview", filters: "Filters") -> "Section":
 @app.command()
 def results(
     source: SourceArgument,
-    stage: Annotated[StageName | None, typer.Option(help="Default: both.")] = None,
+    stage: Annotated[
+        Literal[StageName, "all"] | None, typer.Option(help="Default: screen and fine.")
+    ] = None,
     after: Annotated[
         str, typer.Option(metavar="CURSOR", help="Leave out results up to this cursor or position.")
     ] = "0",

@@ -18,6 +18,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.saved import (
     FRONTS,
     INPUT,
+    LOGS,
     MARKED,
     PROPOSALS,
     RESULTS,
@@ -36,7 +37,7 @@ from fabricsearch.store.sqlite import SqliteStore
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
 LOG = "service.log"
-_WRITTEN = (INPUT, STATUS, RESULTS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
+_WRITTEN = (INPUT, STATUS, *LOGS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
 _LOCK = ".lock"
 _BUDGET = "search.evaluations"
 
@@ -64,13 +65,13 @@ def check_input(file: Path, folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def locked(folder: Path) -> Iterator[None]:
+def locked(folder: Path, wait_s: float = 1) -> Iterator[None]:
     """Keep every other run out of the folder, which is made if need be."""
     if folder.exists() and not folder.is_dir():
         raise InputError(f"{folder} is a file. --out needs a folder.")
     folder.mkdir(parents=True, exist_ok=True)
     try:
-        lock = filelock.FileLock(folder / _LOCK).acquire(timeout=1)
+        lock = filelock.FileLock(folder / _LOCK).acquire(timeout=wait_s)
     except filelock.Timeout:
         raise InputError(f"Another run is using {folder}.") from None
     with lock:
@@ -119,7 +120,7 @@ def check_nothing_lost(folder: Path) -> View | None:
     """
     status, counts = _status_in(folder), {}
     if status:
-        counts[STATUS] = sum(status.saved.values())
+        counts[STATUS] = status.all_saved.total()
     if (folder / RESULTS).exists():
         with (folder / RESULTS).open("rb") as lines:
             counts[RESULTS] = sum(1 for _ in lines)

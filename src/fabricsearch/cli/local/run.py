@@ -1,8 +1,11 @@
 """A whole campaign on this machine, kept in one folder."""
 
+import contextlib
+import dataclasses
 import importlib
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from secrets import token_hex
 
@@ -13,7 +16,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client.remote import Remote
-from fabricsearch.cli.client.saved import STATUS, STORE, Saved, write_records
+from fabricsearch.cli.client.saved import INPUT, STATUS, STORE, Saved, write_records
+from fabricsearch.cli.client.source import Tell
 from fabricsearch.cli.local.folder import (
     FRONT_CSV,
     LOG,
@@ -32,14 +36,18 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.document import Section
-from fabricsearch.report.records import Status
+from fabricsearch.report.filters import Question
+from fabricsearch.report.records import Standing, Status
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
+from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.service.wire.protocol import Simulators
-from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, STAGES, Result, Stage
 
 _POLL_S = 0.25
 _PATIENCE_S = 2
+_TURN_S = 600
+"""A question waits so long for another that is being settled in the same folder."""
 
 
 def load_with_overrides(file: Path, **search: int | None) -> Campaign:
@@ -54,7 +62,7 @@ def load_with_overrides(file: Path, **search: int | None) -> Campaign:
 
 def run_in(
     folder: Path, campaign: Campaign, workers: int, earlier: Path | None
-) -> tuple[Status, Section]:
+) -> tuple[Status, Section | None]:
     """Start, resume or extend the folder's campaign, and write its files once it ends.
 
     Returns its status, and how firm its pick is.
@@ -76,25 +84,48 @@ def run_in(
 
 
 def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict[Stage, Result]:
-    """Add a wiring to a finished run, at both stages, and write the run's files again."""
-    if folder.is_file():
-        raise InputError(f"{folder} is an archive, which takes no more results. Use `evaluate`.")
+    """Add a wiring to a finished run, at every stage, and write the run's files again."""
+    _check_takes_results(folder, " Use `evaluate`.")
     assemble(design, Saved(folder).input())  # Refuse it before starting anything.
-    if not (folder / STORE).exists():
-        raise InputError(f"{folder} has no {STORE}, so it takes no more results. Use `evaluate`.")
-    with locked(folder):
+    with _reopened(folder, cores) as finished:
+        results = {stage: finished.score(design, stage, name=name) for stage in ALL_STAGES}
+        finished.settle()
+        _write_files(finished, folder, cores)
+    return results
+
+
+def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
+    """Score what a question's pick lacks in a finished run, and write the run's files again.
+
+    The report answers the campaign's own question, so any other leaves it as it is.
+    """
+    _check_takes_results(folder)
+    with _reopened(folder, cores := usable_cores(), _TURN_S) as finished:
+        standing = finished.settle(question, tell)
+        _write_files(finished, folder, cores, with_report=question == Question())
+    return standing
+
+
+def _check_takes_results(folder: Path, advice: str = "") -> None:
+    if folder.is_file():
+        raise InputError(f"{folder} is an archive, which takes no more results.{advice}")
+    if (folder / INPUT).exists() and not (folder / STORE).exists():
+        raise InputError(f"{folder} has no {STORE}, so it takes no more results.{advice}")
+
+
+@contextlib.contextmanager
+def _reopened(folder: Path, cores: int, wait_s: float = 1) -> Iterator[Remote]:
+    """A finished run's campaign, on a service whose worker is ready."""
+    with locked(folder, wait_s):
         stored = check_nothing_lost(folder)
         if stored:
             _check_simulators(stored.header.simulators, folder)
         if not stored or stored.control.state != "done" or not (folder / STATUS).exists():
             raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
         prepare_to_write(folder)
-        with local_service(folder / STORE, folder / LOG, workers=1) as service:
-            finished = service.client.campaign(stored.campaign)
+        with local_service(folder / STORE, folder / LOG, cores) as service:
             service.wait_for_worker()
-            results = {stage: finished.score(design, stage, name=name) for stage in STAGES}
-            _write_files(finished, folder, cores)
-    return results
+            yield service.client.campaign(stored.campaign)
 
 
 def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgress) -> None:
@@ -137,7 +168,9 @@ def _load_for_the_report() -> None:
     importlib.import_module("fabricsearch.simulate.proof").proof_digest()
 
 
-def _write_files(campaign: Remote, folder: Path, workers: int) -> tuple[Status, Section]:
+def _write_files(
+    campaign: Remote, folder: Path, workers: int, with_report: bool = True
+) -> tuple[Status, Section | None]:
     from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.report.front_csv import front_csv
 
@@ -145,10 +178,13 @@ def _write_files(campaign: Remote, folder: Path, workers: int) -> tuple[Status, 
         write_records(campaign, lambda name: atomic_file(folder / name))
         write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
 
-    overview = campaign.whole_overview()
+    overview, firmness = dataclasses.replace(campaign.whole_overview(), argument=str(folder)), None
     unfinished = replace(overview.status, state="running", message="writing the files")
     write_atomically(folder / STATUS, pretty_json(unfinished))
-    firmness = write_report_file(overview, folder / REPORT, workers, meanwhile=write_the_rest)
+    if with_report:
+        firmness = write_report_file(overview, folder / REPORT, workers, meanwhile=write_the_rest)
+    else:
+        write_the_rest()
     # The status comes last, because `done` vouches for the rest.
     write_atomically(folder / STATUS, pretty_json(overview.status))
     return overview.status, firmness

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 
 from fabricsearch import __version__
-from fabricsearch.service.api import campaign_routes, token_routes
+from fabricsearch.service.api import campaign_routes, question_routes, token_routes
 from fabricsearch.service.api.access import check_token, wait_for_the_check
 from fabricsearch.service.api.allowance import Allowance
 from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
@@ -30,6 +30,7 @@ from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.contact import Contact
+from fabricsearch.service.questions import Questions
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
 from fabricsearch.service.system.rationed_log import RationedLog
@@ -66,7 +67,9 @@ async def serve_api(
         token_hash(worker_token): Grant("worker", "workers"),
     }
     metrics = Metrics(server.counters)
-    offload = Offload(_OFFLOAD_PROCESSES, campaign_routes.__name__, front_pages.__name__)
+    offload = Offload(
+        _OFFLOAD_PROCESSES, campaign_routes.__name__, question_routes.__name__, front_pages.__name__
+    )
     cluster = token_hash(f"the cluster of {worker_token}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     outermost = metrics.observe, json_errors, end_unwanted_reads
@@ -76,6 +79,7 @@ async def serve_api(
     tokens = Tokens(store, first)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
+    app[question_routes.QUESTIONS] = Questions(server.campaigns, store, offload.run_for)
     app[ANSWERS] = Allowance(_ANSWERS_BYTES, owner_of)
     app[UPLOADS] = Allowance(_UPLOADS_BYTES, owner_of)
     app[CALLERS], app[ERRORS] = Callers(), RationedLog(_log, "the server's failures")
@@ -155,6 +159,7 @@ def _encoded_schema() -> bytes:
 
 OPERATIONS = [
     *campaign_routes.OPERATIONS,
+    *question_routes.OPERATIONS,
     *token_routes.OPERATIONS,
     Operation("GET", "/healthz", health, Health),
     Operation("GET", "/metrics", prometheus, str, media_type="text/plain"),

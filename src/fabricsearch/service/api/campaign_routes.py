@@ -28,7 +28,7 @@ from fabricsearch.service.api.proposals import (
     proposals_of,
 )
 from fabricsearch.service.api.relay import RELAY
-from fabricsearch.service.api.sending import ANSWERS, codings_for, in_zstd, send_stream
+from fabricsearch.service.api.sending import ANSWERS, JSON_LINES, codings_for, in_zstd, send_stream
 from fabricsearch.service.api.shapes import (
     Archival,
     Evaluated,
@@ -51,7 +51,6 @@ _LOG_READER_BYTES = 10 * 2**20
 """What a request holds while it reads a log."""
 _CABLE_LIST_READER_BYTES = 48 * 2**20
 _PARSE_CAMPAIGN = Within(Limits(2**30, 120), parse_campaign)
-_JSON_LINES = "application/x-ndjson"
 
 
 async def submit(call: Call) -> web.Response:
@@ -115,6 +114,11 @@ async def contenders(call: Call) -> web.Response:
     return reply(b"[%b]" % b",".join(lines))
 
 
+async def verdicts(call: Call) -> web.Response:
+    """What overrules fine scores in a pick: every final result, and every failed re-check."""
+    return reply(await call.campaigns.verdicts(call.team, call.id))
+
+
 async def proposals(call: Call) -> web.Response:
     """The names under which users have had wirings scored, newest first."""
     return reply(await proposals_of(call.backend, call.team, call.id))
@@ -134,7 +138,7 @@ async def results(call: Call) -> web.StreamResponse:
         contextlib.aclosing(pages),
     ):
         chunks = _rejoined([await anext(pages, b"")], pages)  # An early failure gets its status.
-        headers: dict[str, str] = {hdrs.CONTENT_TYPE: _JSON_LINES, hdrs.VARY: hdrs.ACCEPT_ENCODING}
+        headers: dict[str, str] = {hdrs.CONTENT_TYPE: JSON_LINES, hdrs.VARY: hdrs.ACCEPT_ENCODING}
         if "zstd" in codings_for(call.request):  # gzip would be slower than the network.
             chunks, headers[hdrs.CONTENT_ENCODING] = in_zstd(chunks), "zstd"
         return await send_stream(hold, chunks, 200, headers)
@@ -278,8 +282,9 @@ OPERATIONS = [
     Operation("GET", f"{_ONE}/front", front, Front, FrontQuery, headers=_UNLESS_HELD),
     Operation("GET", f"{_ONE}/marked", marked, list[Result], StageQuery),
     Operation("GET", f"{_ONE}/contenders", contenders, list[Result], StageQuery),
+    Operation("GET", f"{_ONE}/verdicts", verdicts, list[Result]),
     Operation("GET", f"{_ONE}/proposals", proposals, list[Proposal]),
-    Operation("GET", f"{_ONE}/results", results, Streamed, ResultsQuery, media_type=_JSON_LINES),
+    Operation("GET", f"{_ONE}/results", results, Streamed, ResultsQuery, media_type=JSON_LINES),
     Operation("GET", f"{_ONE}/results/{{key}}", result, Result, StageQuery),
     Operation("GET", f"{_ONE}/cables/{{sha256}}", cable_list, str, media_type="text/csv"),
     Operation("POST", f"{_ONE}/evaluations", evaluate, Evaluated, body=Evaluation, headers=ONCE),

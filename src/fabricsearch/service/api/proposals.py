@@ -23,8 +23,8 @@ from fabricsearch.store.base import Span, Transaction, prefix
 async def note_proposal(call: Call, saved_json: bytes, name: str) -> None:
     """Have `marked_results` list this result as a user's own, and `proposals_of` as the newest."""
     saved, store = msgspec.json.decode(saved_json, type=Result), call.backend.store
-    if saved.source != "user":
-        own = msgspec.json.encode(msgspec.structs.replace(saved, source="user"))
+    if not saved.is_own:
+        own = msgspec.json.encode(msgspec.structs.replace(saved, source="user", challenger=False))
         note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
         exists = (await read_header(store, call.id)).exists(call.id)
         await landed(store, Transaction([exists], [note]))

@@ -11,6 +11,7 @@ from fabricsearch.service.api.allowance import Allowance, Hold
 from fabricsearch.service.api.codings import ZSTD_LEVEL, Coding, Encoder, accepted
 
 ANSWERS = web.AppKey("answers", Allowance)
+JSON_LINES = "application/x-ndjson"
 SMALL_BYTES = 64 * 1024
 """An answer up to this size is not counted, and never waits or is refused."""
 BUFFERS_BYTES = 512 * 1024

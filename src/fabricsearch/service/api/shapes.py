@@ -5,11 +5,12 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, field
 
 from fabricsearch.service.log.token_records import Role
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import Result, Selection, Stage
 
 Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 CursorOrPosition = Position | str
 MAX_PROPOSAL_NAME = 80
+Typed = Annotated[str, Meta(max_length=100)]
 Label = Annotated[str, Meta(min_length=1, max_length=200)]
 
 
@@ -43,10 +44,20 @@ class FrontQuery(StageQuery, frozen=True):
     after: Annotated[CursorOrPosition, Meta(description="Leave out members up to here.")] = 0
 
 
+class QuestionQuery(_Input, frozen=True):
+    """A GPU price and filters, each a figure such as 60M, as the command line takes it."""
+
+    gpu_price: Annotated[Typed | None, Meta(description="Default: the campaign's own.")] = None
+    max_cost: Typed | None = None
+    max_step_time_s: Typed | None = None
+    min_resilience: Typed | None = None
+    max_watts: Typed | None = None
+
+
 class ResultsQuery(_Input, frozen=True):
     """A stretch of the log."""
 
-    stage: Annotated[Stage | None, Meta(description="Default: both.")] = None
+    stage: Annotated[Selection, Meta(description="Default: screen and fine.")] = None
     after: Annotated[CursorOrPosition, Meta(description="Leave out results up to here.")] = 0
 
 

@@ -6,6 +6,7 @@ from typing import cast
 
 from msgspec import Raw
 
+from fabricsearch.report.records import Proposal
 from fabricsearch.service.breeder.steps import EarlierPart, Outcome, Step, Stepper
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.log.records import Control
@@ -65,7 +66,7 @@ class Driver:
         wants_progress: bool = False,
         wants_handover: bool = False,
         earlier: EarlierPart | None = None,
-        own: Sequence[str] = (),
+        proposals: Sequence[Proposal] = (),
     ) -> Outcome:
         async with self._turn:
             self._asked.clear()
@@ -81,7 +82,7 @@ class Driver:
                 wants_progress=wants_progress,
                 wants_handover=wants_handover,
                 earlier=earlier,
-                own=list(own),
+                proposals=list(proposals),
             )
             self._messages, self.left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)

@@ -11,6 +11,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.report.filters import Question
+from fabricsearch.report.question import Evidence
+from fabricsearch.report.records import Proposal
 from fabricsearch.search.evidence import Trust, left_out_note
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
@@ -23,7 +26,7 @@ from fabricsearch.service.log.records import Progress
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import Ask, Children, Renew, Report, Tasks
-from fabricsearch.simulate.result import STAGES, Result, Rivals, Stage
+from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, Result, Rivals, Stage
 
 MOST_TASKS_AN_ASK = 256
 _LEASES_A_SPARE = 8
@@ -51,6 +54,10 @@ class Breeder:
     def __init__(self, start: Start, explorer: Explorer) -> None:
         self._start = start
         self._explorer = explorer
+        self._evidence = Evidence(explorer.campaign)
+        self._proposals: list[Proposal] = []
+        self._is_settled = False
+        """Whether its own question is known to need nothing more."""
         self._seeds = Seeds(start.seeds, start.reuse)
         explorer.start_from(self._seeds.tasks)
         self._setbacks = Setbacks(start.left_out, start.campaign)
@@ -68,8 +75,8 @@ class Breeder:
         self._edition = ""
         """The first lease that had those rivals."""
         self._rechecks_leased = 0
-        self._core_seconds = dict.fromkeys((*STAGES, "unsaved"), 0.0)
-        self._saved: dict[Stage, set[str]] = {"screen": set(), "fine": set()}
+        self._core_seconds = dict.fromkeys((*ALL_STAGES, "unsaved"), 0.0)
+        self._saved: dict[Stage, set[str]] = {stage: set() for stage in ALL_STAGES}
         self._backlog = Backlog(start.inheritance, self._saved) if start.inheritance else None
         self._earlier_json = ""
         """The input of the campaign whose results are being leased."""
@@ -99,8 +106,10 @@ class Breeder:
                 self._earlier_json = step.earlier.campaign_json
                 self._backlog.begin(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
-        for key in step.own:
-            explorer.recheck_own(key)
+        if step.proposals and step.proposals != self._proposals:
+            self._proposals, self._is_settled = step.proposals, False
+        for proposal in step.proposals:
+            explorer.recheck(proposal.key, is_own=True)
         asks = []
         for worker, message in step.messages:
             self._setbacks.heard(worker, step.now)
@@ -125,6 +134,8 @@ class Breeder:
         if self._setbacks.is_overrun:
             return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because = None if self._backlog else explorer.stopped_because
+        if stopped_because and not (self._is_settled or self._settle_own_question()):
+            stopped_because = None
         if stopped_because == "exhausted" and self._setbacks.left_out:
             stopped_because = "stalled"
         return Outcome(
@@ -145,8 +156,22 @@ class Breeder:
             self._spares.append(task)
         return task is not None
 
+    def _settle_own_question(self) -> bool:
+        """Whether the campaign's pick is settled. If not, the search asks for what it lacks."""
+        explorer, evidence = self._explorer, self._evidence
+        plan = evidence.plan(Question(), self._proposals, explorer.abandoned)
+        for key in plan.keys:
+            if plan.stage == "fine":
+                explorer.recheck(key)
+            else:
+                explorer.want(Task.recheck(plan.stage, evidence.rechecks["fine"][key]))
+        self._is_settled = not plan.keys
+        return self._is_settled
+
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
+        self._evidence.add(result)
+        self._is_settled = False
         self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
         if self._backlog:
@@ -225,7 +250,7 @@ class Breeder:
 
     def _end_lease(self, name: str) -> Leased:
         task = self._leases.pop(name).task
-        self._rechecks_leased -= isinstance(task, Task) and task.stage == "fine"
+        self._rechecks_leased -= isinstance(task, Task) and task.stage in RECHECKS
         return task
 
     def _lease(self, task: Leased, worker: str, now: float) -> str:
@@ -249,8 +274,8 @@ class Breeder:
             if isinstance(task, Result):  # The first phase has ended without it.
                 self._setbacks.settle(task)
                 continue
-            fine -= task.stage == "fine"
-            self._rechecks_leased += task.stage == "fine"
+            fine -= task.stage in RECHECKS
+            self._rechecks_leased += task.stage in RECHECKS
             name = self._lease(task, worker, now)
             design, rivals = task.design, task.rivals
             if rivals and type(design) is Genome and task == Task("screen", design, rivals=rivals):
@@ -290,7 +315,7 @@ class Breeder:
 
     def _progress(self, now: float, is_last: bool) -> Progress:
         explorer = self._explorer
-        rechecks = len(self._saved["fine"])
+        rechecks = sum(len(self._saved[stage]) for stage in RECHECKS)
         if self._backlog:
             self._paces.clear()
         self._paces.append((now, explorer.spent, rechecks))

@@ -31,7 +31,7 @@ from fabricsearch.service.log.writes import PAUSE_S, until_answered
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, Views, read_header
 from fabricsearch.service.reuse.feed import Feed
-from fabricsearch.service.reuse.own import noted_keys
+from fabricsearch.service.reuse.own import read_proposals
 from fabricsearch.service.reuse.seeds import read_seeds
 from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
@@ -234,8 +234,8 @@ class BreederShell:
         bookmark = self._next_bookmark(view) if is_due and guards else None
         outcome = await driver.step(results, wants_progress=is_due, wants_handover=bool(bookmark))
         if outcome.stopped_because:
-            own = await noted_keys(self._store, self._campaign, "screen")
-            outcome = await driver.step(own=own) if own else outcome
+            proposals = await read_proposals(self._store, self._campaign)
+            outcome = await driver.step(proposals=proposals) if proposals else outcome
         if outcome.error or outcome.stopped_because:
             self._stop_noting()
             return not (guards and await self._finish(view, outcome, ending, guards))

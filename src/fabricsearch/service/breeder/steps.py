@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
+from fabricsearch.report.records import Proposal
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.bookmark import Bookmark
@@ -66,8 +67,8 @@ class Step(Struct, frozen=True, kw_only=True):
     wants_progress: bool
     wants_handover: bool
     earlier: EarlierPart | None = None
-    own: list[str] = []
-    """The keys of users' wirings whose screens came from another source."""
+    proposals: list[Proposal] = []
+    """Given before it ends, since their wirings may have been saved from another source."""
 
 
 class Outcome(Struct, frozen=True, kw_only=True):

@@ -20,7 +20,7 @@ from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.fields import compress, lines_of, split
 from fabricsearch.service.log.records import encode
-from fabricsearch.simulate.result import SIMULATOR, STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, Result, Stage
 
 MAX_RESULT_BYTES = 256 * 1024
 SOURCES = get_args(Result.__annotations__["source"])
@@ -36,7 +36,7 @@ ROW = np.dtype(
         ("cost", "<f8"),
         ("design", "<u8"),
         ("source", "u1"),
-        ("marked", "?"),
+        ("marked", "?"),  # Summaries keep it in full.
     ]
 )
 ROW_FIELDS = struct.Struct("<B16sqQdddQB?")
@@ -172,7 +172,7 @@ def is_key(text: str) -> bool:
 
 def identity(stage: Stage, key: str) -> bytes:
     """The first bytes of a row, which no other row of its campaign has."""
-    return bytes((STAGES.index(stage),)) + bytes.fromhex(key)
+    return bytes((ALL_STAGES.index(stage),)) + bytes.fromhex(key)
 
 
 def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
@@ -183,14 +183,14 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
         raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
     scores = (result.step_time_s, result.resilience, result.cost)
     row = ROW_FIELDS.pack(
-        STAGES.index(result.stage),
+        ALL_STAGES.index(result.stage),
         bytes.fromhex(result.key),
         0,
         attempt,
         *(scores if result.outcome == "scored" else (math.nan,) * 3),
         design_column(result.design),
         SOURCES.index(result.source),
-        result.source == "user" or result.known_as is not None,
+        result.source == "user" or result.known_as is not None or result.is_verdict,
     )
     return row, line
 

@@ -60,7 +60,7 @@ def with_kernels(
         gc.set_threshold(*_SELDOM)
         if usable_cores() > 1:
             lines = LIST.read_text().splitlines()
-            _compile([line for line in lines if stage == "fine" or not line.startswith(_FINE)])
+            _compile([line for line in lines if stage != "screen" or not line.startswith(_FINE)])
         return work()
 
 

@@ -17,7 +17,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode
 from fabricsearch.service.reader.tails import Tails
 from fabricsearch.service.reader.tally import StageTally, Tally
-from fabricsearch.simulate.result import STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Span, Store
 
 _RESULT = msgspec.json.Decoder(Result)
@@ -40,7 +40,7 @@ class Weigher:
             pages = self._tails.pages(self._campaign, len(tally.marks), part.weighed_to)
             async for page, _ in pages:
                 rows = page.rows
-                wanted = (rows["stage"] == STAGES.index(self._stage)) & ~np.isnan(rows["cost"])
+                wanted = (rows["stage"] == ALL_STAGES.index(self._stage)) & ~np.isnan(rows["cost"])
                 if new := page[wanted]:
                     merged = await asyncio.to_thread(_merged, part, new.lines(), question)
                     part.contenders, part.contender_table = merged

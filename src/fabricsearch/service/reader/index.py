@@ -21,7 +21,7 @@ from fabricsearch.service.log.cursor import Page
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, decode, encode
 from fabricsearch.service.log.writes import landed
-from fabricsearch.simulate.result import STAGES, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Stage
 from fabricsearch.store.base import Guard, Span, Store, Transaction
 
 SHARDS = 64
@@ -40,12 +40,12 @@ class Wanted(NamedTuple):
     @classmethod
     def key(cls, stage: Stage, key: str) -> "Wanted":
         number = int.from_bytes(bytes.fromhex(key)[:4], "little")
-        return cls(stage, number ^ STAGES.index(stage), b'{"key":"%b","stage":' % key.encode())
+        return cls(stage, number ^ ALL_STAGES.index(stage), b'{"key":"%b","stage":' % key.encode())
 
     @classmethod
     def design(cls, stage: Stage, design: Design) -> "Wanted":
         text = b',"design":%b,"needs":' % msgspec.json.encode(design)
-        return cls(stage, design_column(design) ^ STAGES.index(stage), text)
+        return cls(stage, design_column(design) ^ ALL_STAGES.index(stage), text)
 
     def among(self, lines: Iterable[bytes]) -> bytes | None:
         return next((line for line in lines if self.text in line), None)
@@ -72,7 +72,7 @@ async def _fetch(store: Store, campaign: str, places: list[int], wanted: Wanted)
             raise Damaged(f"the batch {batch.start!r} is missing")
         page = Page.of(Lane(campaign, partition, sequence).take(entries))
         alike = (_hashes(page) == wanted.hash).any(axis=1)
-        alike &= page.rows["stage"] == STAGES.index(wanted.stage)
+        alike &= page.rows["stage"] == ALL_STAGES.index(wanted.stage)
         if found := wanted.among(page[row : row + 1].lines()[0] for row in np.flatnonzero(alike)):
             return found
     return None

@@ -15,7 +15,7 @@ from hashlib import blake2b
 from typing import TYPE_CHECKING, NamedTuple
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.simulate.result import STAGES, Result
+from fabricsearch.simulate.result import ALL_STAGES, Result
 
 if TYPE_CHECKING:
     from fabricsearch.service.log.batch import Rows
@@ -52,7 +52,7 @@ class Prefix(NamedTuple):
         for each in results:
             scores = each.step_time_s, each.resilience, each.cost
             try:
-                place = STAGES.index(each.stage), bytes.fromhex(each.key), each.position
+                place = ALL_STAGES.index(each.stage), bytes.fromhex(each.key), each.position
                 packed = _HASHED.pack(*place, *(math.nan if s is None else s for s in scores))
             except (ValueError, struct.error):
                 raise InputError(f"The result {each.key[:80]!r} is damaged.") from None

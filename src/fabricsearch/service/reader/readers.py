@@ -6,6 +6,7 @@ from functools import lru_cache
 from itertools import chain
 
 import msgspec
+import numpy as np
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -26,7 +27,15 @@ from fabricsearch.service.reader.restores import check_covers, check_kept, check
 from fabricsearch.service.reader.tails import Tails
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View, Views, read_header
-from fabricsearch.simulate.result import STAGES, Stage
+from fabricsearch.simulate.result import (
+    ALL_STAGES,
+    EXTRA_STAGES,
+    RECHECKS,
+    STAGES,
+    Selection,
+    Stage,
+    selected,
+)
 from fabricsearch.store.base import Entry, Span, Unavailable, prefix
 
 AskHome = Callable[[str], Awaitable[Status | None]]
@@ -145,7 +154,7 @@ class Readers:
         front = Front(
             campaign=campaign,
             stage=stage,
-            simulator=view.header.simulators[stage],
+            simulator=view.header.simulators.get(stage, ""),
             upto=last,
             cursor=cursor,
             after=after,
@@ -160,7 +169,19 @@ class Readers:
     async def marked(self, team: str | None, campaign: str, stage: Stage) -> bytes:
         """The textbook designs and users' own wirings, as a JSON list of results."""
         view = await self._fresh_view(team, campaign)
-        return b"[%b]" % b",".join(view.tally.stages[stage].marked)
+        lines = view.tally.stages[stage].marked
+        return b"[%b]" % b",".join(line for line in lines if _is_named(line))
+
+    async def verdicts(self, team: str | None, campaign: str) -> bytes:
+        """Every final result and every failed re-check, as a JSON list."""
+        stages = (await self._fresh_view(team, campaign)).tally.stages
+        lines = (
+            line
+            for stage in RECHECKS
+            for line in stages[stage].marked
+            if stage == "final" or b'"outcome":"failed"' in line
+        )
+        return b"[%b]" % b",".join(lines)
 
     async def contenders(self, team: str | None, campaign: str, stage: Stage) -> list[bytes]:
         """The results that some filters or some GPU price could make the pick, each as JSON."""
@@ -169,16 +190,15 @@ class Readers:
             return await view.contenders(stage)
 
     async def results(
-        self, team: str | None, campaign: str, stage: Stage | None, after: Place = 0
+        self, team: str | None, campaign: str, stage: Selection, after: Place = 0
     ) -> AsyncGenerator[bytes, None]:
         """JSON lines with cursors, in position order, in pages that end at whole positions."""
         header = await self.header(team, campaign)
         check_covers(self._context.settings.jumps, after)
+        numbers = list(map(ALL_STAGES.index, selected(stage)))
         async with self._noting_damage(campaign):
             async for page, steps in self._tails.pages(campaign, header.partitions, after):
-                if stage is not None:
-                    page = page[page.rows["stage"] == STAGES.index(stage)]
-                if page:
+                if page := page[np.isin(page.rows["stage"], numbers)]:
                     cursors = {step.position: step.cursor for step in steps}
                     each = map(cursors.__getitem__, page.rows["position"].tolist())
                     yield b"\n".join([*map(with_cursor, page.lines(), each), b""])
@@ -314,8 +334,9 @@ class Readers:
             reusing=progress.inheritance.saved_in_all if progress.inheritance else 0,
             budget=control.budget,
             spent=counts.spent,
-            saved=counts.saved,
-            failed=sum(counts.failed.values()),
+            saved={stage: counts.saved[stage] for stage in STAGES},
+            also_saved={stage: counts.saved.get(stage, 0) for stage in EXTRA_STAGES},
+            failed=sum(counts.failed[stage] for stage in STAGES),
             duplicates=progress.duplicates,
             repeated=counts.repeated,
             disagreements=counts.disagreements,
@@ -332,6 +353,12 @@ class Readers:
             finished_at=control.finished_at,
             search=progress.trust,
         )
+
+
+def _is_named(line: bytes) -> bool:
+    """Whether it is a textbook design or a user's own. A quote in users' text would be escaped."""
+    is_own = b'"source":"user"' in line and b'"challenger":true' not in line
+    return is_own or b'"known_as":"' in line
 
 
 def _progress(notes: list[Entry]) -> Progress:

@@ -11,7 +11,7 @@ from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows, migra
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.service.reader.prefix import Prefix
-from fabricsearch.simulate.result import STAGES, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Stage
 
 _RUN_ENDS_BELOW = 6
 """Of a key's first byte. So runs have about 40 members, and a change moves no other run."""
@@ -26,7 +26,7 @@ class StageTally(Struct, dict=True):
     front_rows: bytearray = bytearray()
     front_lines: list[bytes] = []
     marked: list[bytes] = []
-    """Textbook designs and users' own."""
+    """Textbook designs, verdicts, and all that users asked for."""
     contenders: list[bytes] = []
     """Those that could be the pick, of the results up to position `weighed_to`."""
     weighed_to: int = 0
@@ -120,10 +120,13 @@ class Tally(Struct):
     prefix: Prefix | None = None
     """None in a summary from before 0.6.0."""
 
+    def __post_init__(self) -> None:
+        for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
+            self.stages.setdefault(stage, StageTally())
+
     @classmethod
     def empty(cls, partitions: int) -> "Tally":
-        marks = [LaneMark() for _ in range(partitions)]
-        return cls(marks, {stage: StageTally() for stage in STAGES}, prefix=Prefix())
+        return cls([LaneMark() for _ in range(partitions)], {}, prefix=Prefix())
 
     def add(self, page: Page) -> list[Prefix]:
         """Returns the prefix at each of the page's positions."""
@@ -134,8 +137,8 @@ class Tally(Struct):
         searched = positions[page.rows["source"] != SOURCES.index("user")]
         self.searched_to = int(searched.max(initial=self.searched_to))
         budgeted = _BUDGETED[page.rows["source"]]
-        self.spent += int((budgeted & (page.rows["stage"] == STAGES.index("screen"))).sum())
-        for number, stage in enumerate(STAGES):
+        self.spent += int((budgeted & (page.rows["stage"] == ALL_STAGES.index("screen"))).sum())
+        for number, stage in enumerate(ALL_STAGES):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part)
         return steps

@@ -19,7 +19,7 @@ from fabricsearch.service.reader.contenders import Weigher
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.reader.tally import Tally
-from fabricsearch.simulate.result import STAGES, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store
 
 _PLAIN_VIEWS = 64
@@ -64,7 +64,7 @@ class View:
         self._earlier = Prefixes(Prefix())
         """Those that the summary covers, as far as they have been read."""
         self._earlier_to, self._reading_earlier = 0, asyncio.Lock()
-        self._weighers = {stage: Weigher(store, campaign, stage) for stage in STAGES}
+        self._weighers = {stage: Weigher(store, campaign, stage) for stage in ALL_STAGES}
 
     async def follow(self, at_a_glance: bool = False) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
@@ -104,7 +104,7 @@ class View:
     async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """One that can outlive the log. The campaign has ended."""
         await self.nothing_newer()
-        for stage in STAGES:
+        for stage in ALL_STAGES:
             with contextlib.suppress(Damaged, NotFound):  # Its fronts are worth keeping alone.
                 await self.contenders(stage)
         return await self.write_summary(guards)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.own import own_left_out
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, Result, Stage
 
 MOST_OUT = 2048
 """Each costs the service as much as a screen does, and a worker far less."""
@@ -40,7 +40,7 @@ class Backlog:
         self._left_out: dict[str, str] = {}
         """Why each of users' own is, by its key."""
         self._saved = saved
-        self._waiting: dict[Stage, deque[Result]] = {"screen": deque(), "fine": deque()}
+        self._waiting: dict[Stage, deque[Result]] = {stage: deque() for stage in ALL_STAGES}
         self._out: set[tuple[Stage, str]] = set()
         self._reused = 0
         self._is_whole = True
@@ -70,10 +70,11 @@ class Backlog:
                 continue
             if len(self._links) > 1:
                 self._seen.add(identity)
-            is_own = result.source == "user" or identity in self._own
+            is_own = result.is_own or identity in self._own
             if result.key in self._names:
                 self._met.add(result.key)
-            carried = replace(result, source="user" if is_own else "reused", position=0)
+            source = "user" if is_own else "reused"
+            carried = replace(result, source=source, challenger=False, position=0)
             if result.outcome != "scored":
                 self.refused(carried, "it had no score")
             elif is_own or self._links[0].with_textbook or not is_textbook(result):
@@ -86,7 +87,7 @@ class Backlog:
         """The next to price again. Re-checks come last, so each is saved after its screen."""
         waiting = self._waiting["screen"]
         if not waiting and not self._is_reading and not self._has_screens_out():
-            waiting = self._waiting["fine"]
+            waiting = next(filter(None, map(self._waiting.get, RECHECKS)), waiting)
         while waiting and len(self._out) < MOST_OUT:
             result = waiting.popleft()
             if result.key not in self._saved[result.stage]:

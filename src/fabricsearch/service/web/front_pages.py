@@ -109,7 +109,7 @@ class _Page:
         # Fronts are megabytes, and say at their start which prefix they are of.
         fronts = sources.front[:1000], sources.screen_front[:1000]
         prefixes = [each.partition(b'"members":')[0] for each in fronts]
-        results = sources.marked, sources.other_marked, sources.every_result
+        results = sources.marked, sources.other_marked, sources.every_result, sources.verdicts
         made_from = _digest(sources.status, sources.proposals, prefixes, *results)
         if made_from == self._made_from:
             return

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.report.overview import Overview, needs_screen_front, weighs_all
+from fabricsearch.report.overview import Overview, needs_screen_front, other_stage, weighs_all
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Backend
 from fabricsearch.service.api.proposals import marked_results, proposals_of
@@ -26,6 +26,7 @@ class Sources(NamedTuple):
     other_marked: bytes
     screen_front: bytes
     every_result: bytes
+    verdicts: bytes
 
     def overview(self) -> Overview:
         screen = self.screen_front
@@ -38,6 +39,7 @@ class Sources(NamedTuple):
             screen_front=msgspec.json.decode(screen, type=Front).members if screen else [],
             proposals=self.proposals,
             every_result=msgspec.json.Decoder(Result).decode_lines(self.every_result),
+            verdicts=msgspec.json.decode(self.verdicts, type=list[Result]),
         )
 
 
@@ -70,8 +72,7 @@ async def read_sources(
     stage = stage or ("fine" if status.saved["fine"] else "screen")
     front = await campaigns.front(None, campaign, stage)
     marked = await marked_results(backend, None, campaign, stage)
-    other: Stage = "screen" if stage == "fine" else "fine"
-    other_marked = await marked_results(backend, None, campaign, other)
+    other_marked = await marked_results(backend, None, campaign, other_stage(stage))
     proposals, screen = await proposals_of(backend, None, campaign), b""
     if needs_screen_front(status, stage, proposals):
         screen = await campaigns.front(None, campaign, "screen")
@@ -80,4 +81,5 @@ async def read_sources(
     else:
         every_result = b"\n".join(await campaigns.contenders(None, campaign, stage))
     question = await campaigns.campaign(None, campaign)
-    return Sources(question, status, proposals, front, marked, other_marked, screen, every_result)
+    lists = marked, other_marked, screen, every_result, await campaigns.verdicts(None, campaign)
+    return Sources(question, status, proposals, front, *lists)

@@ -92,6 +92,7 @@ class Job:
             result,
             design=task.design,
             source=task.source,
+            challenger=task.challenger,
             known_as=task.known_as or result.known_as,
         )
         self.key, self.phase = result.key, Phase.SUBMITTING

@@ -52,6 +52,7 @@ from fabricsearch.service.worker.nursery import Nursery
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
 from fabricsearch.service.worker.shares import Account
+from fabricsearch.simulate.result import RECHECKS
 
 PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
@@ -180,7 +181,7 @@ class Worker:
         """For as many tasks as will last until the next exchange has been answered."""
         supplies, jobs = self._demand.supplies, self._schedule.unhindered(self._jobs.values())
         if len(jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
-            rechecks = (job for job in jobs if job.weight == "fine" and not job.is_settled)
+            rechecks = (job for job in jobs if job.weight in RECHECKS and not job.is_settled)
             fine_held = Counter(supplies[job.campaign].account.team for job in rechecks)
             self.outgoing += self._demand.asks(
                 len(self._runs.jobs), fine_held, now, self._schedule.backed_up()

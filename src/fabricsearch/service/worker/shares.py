@@ -31,7 +31,7 @@ class Account:
     team: str
     used_s: float = 0
     expected: dict[Stage, Mean] = field(
-        default_factory=lambda: {"screen": Mean(0.02), "fine": Mean(1.0)}
+        default_factory=lambda: {"screen": Mean(0.02), "fine": Mean(1.0), "final": Mean(5.0)}
     )
 
 

@@ -1,0 +1,148 @@
+"""Which wirings could win a question once a more precise stage has scored them.
+
+Scores of two stages are never compared as they stand. The earlier ones are first lowered by the
+largest gap that the campaign has seen near the best. journal/challengers.md has the figures.
+"""
+
+from array import array
+from bisect import bisect_left
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.report.filters import Filters
+from fabricsearch.report.point import Point
+from fabricsearch.report.ranking import useful_step_s
+from fabricsearch.search.recheck import cheapest_of_ties, frame_of
+
+NEAR = 0.1
+"""Gaps are taken from the wirings whose training costs at most this share more than the best."""
+LEAST_GAP, LEAST_RESILIENCE_GAP = 0.01, 0.01
+"""Those that are assumed until larger ones are seen."""
+WORTH = 0.001
+"""A challenger must be able to win by this share of the training cost."""
+BORDERLINE_SHARE = 0.25
+"""So many more are scored that break a filter, but might pass it at the later stage."""
+
+_ROW = np.dtype(
+    [(name, "f8") for name in ("cost", "step_time_s", "resilience", "watts", "useful_s", "frame")]
+)
+Rows = NDArray[np.void]
+Mask = NDArray[np.bool_]
+
+
+class Table:
+    """One stage's scored results as columns, which take a tenth of the memory."""
+
+    def __init__(self, campaign: Campaign, wirings: Iterable[Point] = ()) -> None:
+        self._campaign = campaign
+        self.places: dict[str, int] = {}
+        self._values = array("d")
+        for point in wirings:
+            self.add(point)
+
+    def add(self, point: Point) -> None:
+        if point.key not in self.places:
+            self.places[point.key] = len(self.places)
+            watts = np.inf if point.watts is None else point.watts
+            self._values.extend((point.cost, point.step_time_s, point.resilience, watts))
+            self._values.append(useful_step_s(point, self._campaign))
+            self._values.append(frame_of(point.result.design))
+
+    def extend(self, other: "Table") -> None:
+        """Take in a later part of the log."""
+        self.places |= {key: len(self.places) + place for key, place in other.places.items()}
+        self._values.extend(other._values)
+
+    def rows(self) -> Rows:
+        return np.frombuffer(self._values.tobytes(), _ROW)
+
+    def among(self, keys: Iterable[str]) -> Mask:
+        """Which rows are those wirings'."""
+        mask = np.zeros(len(self.places), np.bool_)
+        mask[[self.places[key] for key in keys if key in self.places]] = True
+        return mask
+
+
+class Band(NamedTuple):
+    """The wirings that could win, the likeliest first, whether they have been scored or not."""
+
+    keys: list[str]
+    gap: float
+    """The share by which their training cost may yet fall."""
+    beyond: int = 0
+    """How many more lie within it, and are left out for their number."""
+
+
+class Contest:
+    """One stage's wirings against a later stage's, at a GPU price and within filters."""
+
+    def __init__(self, earlier: Table, later: Table, gpus_cost: float, filters: Filters) -> None:
+        self._earlier, self._filters, self._gpus_cost = earlier, filters, gpus_cost
+        self._keys = list(earlier.places)
+        self._rows, self._later = earlier.rows(), later.rows()
+        self._values, self._passes = self._training(self._rows), _admitted(self._rows, filters)
+        passes_later = _admitted(self._later, filters)
+        self._best = self._training(self._later)[passes_later].min(initial=np.inf)
+        self._is_scored = earlier.among(later.places)
+        self._has_broken = earlier.among(k for k, n in later.places.items() if not passes_later[n])
+        places = [(earlier.places[k], n) for k, n in later.places.items() if k in earlier.places]
+        self._pairs = np.array(places, np.intp).reshape(-1, 2)
+
+    def band(self, most: int, out: Collection[str], fastest_s: float = 0) -> Band:
+        """At most so many, and a few borderline ones. Those that are `out` cannot be scored.
+
+        No step is expected to fall below `fastest_s`.
+        """
+        is_open = ~self._has_broken & ~self._earlier.among(out)
+        unscored = self._values[is_open & self._passes & ~self._is_scored]
+        target = min(self._best, unscored.min(initial=np.inf))
+        gap, resilience_gap = self._gaps(target)
+        hoped = self._rows.copy()
+        share = np.clip(fastest_s / hoped["step_time_s"], 1 - gap, 1)
+        hoped["step_time_s"] *= share
+        hoped["resilience"] += resilience_gap * (hoped["resilience"] >= 0)
+        could_win = (self._values * share < target * (1 - WORTH)) | (self._values <= target)
+        is_hopeful = is_open & could_win & _admitted(hoped, self._filters)
+        sure = self._in_order(is_hopeful & self._passes)
+        borderline = self._in_order(is_hopeful & ~self._passes)
+        keys = sure[:most] + borderline[: int(most * BORDERLINE_SHARE)]
+        return Band(keys, gap, len(sure) + len(borderline) - len(keys))
+
+    def best_of(self, keys: Iterable[str], most: int) -> list[str]:
+        """Up to `most` of those wirings that pass the filters, by their training cost."""
+        places = np.flatnonzero(self._earlier.among(keys) & self._passes).tolist()
+        return [key for _, key in sorted((self._values[n], self._keys[n]) for n in places)[:most]]
+
+    def _training(self, rows: Rows) -> NDArray[np.float64]:
+        return np.asarray((self._gpus_cost + rows["cost"]) * rows["useful_s"])
+
+    def _gaps(self, target: float) -> tuple[float, float]:
+        """The most that a later stage has taken off a useful step, and added to a resilience."""
+        before, after = self._rows[self._pairs[:, 0]], self._later[self._pairs[:, 1]]
+        is_near = self._training(after) <= target * (1 + NEAR)
+        before, after = before[is_near], after[is_near]
+        gap = (1 - after["useful_s"] / before["useful_s"]).max(initial=LEAST_GAP)
+        gains = (after["resilience"] - before["resilience"])[before["resilience"] >= 0]
+        return float(gap), float(gains.max(initial=LEAST_RESILIENCE_GAP))
+
+    def _in_order(self, mask: Mask) -> list[str]:
+        """By training cost. Of those that differ only in idle side links, the cheapest stands."""
+        places, rows = np.flatnonzero(mask), self._rows[mask]
+        scores = np.stack([rows["cost"], rows["step_time_s"], -rows["resilience"]], axis=1)
+        kept = places[cheapest_of_ties(scores, rows["frame"].astype(np.int64))].tolist()
+        return [key for _, key in sorted((self._values[n], self._keys[n]) for n in kept)]
+
+
+def _admitted(rows: Rows, filters: Filters) -> Mask:
+    """`Filters.admits` for a whole table. Each bound is asked only where its column is cut."""
+    mask = np.ones(len(rows), np.bool_)
+    for bound in filters.bounds():
+        column = bound.sign * rows[bound.field]
+        values = np.unique(column[np.isfinite(column)]).tolist()
+        kept = bisect_left(values, True, key=lambda v, b=bound: not b.keeps(b.sign * v))  # type: ignore[misc]
+        mask &= column <= (values[kept - 1] if kept else -np.inf)
+    return mask

@@ -1,0 +1,51 @@
+"""What a reader is told of whether a pick is settled, and of how to settle it."""
+
+import shlex
+
+from fabricsearch.report import text
+from fabricsearch.report.filters import UNFILTERED, Filters, Question
+from fabricsearch.report.outdated import outdated_notes
+from fabricsearch.report.overview import Overview
+
+
+def is_settled(overview: Overview, filters: Filters = UNFILTERED) -> bool:
+    """Unless it has been worked out, only a finished campaign's own question is known to be."""
+    if overview.standing:
+        return overview.standing.settled
+    status = overview.status
+    is_whole = status.state == "done" and not (status.search and status.search.left_out)
+    if not is_whole or Question(overview.gpu_price, filters) != Question():
+        return False
+    return all(point.result.stage == "final" for point in overview.ranking_for().wirings[:1])
+
+
+def standing_notes(overview: Overview, filters: Filters = UNFILTERED) -> list[str]:
+    """By which scores the pick was made, and if it is provisional, what to do."""
+    notes, wirings = [], overview.ranking_for(filters).wirings
+    if overview.front.stage == "fine" and wirings and wirings[0].result.stage == "final":
+        finalists = text.count(sum(map(filters.admits, wirings)), "finalist")
+        notes.append(f"It is ranked by the final scores of {finalists}, from many fresh draws.")
+    if (standing := overview.standing) and standing.settled:
+        within = f"that would win with {text.percent(standing.gap)} off their training cost"
+        rest = f", but for the {standing.beyond:,} least likely" if standing.beyond else ""
+        notes.append(f"It is settled: the screened wirings {within} were re-checked{rest}.")
+    return notes + provisional_notes(overview, filters)
+
+
+def provisional_notes(overview: Overview, filters: Filters = UNFILTERED) -> list[str]:
+    """A warning with the command that settles the pick, unless it is settled."""
+    if overview.front.stage != "fine" or is_settled(overview, filters):
+        return []
+    status, standing = overview.status, overview.standing
+    why = "wirings that might beat it may lack precise scores"
+    if standing and standing.left:
+        why = f"{standing.stage} scores are missing for {text.count(standing.left, 'wiring')}"
+    name, first = shlex.quote(overview.argument or status.id), ""
+    if outdated_notes(overview.front.simulator) or status.archived or overview.is_only_files:
+        name, first = "NEW", "run its campaign file again as NEW, and then "
+    elif status.active:
+        first = "wait for the campaign to end, and then "
+    elif standing and standing.problem:
+        why += f", and cannot be had now ({standing.problem.rstrip('.')})"
+    command = f"fabricsearch shortlist {name}{Question(overview.gpu_price, filters).options()}"
+    return [f"The pick is provisional: {why}. To settle it, {first}run `{command}`."]

@@ -1,0 +1,158 @@
+"""What must still be scored before a question's pick is settled.
+
+`Evidence.plan` depends on the saved results and the question alone. A breeder, a server and the
+reader of a folder all call it, so they agree on whether a pick is settled.
+"""
+
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.report.challengers import Contest, Table
+from fabricsearch.report.filters import UNFILTERED, Filters, Question
+from fabricsearch.report.point import points
+from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking
+from fabricsearch.report.records import Proposal, Standing
+from fabricsearch.report.shortlist import beside_the_pick, shortlist
+from fabricsearch.simulate.result import Result, Stage
+
+MOST_CHALLENGERS = 300
+"""Of the screened wirings within the gap, so many are re-checked, the likeliest first."""
+MOST_RIVALS = 10
+"""The same of the re-checked ones, for final scores. Without a GPU price, half are the knee's."""
+MOST_PROPOSALS = 10
+_FLOOR_SLACK = 0.001
+"""No re-check is expected to beat the fastest so far by more than this share."""
+
+
+class Plan(NamedTuple):
+    """The wirings to score next, the likeliest winner first. With none, the pick is settled."""
+
+    stage: Stage
+    keys: list[str]
+    gap: float
+    beyond: int
+    upto: int
+
+    def standing(self) -> Standing:
+        """What users are told of it."""
+        stage = self.stage if self.keys else None
+        return Standing(
+            settled=not stage,
+            stage=stage,
+            left=len(self.keys),
+            gap=self.gap,
+            beyond=self.beyond,
+            upto=self.upto,
+        )
+
+
+class Evidence:
+    """All that a plan needs of a campaign's saved results."""
+
+    def __init__(self, campaign: Campaign, results: Iterable[Result] = ()) -> None:
+        self.campaign, self.upto = campaign, 0
+        self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
+        self._screens = Table(campaign)
+        self._own: set[str] = set()
+        for result in results:
+            self.add(result)
+
+    def add(self, result: Result) -> None:
+        """Take in a saved result of any stage."""
+        self.upto = max(self.upto, result.position)
+        if result.is_own:
+            self._own.add(result.key)
+        if result.stage in self.rechecks:
+            self.rechecks[result.stage][result.key] = result
+        elif result.stage == "screen":
+            for point in points([result]):
+                self._screens.add(point)
+
+    def extend(self, other: "Evidence") -> None:
+        """Take in that of a later part of the log."""
+        self.upto = max(self.upto, other.upto)
+        self._own |= other._own
+        self._screens.extend(other._screens)
+        for stage, results in other.rechecks.items():
+            self.rechecks[stage] |= results
+
+    def plan(
+        self,
+        question: Question,
+        proposals: Iterable[Proposal] = (),
+        unscorable: Collection[str] = (),
+    ) -> Plan:
+        """Challengers are re-checked first, and then the finalists get final scores.
+
+        Their scores may call for more, so ask again until there are none. The `unscorable` are
+        passed over.
+        """
+        campaign, filters = question.campaign_of(self.campaign), question.filters
+        fine, final = self.rechecks["fine"], self.rechecks["final"]
+        failed = failed_keys([*fine.values(), *final.values()])
+        out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
+        ranking = Ranking(campaign, points(r for r in fine.values() if r.key not in failed))
+        rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
+        contest = Contest(self._screens, rechecked, gpus_cost, filters)
+        fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
+        band = contest.band(MOST_CHALLENGERS, out, fastest_s * (1 - _FLOOR_SLACK))
+        wanted = dict.fromkeys([*contest.best_of(own, MOST_PROPOSALS), *band.keys])
+        if keys := [key for key in wanted if key not in fine and key not in out]:
+            return Plan("fine", keys, band.gap, band.beyond, self.upto)
+        finals = Ranking(campaign, points(final.values()))
+        contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)
+        knees = MOST_RIVALS // 2 if ranking.gpu_price is None else 0
+        wanted = dict.fromkeys(
+            [
+                *_leaders(ranking, finals, filters)[: knees or 1],
+                *contest.band(MOST_RIVALS - knees, out).keys,
+                *_put_forward(ranking, filters),
+                *contest.best_of(own, MOST_PROPOSALS),
+            ]
+        )
+        keys = [key for key in wanted if key not in final and key not in out]
+        return Plan("final", keys, band.gap, band.beyond, self.upto)
+
+    def _gpus_cost(self, ranking: Ranking) -> float:
+        """With no price, it is that at which the likely best value is chosen."""
+        if ranking.gpu_price is not None:
+            return self.campaign.cluster.gpus * ranking.gpu_price
+        if ranking.wirings:
+            return self.campaign.cluster.gpus * ranking.guessed_price
+        costs = self._screens.rows()["cost"]
+        return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
+
+
+def failed_keys(results: Iterable[Result]) -> set[str]:
+    """A wiring that has failed a re-check is never recommended, whatever its other scores."""
+    return {result.key for result in results if result.outcome == "failed"}
+
+
+def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> Ranking:
+    """The ranking that gives a question's pick.
+
+    It is the finalists' if they include the best by fine scores and half of the shortlist. If not,
+    they were chosen for other questions, and the best of them may be far from the best.
+    """
+    scored = {point.key for point in finals.wirings}
+    if not scored:
+        return fine
+    leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, filters)
+    if scored.issuperset(leaders[:1]) and 2 * len(scored.intersection(listed)) >= len(listed):
+        return finals
+    broken = {point.key for point in fine.passing(filters)}.difference(leaders)
+    return fine.of([point for point in fine.wirings if point.key not in broken]) if broken else fine
+
+
+def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
+    """Those that pass by fine scores, best first, unless their final scores break a filter."""
+    broken = {point.key for point in finals.wirings if not filters.admits(point)}
+    return [point.key for point in fine.passing(filters) if point.key not in broken]
+
+
+def _put_forward(ranking: Ranking, filters: Filters) -> list[str]:
+    keys = [row.point.key for row in beside_the_pick(ranking, filters)]
+    return list(dict.fromkeys(keys + [each.result.key for each in shortlist(ranking, filters)]))

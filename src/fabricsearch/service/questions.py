@@ -1,0 +1,144 @@
+"""Users' later questions: whether a pick is settled, and the scoring that settles it."""
+
+import asyncio
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.report.filters import Question
+from fabricsearch.report.question import Evidence, Plan
+from fabricsearch.report.records import Standing
+from fabricsearch.search.task import Task
+from fabricsearch.service.campaigns import Campaigns
+from fabricsearch.service.common.errors import Conflict, NoWorker
+from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.store.base import Store, StoreFull
+from fabricsearch.store.etcd_witnesses import drop
+
+Compute = Callable[..., Coroutine[None, None, Any]]
+"""Takes a team, a function and its arguments, and calls that where it cannot hold up the server."""
+
+MOST_AT_ONCE = 256
+"""Of one team's challengers at one server, however many questions it asks."""
+_LEAST_AT_ONCE = 4
+_CAMPAIGNS_KEPT = 8
+_PAGES_AT_ONCE = 3
+_RUNNING = Standing(settled=False, problem="the campaign has not ended")
+_RESULT = msgspec.json.Decoder(Result)
+
+
+class Questions:
+    """The work lasts only as long as its request. A repeat carries on from what was saved."""
+
+    def __init__(self, campaigns: Campaigns, store: Store, compute: Compute) -> None:
+        self._campaigns, self._store, self._compute = campaigns, store, compute
+        self._known: OrderedDict[str, tuple[Evidence, asyncio.Lock]] = OrderedDict()
+        self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_AT_ONCE))
+
+    async def standing(self, team: str | None, campaign: str, question: Question) -> Standing:
+        """What the saved results leave to be scored. A running campaign's pick is never settled."""
+        status = await self._campaigns.status(team, campaign)
+        if status.active:
+            return _RUNNING
+        try:
+            plan, _ = await self._plan(status.team, campaign, question, {})
+        except Archived as refusal:
+            return Standing(settled=False, problem=str(refusal))
+        return plan.standing()
+
+    async def settle(
+        self,
+        team: str | None,
+        campaign: str,
+        question: Question,
+        tell: Callable[[Standing], object] = lambda _: None,
+    ) -> Standing:
+        """Score it, as users' evaluations. The answer is settled, or else has a `problem`."""
+        status, standing = await self._campaigns.status(team, campaign), Standing(settled=False)
+        if status.active:
+            return _RUNNING
+        owner, problems = status.team, dict[str, str]()
+
+        async def score_in_turn(stage: Stage, keys: Iterator[str], evidence: Evidence) -> None:
+            nonlocal standing
+            for key in keys:
+                try:
+                    async with self._room[owner]:
+                        await self._score(campaign, stage, key, evidence)
+                except Unbuildable as refusal:
+                    problems[key] = f"wiring {key}: {refusal}"
+                scored = standing.scored + (key not in problems)
+                tell(standing := replace(standing, left=standing.left - 1, scored=scored))
+
+        try:
+            while True:
+                plan, evidence = await self._plan(owner, campaign, question, problems)
+                standing, keys = replace(plan.standing(), scored=standing.scored), iter(plan.keys)
+                if standing.settled:
+                    break
+                tell(standing)
+                lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
+                lanes = min(lanes, MOST_AT_ONCE, standing.left)
+                await _all([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
+        except (Conflict, NoWorker, StoreFull) as refusal:
+            return replace(standing, problem=str(refusal))
+        if problems:
+            problem = next(iter(problems.values()))
+            return replace(standing, settled=False, left=len(problems), problem=problem)
+        return standing
+
+    async def _score(self, campaign: str, stage: Stage, key: str, evidence: Evidence) -> None:
+        if not (earlier := evidence.rechecks["fine"].get(key)):
+            earlier = _RESULT.decode(await self._campaigns.saved(campaign, "screen", key) or b"")
+        task = replace(Task.recheck(stage, earlier), source="user", challenger=not earlier.is_own)
+        await self._campaigns.score(campaign, task)
+
+    async def _plan(
+        self, team: str, campaign: str, question: Question, unscorable: dict[str, str]
+    ) -> tuple[Plan, Evidence]:
+        proposals = await read_proposals(self._store, campaign)
+        evidence = await self._evidence(team, campaign)
+        plan = await self._compute(team, Evidence.plan, evidence, question, proposals, unscorable)
+        return plan, evidence
+
+    async def _evidence(self, team: str, campaign: str) -> Evidence:
+        """It covers all that was saved before the call."""
+        asked = await self._campaigns.campaign(None, campaign)
+        known = self._known.pop(campaign, None) or (Evidence(asked), asyncio.Lock())
+        evidence, turn = self._known[campaign] = known
+        if len(self._known) > _CAMPAIGNS_KEPT:
+            self._known.popitem(last=False)
+        parts: deque[asyncio.Task[Evidence]] = deque()
+        async with turn:
+            pages = self._campaigns.results(None, campaign, "all", evidence.upto)
+            try:
+                async for page in pages:
+                    parts.append(asyncio.create_task(self._compute(team, _read, asked, page)))
+                    if len(parts) == _PAGES_AT_ONCE:
+                        evidence.extend(await parts.popleft())
+                while parts:
+                    evidence.extend(await parts.popleft())
+            finally:
+                drop(parts)
+                await pages.aclose()
+        return evidence
+
+
+def _read(campaign: Campaign, page: bytes) -> Evidence:
+    return Evidence(campaign, _RESULT.decode_lines(page))
+
+
+async def _all(works: list[Coroutine[None, None, None]]) -> None:
+    """The first failure ends the others, and is raised as it is."""
+    tasks = list(map(asyncio.create_task, works))
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        drop(tasks)

@@ -1,0 +1,210 @@
+"""What a question has scored before its pick is settled, in worlds whose true scores are known."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.report import question as planning
+from fabricsearch.report.filters import Filters, Question, figure
+from fabricsearch.report.overview import Overview
+from fabricsearch.report.pick import pick_rows, pick_section
+from fabricsearch.report.point import points
+from fabricsearch.report.question import Evidence
+from fabricsearch.report.ranking import Ranking
+from fabricsearch.report.records import Proposal
+from fabricsearch.report.shortlist import shortlist
+from fabricsearch.search.front import front_of
+from fabricsearch.simulate.result import SIMULATOR, Result
+from tests.report import samples
+
+PRICE = 100
+
+
+def at(stage, result, slower=0.0, **fields):
+    step_time_s = result.step_time_s * (1 + slower)
+    simulator = SIMULATOR[stage]
+    return replace(result, stage=stage, simulator=simulator, step_time_s=step_time_s, **fields)
+
+
+def failed(stage, result):
+    fields = {"outcome": "failed", "reason": "no route", "design": result.design}
+    return Result(key=result.key, stage=stage, simulator=SIMULATOR[stage], **fields)
+
+
+class World:
+    """A campaign that has re-checked the screen's front. Each stage errs less than the last."""
+
+    def __init__(self, seed, wirings=400, price=PRICE, screen_error=0.03):
+        draw, self.campaign = random.Random(seed), samples.campaign(gpu_price=price)
+        self.scores = {"screen": {}, "fine": {}, "final": {}}
+        for number in range(wirings):
+            cost = draw.uniform(100, 1500)
+            scores = cost, 1 + draw.uniform(30, 90) / cost, draw.uniform(0.3, 1)
+            true = samples.result(number, *scores, watts=cost * draw.uniform(0.05, 0.2))
+            errors = {"screen": draw.uniform(0, screen_error), "fine": draw.gauss(0, 0.002)}
+            for stage, scored in self.scores.items():
+                wobble = draw.gauss(0, 0.003) * (stage != "final")
+                resilience = min(1, true.resilience + wobble)
+                scored[true.key] = at(stage, true, errors.get(stage, 0), resilience=resilience)
+        self.log = list(self.scores["screen"].values())
+        self.log += [self.scores["fine"][member.key] for member in front_of(self.log)]
+
+    def settle(self, question, proposals=()):
+        """Returns the results that it took."""
+        before = len(self.log)
+        while (plan := Evidence(self.campaign, self.log).plan(question, proposals)).keys:
+            self.log += [self.scores[plan.stage][key] for key in plan.keys]
+        return self.log[before:]
+
+    def overview(self, question):
+        fine = [result for result in self.log if result.stage == "fine"]
+        overview = Overview(
+            self.campaign,
+            samples.status(),
+            samples.front(front_of(fine)),
+            marked=[],
+            every_result=fine,
+            verdicts=[result for result in self.log if result.is_verdict],
+        )
+        return overview if question.gpu_price is None else overview.at_gpu_price(question.gpu_price)
+
+    def pick(self, question):
+        rows = pick_rows(self.overview(question), question.filters)
+        return rows[0].point if rows else None
+
+    def regret(self, question):
+        truth = Ranking(question.campaign_of(self.campaign), points(self.scores["final"].values()))
+        best, pick = next(iter(truth.passing(question.filters)), None), self.pick(question)
+        if not (best and pick):
+            return float(bool(best or pick))
+        ours, least = (truth.training_cost(point, truth.gpu_price) for point in (pick, best))
+        return ours / least - 1
+
+
+def random_question(draw):
+    bounds = {
+        "max_cost": draw.uniform(150, 900),
+        "max_step_time_s": draw.uniform(1.04, 1.2),
+        "min_resilience": draw.uniform(0.5, 0.98),
+        "max_watts": draw.uniform(10, 80),
+    }
+    chosen = {name: bound for name, bound in bounds.items() if draw.random() < 0.4}
+    return Question(draw.choice([None, 5, 30, 400]), Filters(**chosen))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_settled_pick_is_final_and_has_little_regret(seed):
+    world, draw = World(seed), random.Random(seed)
+    for question in (random_question(draw) for _ in range(6)):
+        taken = world.settle(question)
+        assert sum(result.stage == "final" for result in taken) <= 30
+        assert world.regret(question) < 0.005
+        listed = shortlist(world.overview(question).ranking_for(question.filters), question.filters)
+        assert all(finalist.result.stage == "final" for finalist in listed)
+    assert len({(result.stage, result.key) for result in world.log}) == len(world.log)
+
+
+def test_a_power_limit_finds_the_wiring_that_was_only_screened():
+    world = World(1)
+    question = Question(filters=Filters(max_watts=20))
+    assert world.regret(question) > 0.02
+    world.settle(question)
+    assert world.regret(question) == 0
+
+
+def test_the_band_widens_to_the_largest_gap_that_was_seen():
+    gaps = []
+    for error in (0.001, 0.05):
+        world = World(2, screen_error=error)
+        world.settle(Question())
+        gaps.append(Evidence(world.campaign, world.log).plan(Question()).gap)
+        assert world.regret(Question()) == 0
+    assert gaps[0] == pytest.approx(0.01) and 0.04 < gaps[1] < 0.06
+
+
+def test_the_plan_does_not_depend_on_the_order_of_the_log_or_on_its_parts():
+    world, question = World(3), Question(30, Filters(max_watts=40))
+    whole = Evidence(world.campaign, world.log).plan(question)
+    random.Random(3).shuffle(world.log)
+    parts = Evidence(world.campaign, world.log[:150])
+    parts.extend(Evidence(world.campaign, world.log[150:]))
+    assert whole.keys and parts.plan(question) == whole
+
+
+def test_no_more_than_so_many_challengers_are_scored(monkeypatch):
+    monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
+    world = World(4, screen_error=0.2)
+    assert sum(result.stage == "fine" for result in world.settle(Question())) <= 16
+    assert Evidence(world.campaign, world.log).plan(Question()).beyond > 0
+
+
+@pytest.mark.parametrize("stage", ["fine", "final"])
+@pytest.mark.parametrize("price", [None, PRICE])
+def test_a_wiring_whose_later_stage_failed_is_never_recommended(stage, price):
+    world = World(5, price=price)
+    world.settle(Question())
+    loser = world.pick(Question()).key
+    world.scores[stage][loser] = failed(stage, world.scores[stage][loser])
+    world.log = [world.scores[r.stage][r.key] for r in world.log]
+    for _ in "provisional", "settled":
+        overview = world.overview(Question())
+        for ranking in overview.ranking, overview.ranking_for():
+            assert loser not in {point.key for point in ranking.wirings}
+        world.settle(Question())
+    assert world.pick(Question()).result.stage == "final"
+
+
+def test_one_that_no_worker_can_score_is_passed_over():
+    evidence = Evidence((world := World(6)).campaign, world.log)
+    first, *rest = evidence.plan(Question()).keys
+    assert evidence.plan(Question(), unscorable={first}).keys[: len(rest)] == rest
+
+
+def test_proposals_are_finalists_however_poor_but_challengers_are_no_proposals():
+    world = World(7)
+    named, own, challenger = sorted(world.scores["screen"].values(), key=lambda r: -r.step_time_s)[
+        :3
+    ]
+    world.log.append(replace(own, source="user"))
+    world.log.append(
+        replace(world.scores["screen"][challenger.key], source="user", challenger=True)
+    )
+    taken = world.settle(Question(), [Proposal(named.key, "vendor", 0)])
+    finalists = {result.key for result in taken if result.stage == "final"}
+    assert {named.key, own.key} <= finalists
+    assert challenger.key not in finalists
+
+
+def test_the_finalists_of_another_question_do_not_decide_this_one():
+    world = World(8)
+    world.settle(Question())
+    question = Question(filters=Filters(max_cost=300))
+    overview = world.overview(question)
+    assert any(question.filters.admits(point) for point in overview.ranking_for().wirings)
+    assert world.pick(question) == overview.ranking.passing(question.filters)[0]
+
+
+def test_an_unsettled_pick_is_called_provisional_with_the_command_that_settles_it():
+    world, filters = World(9), Filters(max_watts=figure("0.03 kW"))
+    world.settle(Question())
+    assert "provisional" not in " ".join(pick_section(world.overview(Question())).sentences)
+    said = " ".join(pick_section(world.overview(Question(35_000)), filters).sentences)
+    assert "provisional" in said
+    assert "`fabricsearch shortlist c1 --gpu-price 35000 --max-watts '0.03 kw'`" in said
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        Question(35_000.5, Filters(6e7, 1.234, 0.912, 12.345)),
+        Question(1.234, Filters(figure("$60.00M"), min_resilience=figure("0.900", small=True))),
+        Question(0, Filters(min_resilience=-0.25, max_watts=0)),
+    ],
+)
+def test_a_question_is_the_same_after_it_has_been_sent(question):
+    read = Question.read(**question.typed())
+    assert read == question
+    for ours, theirs in zip(question.filters.bounds(), read.filters.bounds(), strict=True):
+        for share in 0.9996, 0.99999, 1, 1.00001, 1.0004:
+            assert ours.keeps(ours.limit * share) == theirs.keeps(ours.limit * share)
