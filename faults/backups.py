@@ -49,7 +49,7 @@ class Restored:
             self.record(Offered(sent, time.time(), self.server, campaign, cursor, accepted, True))
 
     async def _rows(self, campaign: str, after: int = 0) -> list[Row]:
-        lines = await self._call("GET", f"/{campaign}/results?after={after}")
+        lines = await self._call("GET", f"/{campaign}/results?stage=all&after={after}")
         return [Row.of(json.loads(line)) for line in lines.splitlines()]
 
     async def _call(self, method: str, tail: str, ends_on: int = 0) -> bytes:

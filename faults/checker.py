@@ -4,10 +4,10 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from itertools import groupby
+from itertools import groupby, pairwise
 from urllib.parse import urlsplit
 
-from faults.fronts import is_beaten, non_dominated, uncovered
+from faults.fronts import is_beaten, near_the_best, non_dominated, uncovered
 from faults.history import BUDGETED, History, Log
 from faults.record import (
     Acknowledged,
@@ -33,6 +33,7 @@ from faults.record import (
     Resumed,
     Row,
     Scores,
+    Settled,
     Stall,
     Status,
     Stream,
@@ -40,7 +41,9 @@ from faults.record import (
     Unscored,
 )
 
-STAGES = ("screen", "fine")
+STAGES = ("screen", "fine", "final")
+UNASKED = ("screen", "fine")
+"""Those that a stream gives, and that `saved` and `failed` count in a status."""
 PAGE_LAG_S = 1.5
 
 
@@ -135,7 +138,7 @@ def fresh_reads(history: History) -> Iterator[str]:
         log = history.logs[status.campaign]
         for stage in STAGES:
             least = log.count(stage, history.told_before(status.campaign, stage, status.sent))
-            if not least <= status.saved[stage] <= log.count(stage, 2**63):
+            if not least <= status.counts[stage] <= log.count(stage, 2**63):
                 yield f"{status}, but {least} at stage {stage} were known"
     for marked in history.all(Marked):
         known = history.told_before(marked.campaign, marked.stage, marked.sent)
@@ -144,6 +147,7 @@ def fresh_reads(history: History) -> Iterator[str]:
             if (
                 row.stage == marked.stage
                 and row.source in ("textbook", "user")
+                and not row.challenger
                 and row not in shown
             ):
                 yield f"{_name(marked)} lacks {row}, and {known} was known"
@@ -174,13 +178,13 @@ def true_pages(history: History) -> Iterator[str]:
 
 def exact_counts(history: History) -> Iterator[str]:
     """A status's counts are those of one prefix of the log."""
-    distinct = {(s.campaign, s.spent, str(s.saved), s.failed): s for s in history.all(Status)}
+    distinct = {(s.campaign, s.spent, str(s.counts), s.failed): s for s in history.all(Status)}
     for status in distinct.values():
         log = history.logs[status.campaign]
-        upto = max(log.position_of(stage, status.saved[stage]) for stage in STAGES)
+        upto = max(log.position_of(stage, status.counts[stage]) for stage in STAGES)
         saved = {stage: log.count(stage, upto) for stage in STAGES}
-        counts = saved, log.failed(upto), log.spent(upto)
-        if (status.saved, status.failed, status.spent) != counts:
+        counts = saved, log.failed(upto, UNASKED), log.spent(upto)
+        if (status.counts, status.failed, status.spent) != counts or (*status.saved,) != UNASKED:
             yield f"{status}, but the log up to {upto} has {counts}"
 
 
@@ -193,11 +197,13 @@ def whole_streams(history: History) -> Iterator[str]:
             yield f"{_name(event)} is out of order"
     for stream in history.all(Stream):
         end = stream.rows[-1].position if stream.rows else stream.after
+        stages = STAGES if stream.every_stage else UNASKED
         if stream.whole:
-            end = max(end, *(history.told_before(stream.campaign, s, stream.sent) for s in STAGES))
+            end = max(end, *(history.told_before(stream.campaign, s, stream.sent) for s in stages))
         else:
             end -= 1
-        expected = history.logs[stream.campaign].between(stream.after, end)
+        log = history.logs[stream.campaign]
+        expected = [row for row in log.between(stream.after, end) if row.stage in stages]
         rows = [row for row in stream.rows if row.position <= end]
         if Counter(rows) != Counter(expected):
             yield f"{_name(stream)} has {len(rows)} of {len(expected)} in ({stream.after}, {end}]"
@@ -211,7 +217,7 @@ def true_cursors(history: History) -> Iterator[str]:
             yield f"{named}, but earlier for {ends[named.campaign, named.cursor]}"
     for status in history.all(Status):
         upto, log = ends.get((status.campaign, status.cursor or "")), history.logs[status.campaign]
-        if upto is not None and any(status.saved[s] != log.count(s, upto) for s in STAGES):
+        if upto is not None and any(status.counts[s] != log.count(s, upto) for s in STAGES):
             yield f"{status}, but its cursor ends at {upto}"
     restored_logs = {each.campaign: Log(each.rows) for each in history.all(Resumed)}
     for offer in history.all(Offered):
@@ -393,7 +399,9 @@ def baselines(history: History) -> Iterator[str]:
             if row.stage == "screen" and (row.known_as or row.source == "textbook"):
                 families[row.known_as].append(row)
         leading = [row for family in families.values() for row in non_dominated(family)]
-        for row in leading + [row for row in rows if row.source == "user"]:
+        for row in leading + [
+            row for row in rows if row.source == "user" and row.stage == "screen"
+        ]:
             if row.scores and ("fine", row.key) not in saved:
                 yield f"{status.campaign} is done, but {row} was not re-checked"
         if status.campaign not in asked:
@@ -405,6 +413,28 @@ def baselines(history: History) -> Iterator[str]:
         for build in missing:
             if unnamed[build.known_as] or not (build.scores and is_beaten(build.scores, screens)):
                 yield f"{status.campaign} is done, but never screened {build}"
+
+
+def settled(history: History) -> Iterator[str]:
+    """A pick that is called settled has been re-checked and given final scores, and is fresh.
+
+    Those of a prefix that pass its budget, and that train for at most a tenth more than the least,
+    include one with scores of the next stage. A campaign that is `done` has finalists.
+    """
+    for answer in history.all(Settled):
+        rows = history.logs[answer.campaign].between(0, answer.upto)
+        for stage, later in pairwise(STAGES):
+            near = near_the_best(rows, stage, answer.gpus_cost, answer.max_cost)
+            if near and not any(row.stage == later and row.key in near for row in rows):
+                yield f"{answer}, but none of its best at {stage} has {later} scores"
+        known = max(history.told_before(answer.campaign, stage, answer.sent) for stage in STAGES)
+        if answer.upto < known:
+            yield f"{answer}, but {known} was known"
+    for status in _last_statuses(history):
+        rows = history.logs[status.campaign].between(0, status.final_position or 0)
+        scored = {row.stage for row in rows if row.scores}
+        if status.state == "done" and "fine" in scored and all(r.stage != "final" for r in rows):
+            yield f"{status}, with no finalist"
 
 
 def private(history: History) -> Iterator[str]:
@@ -475,7 +505,8 @@ Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, true_pages,
     exact_counts, whole_streams, true_cursors, one_campaign, same_input, reuses, stays_removed,
-    backed_up, restored, complete, nothing_left_out, baselines, private, refuses, resumes,
+    backed_up, restored, complete, nothing_left_out, baselines, settled, private, refuses,
+    resumes,
 )  # fmt: skip
 
 

@@ -30,6 +30,8 @@ ENDLESS_BUDGET = 1_000_000
 REQUEST_TIMEOUT_S = 15
 WHILE_FLOWING = aiohttp.ClientTimeout(connect=3, sock_read=REQUEST_TIMEOUT_S)
 """A whole log takes as long as it is large."""
+STAGES = ("screen", "fine", "final")
+GPU_PRICES, BUDGETS = (10**4, 10**8), (10**6, 8 * 10**9, 15 * 10**9)
 CODINGS = ("identity", "gzip", "zstd")
 
 
@@ -189,8 +191,9 @@ class Api:
         self, server: str, campaign: str, after: int = 0, final: bool = False
     ) -> list[Json] | None:
         """Some requests name their place by its cursor, and a few by a wrong one."""
-        place = self._place(campaign, after)
-        options: Json = {"params": {"after": place}} | ({"timeout": WHILE_FLOWING} if final else {})
+        place, every_stage = self._place(campaign, after), final or random.random() < 0.7
+        query = {"after": place} | ({"stage": "all"} if every_stage else {})
+        options: Json = {"params": query} | ({"timeout": WHILE_FLOWING} if final else {})
         options["accept"] = 200 if place.isdecimal() else 409
         if not (reply := await self.call(server, campaign, "GET results", **options)):
             return None
@@ -204,7 +207,7 @@ class Api:
         if final and reply.whole:
             self.record(events.FinalLog(*reply.when, rows))
         else:
-            self.record(events.Stream(*reply.when, after, rows, reply.whole))
+            self.record(events.Stream(*reply.when, after, rows, reply.whole, every_stage))
         return results if reply.whole else None
 
     def _place(self, campaign: str, position: int) -> str:
@@ -243,6 +246,15 @@ class Api:
             asked = events.digest_of(result["design"]), stage, result.get("key", row.key)
             self.record(events.Evaluation(*reply.when, *asked, row))
         return reply
+
+    async def settle(self, server: str, campaign: str, gpus: int) -> None:
+        """Asks a later question, whose challengers are saved as users' evaluations."""
+        price, budget = random.choice(GPU_PRICES), random.choice(BUDGETS)
+        query = {"gpu_price": price, "max_cost": budget}
+        if reply := await self.call(server, campaign, "POST question", params=query):
+            last = msgspec.json.decode(reply.body.splitlines()[-1])
+            if last["settled"]:
+                self.record(events.Settled(*reply.when, gpus * price, budget, last["upto"]))
 
     async def input(self, server: str, campaign: str) -> None:
         if reply := await self.call(server, campaign, "GET campaign"):
@@ -323,7 +335,7 @@ class Clients:
                 self.api.input(self._server(), campaign),
                 *(
                     self.api.front(server, campaign, stage)
-                    for server, stage in itertools.product(self.servers, ("screen", "fine"))
+                    for server, stage in itertools.product(self.servers, STAGES)
                 ),
             )
         self.api.record(events.Listing(*listing.when[:2], names))
@@ -351,6 +363,11 @@ class Clients:
                 await asyncio.sleep(self._dice.uniform(0, CANCEL_WITHIN_S))
                 await self.persist(self.api.call, campaign, "POST cancel")
             await self._await_end(campaign, endless)
+            if not endless:
+                gpus = self.load.campaign["cluster"]["gpus"]
+                await asyncio.gather(
+                    *(self.api.settle(self._server(), campaign, gpus) for _ in "ab")
+                )
             if number % 3 == 0 and not self.ending.is_set():
                 await self.persist(self.api.extend, campaign, 2 * budget)
                 await self._await_end(campaign, endless)
@@ -406,7 +423,7 @@ class Clients:
         dice, server = self._dice, self._server()
         recent = list(self._current.values())
         campaign = dice.choice(recent if dice.random() < 0.9 else self.campaigns)
-        seen, stage, kind = self._seen[campaign], dice.choice(("screen", "fine")), dice.random()
+        seen, stage, kind = self._seen[campaign], dice.choice(STAGES), dice.random()
         if kind < 0.5:
             await self.api.front(server, campaign, stage)
             if kind < 0.1:

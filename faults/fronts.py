@@ -43,6 +43,21 @@ def uncovered(rows: list[Row]) -> Iterator[Row]:
             yield member
 
 
+def near_the_best(rows: list[Row], stage: str, gpus_cost: float, max_cost: float) -> set[str]:
+    """The keys within a budget that train for at most a tenth more than the least, at one stage.
+
+    It leaves out those that have failed at any stage, and counts no time that failures lose.
+    """
+    failed = {row.key for row in rows if not row.scores}
+    costs = {
+        row.key: (gpus_cost + row.scores[2]) * row.scores[0]
+        for row in rows
+        if row.stage == stage and row.scores and row.scores[2] <= max_cost and row.key not in failed
+    }
+    least = min(costs.values(), default=0)
+    return {key for key, cost in costs.items() if cost <= 1.1 * least}
+
+
 def is_beaten(scores: tuple[float, float, float], screens: dict[str, Row]) -> bool:
     return any(
         row.scores and _dominates(row, replace(row, scores=scores)) for row in screens.values()

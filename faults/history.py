@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import accumulate
 from typing import Any, TypeVar
 
@@ -34,7 +34,7 @@ class Log:
         self.by_stage: dict[str, list[Row]] = defaultdict(list)
         for row in self.rows:
             self.by_stage[row.stage].append(row)
-        self._failed = [row.position for row in self.rows if row.scores is None]
+        self._failed = [row for row in self.rows if row.scores is None]
         budgeted = (row for row in self.by_stage["screen"] if row.source in BUDGETED)
         self._spent = [row.position for row in budgeted]
 
@@ -44,8 +44,8 @@ class Log:
     def count(self, stage: str, upto: int) -> int:
         return bisect_right(self.by_stage[stage], upto, key=lambda row: row.position)
 
-    def failed(self, upto: int) -> int:
-        return bisect_right(self._failed, upto)
+    def failed(self, upto: int, stages: Container[str]) -> int:
+        return sum(row.position <= upto and row.stage in stages for row in self._failed)
 
     def spent(self, upto: int) -> int:
         return bisect_right(self._spent, upto)

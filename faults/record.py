@@ -55,15 +55,15 @@ class Row(msgspec.Struct, frozen=True, array_like=True):
     source: str
     digest: str
     known_as: str | None = None
+    challenger: bool = False
 
     @classmethod
     def of(cls, result: Json) -> "Row":
         name = result["stage"], result["key"], result["position"]
         fields = {field: value for field, value in result.items() if field != "cursor"}
         digest = zlib.crc32(msgspec.json.encode(fields, order="sorted"))
-        return cls(
-            *name, scores_of(result), result["source"], f"{digest:08x}", result.get("known_as")
-        )
+        marks = result.get("known_as"), result.get("challenger", False)
+        return cls(*name, scores_of(result), result["source"], f"{digest:08x}", *marks)
 
 
 class Entry(msgspec.Struct, tag=True):
@@ -148,6 +148,11 @@ class Status(Exchange):
     search: Search | None = None
     archived: bool = False
     cursor: str | None = None
+    also_saved: dict[str, int] = {}
+
+    @property
+    def counts(self) -> dict[str, int]:
+        return {"final": 0} | self.saved | self.also_saved
 
 
 class Extended(Exchange):
@@ -181,6 +186,7 @@ class Stream(Exchange):
     after: int
     rows: list[Row]
     whole: bool
+    every_stage: bool = True
 
 
 class Named(Exchange):
@@ -217,6 +223,14 @@ class Evaluation(Exchange):
     stage: str
     key: str
     row: Row
+
+
+class Settled(Exchange):
+    """A question with a GPU price and a budget was said to be settled by the results to `upto`."""
+
+    gpus_cost: float
+    max_cost: float
+    upto: int
 
 
 class Input(Exchange):
@@ -289,7 +303,7 @@ class Stall(Entry):
 Event = (
     Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
     | Marked | Lookup | Evaluation | Refusal | Outsider | Removal | Listing | Fault | Stall
-    | Backup | Resumed | Input | Unscored | Note | Page | Named | Offered
+    | Backup | Resumed | Input | Unscored | Note | Page | Named | Offered | Settled
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
 _WINDOW_BITS = 30

@@ -29,6 +29,7 @@ TASK_S = 0.1
 RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
 UNFIT_ATTEMPT = 0
+STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0}
 FLAWS: tuple[Json, ...] = (
     {"simulator": "another"}, {"resilience": 1.5}, {"step_time_s": 0.0}, {"step_time_s": None},
 )  # fmt: skip
@@ -42,12 +43,12 @@ def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
         for axis, steps in enumerate((8, 4, 32))
     )
     result = {name: task.get(name) for name in ("stage", "design", "source", "known_as")}
-    result |= {"key": key, "simulator": simulator}
-    if digits[3] < 4:
+    result |= {"key": key, "simulator": simulator, "challenger": task.get("challenger", False)}
+    if digits[3] < (16 if task["stage"] == "final" else 4):
         return result | {"outcome": "failed", "reason": "an invented failure"}
     return result | {
         "outcome": "scored",
-        "step_time_s": (1 + slowness) * (1000.0 if task["stage"] == "screen" else 1001.0),
+        "step_time_s": (1 + slowness) * STEP_S[task["stage"]],
         "resilience": toughness / 4,
         "cost": round((8 - slowness + toughness + waste) * 10**9),
         **dict.fromkeys(("switches", "links", "watts"), 1),

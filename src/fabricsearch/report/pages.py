@@ -6,6 +6,7 @@ from pathlib import Path
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fabricsearch.report import findings, progress, text
 from fabricsearch.report.outdated import outdated_notes
@@ -18,6 +19,7 @@ from fabricsearch.report.pick import (
     screened_note,
 )
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
+from fabricsearch.report.question import failed_keys
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import family_bests
 from fabricsearch.report.shortlist import ALIKE_COST, shortlist, tie_note, value_column
@@ -61,6 +63,8 @@ class Mark(Struct, frozen=True):
     label: str | None
     """What the plot writes beside it."""
     roles: list[str]
+    ruled_out: bool = False
+    """It is on the front, but has failed a later stage, so it is never the pick."""
 
 
 class Screened(Struct, frozen=True):
@@ -88,7 +92,7 @@ class FrontPage(Struct, frozen=True):
     budget: int
     columns: list[str]
     marks: list[Mark]
-    """Best first, so that a filter's pick is the first that it admits."""
+    """The pick, and then the best first, so that a filter's provisional pick is its first."""
     screened: list[Screened]
     """Best first."""
     parts: dict[str, str]
@@ -120,11 +124,15 @@ def front_page(overview: Overview) -> FrontPage:
     marked = overview.points(overview.marked)
     labelled = {point.key for point in family_bests(marked) + points(overview.own_wirings())}
     shown = front | labelled | {point.key for point in (*ranking.contenders(), *marked)}
+    order = sorted(ranking.order, key=lambda point: "recommended" not in roles.get(point.key, []))
     marks = [
         _mark(point, ranking, point.key in front, point.key in labelled, roles.get(point.key, []))
-        for point in ranking.order
+        for point in order
         if point.key in shown or point.key in roles
     ]
+    failed = failed_keys(overview.verdicts)
+    for point in overview.points(r for r in overview.front.members if r.key in failed):
+        marks.append(replace(_mark(point, ranking, True, False, []), ruled_out=True))
     value_title, values = value_column(overview.ranking_for(), finalists)
     cards = [
         (point, f.roles, tie_note(point, [by_key[tie] for tie in f.ties]), value)

@@ -95,7 +95,7 @@ class Explorer {
   recommend(admitted, admits) {
     const { marks, screened } = this.page;
     const filtered = admitted.length < marks.length || !screened.every(({ mark }) => admits(mark));
-    const rows = pickRows(admitted, this.page);
+    const rows = pickRows(admitted.filter((mark) => !mark.ruled_out), this.page);
     const place = byId("repick");
     byId("pick").hidden = filtered;
     place.hidden = !filtered;
