@@ -25,8 +25,9 @@ CHEAP = r.Row("screen", "a", 5, (2.0, 0.5, 10), "search", "1")
 TIED = r.Row("screen", "b", 5, (2.0, 0.5, 10), "search", "2")
 WORSE = r.Row("screen", "c", 7, (2.0, 0.4, 10), "textbook", "3")
 RECHECKS = [replace(row, stage="fine", position=9) for row in (CHEAP, TIED, WORSE)]
+FINALIST = replace(CHEAP, stage="final", position=9)
 COUNTS = {"screen": 3, "fine": 3}, 0, 0, 9, 3, 0
-ROWS = [CHEAP, TIED, WORSE, *RECHECKS]
+ROWS = [CHEAP, TIED, WORSE, *RECHECKS, FINALIST]
 ANEW = replace(RECHECKS[0], position=10**14)
 
 
@@ -52,7 +53,11 @@ def good_record():
         "later input": r.Input(*at(31), "digest", "name", False),
         "refusal": r.Refusal(*at(21), "GET", 503, "no majority"),
         "outage": r.Fault(20, 25, "outage", ["host"]),
-        "status": r.Status(*at(30), "done", "budget", 3, *COUNTS, cursor="to 9"),
+        "status": r.Status(
+            *at(30), "done", "budget", 3, *COUNTS, cursor="to 9", also_saved={"final": 1}
+        ),
+        "settled": r.Settled(*at(30), 100, 10, 9),
+        "unasked stream": r.Stream(*at(12), 0, ROWS[:-1], True, every_stage=False),
         "early cursor": r.Named(*at(8), "to 7", 7),
         "late cursor": r.Named(*at(10), "to 9", 9),
         "offer": r.Offered(*at(11), "to 7", True),
@@ -104,6 +109,13 @@ def test_the_good_record_passes():
         ("exact_counts", "status", {"failed": 1}),
         ("exact_counts", "status", {"saved": {"screen": 2, "fine": 3}, "spent": 2}),
         ("baselines", "log", {"rows": ROWS[:5]}),
+        ("settled", "log", {"rows": ROWS[:-1]}),
+        ("settled", "log", {"rows": [*ROWS[:3], FINALIST]}),
+        ("settled", "settled", {"upto": 7, "max_cost": 0}),
+        ("fresh_reads", "status", {"also_saved": {"final": 0}}),
+        ("exact_counts", "status", {"saved": {"screen": 3, "fine": 3, "final": 1}}),
+        ("whole_streams", "unasked stream", {"rows": ROWS}),
+        ("whole_streams", "unasked stream", {"every_stage": True}),
         ("private", "outsider", {"status": 200}),
         ("private", "outsider", {"revoked": True}),
         ("whole_streams", "stream", {"rows": [CHEAP, WORSE]}),

@@ -111,7 +111,7 @@ async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_long
         assert reuse.startswith("No score") and reuse.count("left out") == 1
         assert f"{dear['key'][:8]} (vendor 1) is left out: it costs too much." in reuse
     own = [r for r in world.store.results[new] if r["source"] == "user"]
-    assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 2
+    assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 3
 
 
 async def names_in(world, campaign):

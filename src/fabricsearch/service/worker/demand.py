@@ -20,6 +20,8 @@ _ANSWERS_AHEAD = 2
 """The backlog also lasts this many waits for a breeder's answer, or busy servers would idle us."""
 _TASK_S = (0.004, 0.1)
 _REPRICING_S = 0.0005
+_FINES_A_FINAL = 5
+"""A guess at a campaign's first final score here."""
 _RUN_TASKS = 128
 _SLOW_ANSWER_S = 0.2
 _LEAST_EXCHANGE_S, _MOST_BACK_OFF_S = 0.004, 0.25
@@ -150,6 +152,8 @@ class Demand:
         account = self.supplies[job.campaign].account
         account.expected[job.weight].add(job.cpu_s)
         if job.weight == "fine":
+            if not (final := account.expected["final"]).samples:
+                final.seconds = _FINES_A_FINAL * account.expected["fine"].seconds
             self._rechecks[account.team].add(job.cpu_s)
             for other in (supply.account for supply in self.supplies.values()):
                 if other.team == account.team and not other.expected["fine"].samples:
@@ -219,11 +223,13 @@ class Demand:
     def _fine_room(self, supply: Supply, fine: Counter[str]) -> int:
         """No more re-checks are held than there are evaluators, so that none waits for another.
 
-        But a team that is owed time may hold its share of them, whatever others hold.
+        But a team that is owed time may hold its share of them, whatever others hold. If they
+        are quick it holds twice that, or a long task would take its evaluator between any two.
         """
-        room = self._evaluators - fine.total()
-        if self.shares.is_owed(supply.account):
-            room = max(room, math.ceil(self.shares.share) - fine[supply.account.team])
+        room, account = self._evaluators - fine.total(), supply.account
+        if self.shares.is_owed(account):
+            is_quick = 2 * account.expected["fine"].seconds < self.longest_s
+            room = max(room, math.ceil(self.shares.share) * (1 + is_quick) - fine[account.team])
         return max(0, room)
 
     def _open(self, held: int, now: float) -> list[Supply]:
