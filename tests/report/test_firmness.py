@@ -24,6 +24,7 @@ CHANGES = {
     "All traffic overlaps that can": {"workload": {"ep_overlap": 1}},
     "Expert groups are twice as wide": {"ep": 16},
     "The host link is 200G, not 400G": {"cluster": {"host_gbps": 200}},
+    "5% of hosts are out of use": {"cluster": {"hosts_out": 0.05}},
     "A GPU can relay around a dead NIC": {"cluster": {"nic_failover": "server"}},
     "A dead port always stops the job": {"failures": {"port_failover": False}},
 }

@@ -22,6 +22,7 @@ from fabricsearch.report.ranking import Ranking, usable
 from fabricsearch.report.shortlist import shortlist
 from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Rivals
+from fabricsearch.simulate.scores import placement_shares
 from fabricsearch.simulate.survival import relays
 
 TITLE = "How firm is it?"
@@ -29,6 +30,7 @@ MOST_WIRINGS = 24
 MOST_WORK_S, MOST_PICK_WORK_S = 2.0, 10.0
 """A screen that promises more counted work is left out."""
 UNTRIED, UNUSABLE = "not tried", "cannot run"
+_MANY_HOSTS_OUT = 0.05
 _DP_OVERLAP = Workload.model_fields["dp_overlap"].default
 
 Screens = list[Result | str]
@@ -232,6 +234,11 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
     capped = nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
     gbps = 2 * cluster.host_gbps if capped else -(-cluster.host_gbps // 2)
     yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)
+    if "drained" in placement_shares(cluster) and cluster.hosts_out < _MANY_HOSTS_OUT:
+        yield (
+            f"{_MANY_HOSTS_OUT:.0%} of hosts are out of use",
+            with_cluster(hosts_out=_MANY_HOSTS_OUT),
+        )
     if relays(campaign):
         yield "A GPU cannot relay around a dead NIC", with_cluster(nic_failover="port")
         return

@@ -27,12 +27,13 @@ _FIELDS = (
 def front_csv(front: Front) -> str:
     """One row a member, cheapest first, with unrounded scores and the design as JSON."""
     return csv_text(
-        (*_FIELDS, "design", "gpus_without_cable"),
+        (*_FIELDS, "design", "gpus_without_cable", "oversubscription"),
         (
             [
                 *(getattr(point.result, field) for field in _FIELDS),
                 msgspec.json.encode(point.result.design).decode(),
                 point.gpus_without_cable,
+                point.result.oversubscription,
             ]
             for point in points(front.members)
         ),

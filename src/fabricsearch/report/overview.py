@@ -191,6 +191,8 @@ def benchmark_sections(overview: Overview) -> list[Section]:
 
 def question_section(campaign: "Campaign") -> Section:
     """What the campaign asked, for a reader who has not seen its file."""
+    from fabricsearch.report.placements import weights_sentence  # It loads pydantic.
+
     cluster, limits = campaign.cluster, campaign.limits
     rates = campaign.failures
     routing = {"ecmp": "hashed to one path (ECMP)", "spray": "sprayed over all shortest paths"}
@@ -201,14 +203,15 @@ def question_section(campaign: "Campaign") -> Section:
     bounds += [f"a cost of {text.money(limits.max_cost)}"] if limits.max_cost else []
     bounds += [text.power(limits.max_watts)] if limits.max_watts else []
     bounds += [text.count(limits.max_switches, "switch")] if limits.max_switches else []
+    if ratio := limits.max_oversubscription:
+        bounds.append(f"an oversubscription of {text.ratio(ratio)}")
     return Section(
         "What was asked",
         [
             f"{text.count(cluster.gpus, 'GPU')} in servers of {cluster.gpus_per_server}, each "
             f"sustaining {cluster.gpu_tflops:g} TFLOP/s. Flows are {routing[campaign.routing]}. "
             f"At most {text.listed(bounds)}.",
-            "Step time is the weighted geometric mean over these workloads, with a weight of "
-            f"{cluster.scattered_share:.0%} on a scattered placement of the servers.",
+            weights_sentence(cluster),
             f"Each year {rates.link_per_year:.2%} of links are taken to fail, with "
             f"{rates.optic_per_year:.2%} of optics and {rates.switch_per_year:.2%} of switches. "
             f"A stopped job loses {rates.restart_minutes:g} minutes, and a slowed one stays slow "

@@ -6,6 +6,7 @@ from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.point import COLUMNS, Point
 from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
@@ -86,6 +87,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
             *_reasons(overview, filters, pick),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
+            *pick_notes(pick.result, overview.campaign),
             *_risks(ranking, filters, pick),
             *_unweighed(overview, filters),
             *standing_notes(overview, filters),

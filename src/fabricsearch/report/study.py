@@ -18,6 +18,7 @@ from fabricsearch.report.diagram import tier_diagram
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.order import bom_csv
+from fabricsearch.report.placements import placement_section
 from fabricsearch.simulate.evaluator import Evaluator
 
 _KINDS = {"switch": "Switch", "nic": "NIC", "cable": "Cable", "power": "Power"}
@@ -39,14 +40,16 @@ def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
     names = node_names(installation, site_names(design, campaign))
     explanation = evaluator.explain(candidate)
     stressed = evaluator.stress(candidate) if stress else None
+    result = evaluator.score(candidate, "screen")
     return replace(
         _sketch(campaign, candidate, installation, names),
-        result=evaluator.score(candidate, "screen"),
+        result=result,
         explanation=explanation,
         stress=stressed,
         routing=findings.routing_section(explanation.routing, campaign),
         findings=[
             findings.breakdown_section(explanation),
+            placement_section(result, campaign),
             findings.bottleneck_section(explanation, names),
             findings.failure_section(explanation, names, campaign),
             *([findings.stress_section(stressed)] if stressed else []),
