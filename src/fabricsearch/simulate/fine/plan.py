@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.simulate.workload.job import Job
-from fabricsearch.simulate.workload.step import Send, Step, Work
+from fabricsearch.simulate.workload.step import Send, Step, Stretch, Work
 from fabricsearch.simulate.workload.traffic import Round, Traffic
 
 COMPUTE = -1
@@ -73,6 +73,23 @@ def step_plan(job: Job, step: Step | None = None) -> Plan:
     )
 
 
+def _in_order(work: Work) -> list[Stretch]:
+    """Each stretch once for each repeat. A pass's take turns evenly, as its layers would.
+
+    If it made all its sends of one kind in a burst, the bursts of all stages would collide.
+    """
+    stretches = work.stretches
+    if work.kind != "pass":
+        return [one for one in stretches for _ in range(one.repeats)]
+    turns = max((one.repeats for one in stretches if one.send), default=1)
+    cut = [
+        one if one.send else Stretch(one.compute_s * one.repeats / turns, repeats=turns)
+        for one in stretches
+    ]
+    due = [(turn / one.repeats, at) for at, one in enumerate(cut) for turn in range(one.repeats)]
+    return [cut[at] for _, at in sorted(due)]
+
+
 class _Tasks:
     """The tasks of each work, once. Methods take two tasks to wait for, and give the next two."""
 
@@ -97,13 +114,12 @@ class _Tasks:
     def add_work(self, work: Work) -> int:
         """Its last task ends it. Returns how many tasks there are now."""
         after: tuple[int, int] = _BEFORE
-        for compute_s, send, hidden, repeats in work.stretches:
-            for _ in range(repeats):
-                computed = self._add(COMPUTE, compute_s, 1, after) if compute_s else after
-                if send and hidden:
-                    beside = self._send(work.stage, send, hidden, after)
-                    computed = self._joined(computed)[0], self._joined(beside)[0]
-                after = self._send(work.stage, send, 1 - hidden, computed) if send else computed
+        for compute_s, send, hidden, _ in _in_order(work):
+            computed = self._add(COMPUTE, compute_s, 1, after) if compute_s else after
+            if send and hidden:
+                beside = self._send(work.stage, send, hidden, after)
+                computed = self._joined(computed)[0], self._joined(beside)[0]
+            after = self._send(work.stage, send, 1 - hidden, computed) if send else computed
         self._joined(after)
         return len(self.size)
 
