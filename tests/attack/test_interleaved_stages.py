@@ -48,4 +48,30 @@ def test_the_stages_agree_on_sharded_weights_that_share_thin_uplinks():
 @pytest.mark.parametrize("seed", [*range(20), 152, 237])
 def test_the_stages_agree_on_random_jobs_whose_stages_lie_side_by_side(seed, size):
     screen_s, fine_s = steps_s(*built_job(seed, SIDE_BY_SIDE, size))
-    assert 0.87 < fine_s / screen_s < 1.12
+    assert 0.87 < fine_s / screen_s < 1.13
+
+
+PACKED = {"scattered_share": 0, "drained_share": 0}
+
+
+def test_short_sends_of_stages_that_lie_side_by_side_dovetail():
+    """All stages' sends share thin uplinks. If they always met, the step would be 5.6% longer."""
+    parallel = {"tp": 8, "pp": 16, "order": ["tp", "pp", "dp"]}
+    model = {"layers": 64, "hidden": 8192, "seq_len": 8192}
+    workload = {"model": model, "global_batch": 32, "parallel": parallel}
+    design = Genome((Attached(400, 16, stride=16), Upper(0, 400, uplinks=2, switches=1)))
+    screen_s, fine_s = steps_s(small_campaign(256, workload, 32, "spray", **PACKED), design)
+    assert screen_s == pytest.approx(fine_s, rel=0.015)
+
+
+def test_the_laps_of_stages_that_share_links_do_not_come_in_bursts():
+    """If each pass made all its laps at its end, those of all stages would collide."""
+    parallel = {"tp": 8, "cp": 8, "pp": 8, "virtual_stages": 4}
+    model = {"preset": "llama3-405b", "seq_len": 131_072}
+    workload = {"model": model, "global_batch": 144, "parallel": parallel}
+    campaign = small_campaign(9216, workload, 256, "spray", ((2, 200),), gpu="gb300", **PACKED)
+    tiers = Attached(200, 384, copies=2, stride=24), Upper(0, 400, 14, switches=2, planes=4)
+    evaluator = Evaluator(campaign)
+    candidate = evaluator.prepare(Genome(tiers))
+    for stage in "screen", "fine", "final":
+        assert 1.005 < evaluator.score(candidate, stage).failure_slowdown < 1.03

@@ -21,11 +21,13 @@ from fabricsearch.simulate.workload.step import Moment
 from fabricsearch.simulate.workload.traffic import Timing
 
 _USUAL, _FIRST, _LAST = map(int, Moment)
-_IN_PASSES, _AFTER = int(Timing.IN_PASSES), int(Timing.AFTER_PASSES)
+_BETWEEN, _IN_PASSES, _AFTER = map(int, Timing)
 _TOGETHER, _ALONE, _REDUCED, _OPENING, _WHOLE, _IDLE, _PARTS = range(_SUMS := 7)
 """Rows of sums. By rule: J and A. By stage: the all-reduce's J, each cover's time, the
 computation that outlasts the sends beside it, and the time of the mix's parts in turn."""
 _REFINEMENTS = 3
+_ROOM = 1 / 6
+"""Of the computation of a forward and a backward pass: half the first, for the sends each way."""
 
 
 class _Stagger(NamedTuple):
@@ -188,7 +190,9 @@ def _stagger(
     sums_s: Floats,
     times_s: Floats,
 ) -> None:
-    """Between passes, a send takes J.
+    """Between passes, a send takes A + (J - A) u, for the share u of a forward pass that 2 J fills.
+
+    Each stage starts a pass one send later than the stage before, so short sends dovetail.
 
     In a pass it takes A + ((J - A) c + S b) u, for the sends S, its `crowd` c and `busy` b, and the
     share u of the passes that sends of that length fill. A pass that has none counts as long as
@@ -235,6 +239,9 @@ def _stagger(
         if rule["timing"] == _AFTER:
             own_s = lead_s / rule["closing"]  # Only that share has to fit into the lead.
             time_s = max(alone_s, together_s - own_s) + max(0.0, unlucky_s - own_s / 2)
+        elif rule["timing"] == _BETWEEN and time_s:
+            met = min(1.0, time_s / (_ROOM * rule["period_s"] + TINY))
+            time_s = alone_s + (together_s - alone_s) * met
         elif rule["timing"] == _IN_PASSES and time_s:
             quiet_s = rule["free_s"] + (sums_s[_IDLE, stage] - _idle_s(rules, sums_s, place))
             having, compute_s = rule["having"], rule["compute_s"]

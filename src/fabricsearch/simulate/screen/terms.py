@@ -34,7 +34,7 @@ and all stages' in one lane, or 0 if there is none. Last come its gigabits in `c
 mix."""
 _RULE = _record(
     "timing collective stage",
-    "least_s busy crowd having count compute_s free_s hidden closing most_held",
+    "least_s busy crowd having count compute_s free_s period_s hidden closing most_held",
 )
 """One stage's part in a collective. `least_s` is its time within servers.
 
@@ -42,6 +42,7 @@ In passes, `busy` is the share of the step that the average stage spends in them
 of the other senders that are in one meanwhile, `having` the share of its passes that send it,
 `compute_s` the computation that goes with each of its `count` sends, `free_s` all that goes with no
 send, and `most_held` the share of the all-reduce that is sent while one of the last sends is.
+Between them, `period_s` is the computation of a forward and a backward pass.
 After them, `closing` is the share that ends the step."""
 _MEETING = _record("rule", "sends sends_latency_s mixed own others")
 """What a transfer's term is to a rule in the passes: its gigabits and latency between passes that
@@ -119,6 +120,7 @@ def _rules_of(job: Job) -> NDArray[np.void]:
         for name in {one.send.collective for one in stretches if one.send}:
             rows[name]["having"][work.stage] += nodes
         for compute_s, send, hidden, repeats in stretches:
+            rules["period_s"][:, work.stage] += nodes * repeats * compute_s / passes
             if send:
                 rows[send.collective]["compute_s"][work.stage] += nodes * repeats * compute_s
                 rows[send.collective]["hidden"][work.stage] += nodes * repeats * send.share * hidden

@@ -81,6 +81,8 @@ class Transfers:
             sized = [(one, min(1.0, _most_bytes(one) / _most_bytes(part))) for one in parts]
             serves = np.isin(np.arange(self._stages), part.stage) | (len(parts) == 1)
             load, lone = self._load_of(*sized), self._alone(collective.timing, traffic, part)
+            if collective.mirrors:
+                lone = (one._replace(stage=(one.stage + 1) % self._stages) for one in lone)
             alone = tuple(sorted(lone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
             ends_step = collective.timing == Timing.AFTER_PASSES and self._stages > 1
             hashed = load.flows and not job.shuffled
@@ -114,9 +116,16 @@ class Transfers:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
 
         Of a packed all-reduce only the first stage is, whose own ends a step. The shuffled stages
-        of a part are much alike, so its first stands for them.
+        of a part are much alike, so its first stands for them. So does the first stage whose sends
+        leave its servers, where stages lie side by side and all sends share the same links.
         """
-        if self._stages == 1 or timing == Timing.BETWEEN_PASSES:
+        if self._stages == 1 or (timing == Timing.BETWEEN_PASSES and not self._side_by_side):
+            return
+        if timing == Timing.BETWEEN_PASSES:
+            size = self._job.cluster.gpus_per_server
+            leaving = part.stage[(part.senders // size != part.receivers // size).ravel()]
+            for stage in leaving[:1].tolist():
+                yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, slice(None))
             return
         busy, shuffled = np.flatnonzero(np.bincount(part.stage)).tolist(), self._job.shuffled
         for stage in busy[:1] if shuffled else busy:
