@@ -1,12 +1,13 @@
 """Time re-checks on one core each, on frozen wirings, so that two commits meet the same ones.
 
 python -m benchmarks.fine --processes 4                            # all ten teams, and 16k.yaml
-python -m benchmarks.fine benchmarks/teams/05-tenants.yaml --skip 20 --most 5
+python -m benchmarks.fine benchmarks/teams/05-tenants.yaml --skip 20 --most 5 --stage final
 python -m benchmarks.fine examples/16k.yaml --textbook --scale 8   # 131,072 GPUs
 
 A campaign's wirings were drawn at random from the screen's front of a real search, which is what a
 campaign re-checks. --record draws them again, from a file of that front's results. The digest
 covers every bit of every result. Run it twice for the memory figure: compiling kernels takes more.
+The critical path is the time left if every divisible round took only as long as its longest piece.
 """
 
 import argparse
@@ -28,6 +29,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.pieces import PIECE_S, as_divisible, in_turn
 from fabricsearch.simulate.proof import proof_digest
 from fabricsearch.simulate.result import Result
 
@@ -66,18 +68,40 @@ def textbook_designs(campaign):
     return designs
 
 
+class CriticalPath:
+    """A `Spread` that counts the time which any number of cores would save."""
+
+    def __init__(self):
+        self.saved_s = 0.0
+
+    def __call__(self, work, parts, each_s=0, /, *given):
+        if not as_divisible(work) or not each_s:
+            yield from in_turn(work, parts, each_s, *given)
+            return
+        size, longest_s = max(1, int(PIECE_S / each_s)), 0.0
+        for first in range(0, len(parts), size):
+            start_s = time.process_time()
+            outcomes = list(in_turn(work, parts[first : first + size], each_s, *given))
+            piece_s = time.process_time() - start_s
+            self.saved_s += min(piece_s, longest_s)
+            longest_s = max(piece_s, longest_s)
+            yield from outcomes
+
+
 def recheck(options, path):
     """A line of the table, and the campaign's CPU time and digest."""
     campaign = scaled_campaign(path, options.scale)
     designs = textbook_designs(campaign) if options.textbook else frozen_designs(path)
-    evaluator, digest, times_s = Evaluator(campaign), hashlib.sha256(), []
+    spread, digest, times_s, paths_s = CriticalPath(), hashlib.sha256(), [], []
+    evaluator = Evaluator(campaign, spread)
     for design in designs[options.skip :]:
-        start_s = time.process_time()
+        start_s, spread.saved_s = time.process_time(), 0.0
         try:
-            result = evaluator.score(evaluator.prepare(design), "fine")
+            result = evaluator.score(evaluator.prepare(design), options.stage)
         except Unbuildable:
             continue
         times_s.append(time.process_time() - start_s)
+        paths_s.append(times_s[-1] - spread.saved_s)
         digest.update(msgspec.json.encode(result))
         peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
         if options.each:
@@ -87,7 +111,8 @@ def recheck(options, path):
             break
     line = (
         f"{path.stem}: {len(times_s)} wirings, mean {statistics.fmean(times_s):.2f} s, "
-        f"longest {max(times_s):.2f} s, peak {peak_mb} MB, digest {digest.hexdigest()[:8]}"
+        f"longest {max(times_s):.2f} s, critical path {max(paths_s):.2f} s, "
+        f"peak {peak_mb} MB, digest {digest.hexdigest()[:8]}"
     )
     return line, sum(times_s), digest.digest()
 
@@ -97,6 +122,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("campaigns", type=Path, nargs="*", default=CAMPAIGNS)
+    parser.add_argument("--stage", choices=["fine", "final"], default="fine")
     parser.add_argument("--most", type=int, default=10, help="wirings of each campaign")
     parser.add_argument("--skip", type=int, default=0, help="wirings to pass over first")
     parser.add_argument("--textbook", action="store_true", help="its textbook builds instead")

@@ -13,7 +13,8 @@ from fabricsearch.simulate.result import STAGES
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job
 from tests.attack.jobs import heavy_case, scored, through_ports_s, with_cluster
 from tests.fabric.campaigns import cable_list
-from validation.fine.cases import small_campaign, textbook
+from validation.fine.cases import Case, small_campaign, textbook
+from validation.fine.twin import twin_s
 
 SEEDS = [*range(50), 85, 117, 142, 143, 308, 421]
 each_stage = pytest.mark.parametrize("stage", STAGES)
@@ -146,12 +147,12 @@ def test_no_faster_gpu_lengthens_a_random_step_of_sends_by_a_hundredth(seed):
     assert (steps_s / np.minimum.accumulate(steps_s)).max() < 1.01
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the screen grows by 0.8%, and the fine step by 13%"
-)
-@pytest.mark.parametrize(("stage", "seed", "tflops"), [("screen", 83, 2000), ("fine", 257, 1000)])
-def test_no_faster_gpu_lengthens_a_step_of_sends_beyond_the_tolerance(stage, seed, tflops):
-    campaign, genome = built_job(seed, SIDE_BY_SIDE, light=True)
-    evaluators = (Evaluator(with_cluster(campaign, gpu_tflops=n * tflops)) for n in (1, 4))
-    slow_s, fast_s = (one.score(one.prepare(genome), stage).step_time_s for one in evaluators)
-    assert fast_s <= 1.005 * slow_s
+def test_faster_gpus_lengthen_a_step_of_sends_just_as_they_do_in_the_twin():
+    """They change which transfers meet. Fair sharing has this anomaly, so a model of it must."""
+    campaign, genome = built_job(257, SIDE_BY_SIDE, light=True)
+    graph = Evaluator(campaign).prepare(genome).wiring.graph
+    speeds = [with_cluster(campaign, gpu_tflops=tflops) for tflops in (1000, 4000)]
+    twins_s = [twin_s(Case(one, graph)) for one in speeds]
+    assert twins_s[1] > 1.03 * twins_s[0]
+    for stage in "fine", "final":
+        assert [packed_s(one, graph, stage) for one in speeds] == pytest.approx(twins_s, rel=0.005)

@@ -7,7 +7,7 @@ from validation.screen.cases import campaign_of
 
 
 @pytest.mark.parametrize("ports", [2, 4])
-@pytest.mark.parametrize("stage", ["screen", "fine"])
+@pytest.mark.parametrize("stage", ["screen", "final"])
 def test_ports_in_one_plane_hash_no_better_than_in_separate_planes(stage, ports):
     # Each leaf has 8 uplinks to 8 spines either way, so a flow has the same choice of links.
     workload = {"name": "job", "model": DENSE, "global_batch": 128, "parallel": {"tp": 8}}

@@ -49,7 +49,8 @@ def test_a_shape_is_checked_scored_and_exported(shape, ask, tmp_path):
     families = ask("check", file, "--json")["textbook"]
     for family, formats in (families[0], FORMATS), (families[-1], FORMATS[:2]):
         screen, fine = check_design(ask, file, family, formats)
-        assert screen["step_time_s"] == pytest.approx(fine["step_time_s"], rel=0.1)
+        close_s = 0.1 * fine["step_time_s"] + 2 * fine["step_time_error_s"]  # Their draws differ.
+        assert screen["step_time_s"] == pytest.approx(fine["step_time_s"], abs=close_s)
 
 
 def test_every_textbook_name_works(ask, tmp_path):

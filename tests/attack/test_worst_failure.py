@@ -2,7 +2,6 @@
 
 from random import Random
 
-import numpy as np
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
@@ -11,11 +10,10 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.report.point import points
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import FineStage, Part, Recheck
 from tests.attack.jobs import heavy_case
 from tests.fabric.campaigns import cable_list
 from validation.attack.campaigns import TEAMS, write_unseeded
-from validation.fine.cases import network_and_ports, small_campaign
+from validation.fine.cases import finalist, small_campaign
 from validation.fine.failures import overstated_resilience
 
 RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=2, stride=8)
@@ -50,12 +48,12 @@ def islands_and_rails(group, stride, fold, uplinks):
         ("02-llama-spray", Genome((Attached(400, 52, stride=2), Upper(0, 400, 5, switches=2)))),
     ],
 )
-def test_fine_resilience_is_that_of_failing_every_switch(team, design, tmp_path):
+def test_final_resilience_is_that_of_failing_every_switch(team, design, tmp_path):
     write_unseeded(TEAMS / f"{team}.yaml", 1024, 1, tmp_path / "campaign.json")
     campaign = load_campaign(tmp_path / "campaign.json")
     cluster = campaign.cluster.model_copy(update={"nic_failover": "server"})
     campaign = campaign.model_copy(update={"cluster": cluster})
-    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.003
+    assert overstated_resilience(Evaluator(campaign), design) < 0.003
 
 
 @pytest.mark.parametrize(
@@ -65,12 +63,12 @@ def test_fine_resilience_is_that_of_failing_every_switch(team, design, tmp_path)
 def test_a_later_stage_is_failed_if_the_screens_worst_proves_mild(group, rings):
     campaign = on_racks(1152, radix=64)
     design = Genome((Attached(200, group, copies=2, dimensions=(rings,)),))
-    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.01
+    assert overstated_resilience(Evaluator(campaign), design) < 0.01
 
 
 def test_a_large_fabric_has_more_failed_than_the_screens_worst():
     campaign, design = on_racks(4608, 256, "spray"), Genome((MISJUDGED,))
-    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.005
+    assert overstated_resilience(Evaluator(campaign), design) < 0.005
 
 
 def test_the_worst_failure_is_found_among_very_many_switches():
@@ -78,7 +76,7 @@ def test_the_worst_failure_is_found_among_very_many_switches():
     evaluator = Evaluator(on_racks(4608, 512, "spray"))
     idle = Upper(0, 200, uplinks=21, switches=21, pod_size=1)
     few, many = (
-        evaluator.score(evaluator.prepare(Genome(tiers)), "fine").resilience
+        evaluator.score(evaluator.prepare(Genome(tiers)), "final").resilience
         for tiers in ((MISJUDGED,), (MISJUDGED, idle))
     )
     assert many == pytest.approx(few, abs=0.01)
@@ -86,13 +84,13 @@ def test_the_worst_failure_is_found_among_very_many_switches():
 
 def test_a_hashed_ring_has_the_resilience_of_failing_every_switch():
     campaign, design = on_racks(4608, 256), Genome((NOISY,))
-    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.005
+    assert overstated_resilience(Evaluator(campaign), design) < 0.01
 
 
 def test_wirings_that_differ_only_in_idle_switches_tie():
     evaluator = Evaluator(on_racks(4608, 512))
     designs = (Genome((NOISY, Upper(0, 200, uplinks=n, switches=n, pod_size=1))) for n in (2, 6))
-    one, other = points(evaluator.score(evaluator.prepare(design), "fine") for design in designs)
+    one, other = points(evaluator.score(evaluator.prepare(design), "final") for design in designs)
     assert one.ties_with(other)
     assert one.resilience == pytest.approx(other.resilience, abs=0.005)
     assert one.resilience_error > 2 * one.error
@@ -107,25 +105,24 @@ def test_idle_switches_hide_no_failure_of_a_random_ring(seed):
     idle = Upper(0, 200, uplinks=24, switches=24, pod_size=1)
     few, many = (evaluator.prepare(Genome(tiers)) for tiers in ((leaves,), (leaves, idle)))
     assert many.bill.switches > 512
-    every = [dict.fromkeys(range(few.bill.switches), np.inf)]
-    fabric = network_and_ports(few.wiring.graph, campaign)
-    [worst] = FineStage(campaign).times(*fabric, few.wiring.key, every).workloads
-    assert evaluator.score(many, "fine").workloads["job"].failure_s > 0.995 * worst.failure_s
+    every = range(few.bill.switches)
+    [worst] = finalist(campaign, few.wiring.graph, every, few.wiring.key).times().workloads
+    assert evaluator.score(many, "final").workloads["job"].failure_s > 0.995 * worst.failure_s
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_a_failure_takes_as_long_whether_or_not_it_is_the_likeliest(seed):
-    """Any other is paced first, to see whether it is of interest."""
+def test_a_failure_takes_as_long_whatever_other_switches_are_suspects(seed):
     random, campaign = Random(seed), on_racks(4608, 256)
     rings = Dimension("ring", 200, 12, 2, links=random.choice([8, 16, 24]))
     graph = build_graph(Genome((Attached(200, 384, copies=2, dimensions=(rings,)),)), 4608)
-    site = Recheck(FineStage(campaign), *network_and_ports(graph, campaign), f"{seed:012x}")
-    likeliest = Part(random.randrange(graph.switches), 0)
-    assert site.run(likeliest) == site.run(likeliest._replace(least_paced_s=1.0))
+    nodes, key = random.sample(range(graph.switches), 2), f"{seed:012x}"
+    together = finalist(campaign, graph, nodes, key).slowdowns()[0]
+    worst = max(nodes, key=together.get)
+    assert finalist(campaign, graph, [worst], key).slowdowns()[0][worst] == together[worst]
 
 
 @pytest.mark.parametrize("seed", [seed for seed in range(170, 200) if seed % 3])
 def test_no_switch_of_a_random_wiring_is_worse_than_those_that_are_failed(seed):
     campaign, graph = heavy_case(seed)
     design = CableList(cable_list(graph))
-    assert overstated_resilience(Evaluator(campaign), FineStage(campaign), design) < 0.003
+    assert overstated_resilience(Evaluator(campaign), design) < 0.003

@@ -10,6 +10,7 @@ from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.point import points
 from fabricsearch.report.study import sketch, study
+from fabricsearch.simulate.evaluator import Evaluator
 from tests.report import samples
 
 RAILS = Genome((Attached(400, 8, stride=8),))
@@ -37,12 +38,11 @@ def test_traffic_within_servers_is_not_booked_as_computation():
 
 
 @pytest.mark.parametrize("design", [RAILS, CLOS, TWO_PLANES])
-def test_the_last_row_of_the_failures_is_the_scores_own(design):
-    dossier = study(campaign(), design)
+def test_the_last_row_of_the_failures_is_the_final_scores_own(design):
+    dossier, evaluator = study(campaign(), design), Evaluator(campaign())
+    final = evaluator.score(evaluator.prepare(design), "final")
     assert (
-        section(dossier, "Worst failures")
-        .table.total[-1]
-        .startswith(points([dossier.result])[0].cells()[5])
+        section(dossier, "Worst failures").table.total[-1].startswith(points([final])[0].cells()[5])
     )
 
 

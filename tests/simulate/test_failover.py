@@ -9,12 +9,11 @@ from fabricsearch.fabric.reach import connectivity
 from fabricsearch.report import text
 from fabricsearch.simulate.damage import is_routable
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from tests.fabric.campaigns import cable_list
-from validation.fine.cases import network_and_ports
+from validation.fine.cases import finalist, network_and_ports
 from validation.screen.cases import campaign_of, has_routes, random_case
 from validation.screen.naive import NaiveFabric, messages_of
 from validation.screen.rules import stock_route_exists
@@ -122,9 +121,11 @@ def test_both_stages_report_the_worst_failure_that_loses_no_server():
     candidate = evaluator.prepare(RAIL_OPTIMIZED)
     screen, fine = (evaluator.score(candidate, stage) for stage in STAGES)
     assert screen.resilience == fine.resilience == -64 / 256
-    network, ports = network_and_ports(candidate.wiring.graph, campaign)
-    spine = FineStage(campaign).times(network, ports, "0", [{network.leaves: 2}]).workloads[0]
-    assert fine.failure_slowdown == pytest.approx(spine.failure_s / spine.packed_s)
+    spine = network_and_ports(candidate.wiring.graph, campaign)[0].leaves
+    slowdowns = finalist(campaign, candidate.wiring.graph, [spine]).slowdowns()
+    assert evaluator.score(candidate, "final").failure_slowdown == pytest.approx(
+        slowdowns[0][spine]
+    )
     assert fine.failure_slowdown > 1
     assert screen.failure_slowdown - 1 == pytest.approx(fine.failure_slowdown - 1, rel=0.2)
     assert text.harm(1.25, 64) == "64 GPUs cut off, or 25.0% slower"

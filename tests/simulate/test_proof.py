@@ -16,7 +16,10 @@ def test_the_known_wirings_get_the_pinned_bits():
         ("screen.failures.jobs._CLOSE", 0.9),
         ("suspects._SMALL_SWITCHES", 9999),
         ("fine.runs._OF_EXPOSED", 0.0),
-        ("fine.stage._WORST_ROUNDS", 0),
+        ("fine.quick._UNTRIED", 0.0),
+        ("fine.final._MOST_FAILURES", 1),
+        ("fine.final.ERROR", 0.01),
+        ("fine.final._FAILURE_ERROR", 0.1),
     ],
 )
 def test_the_proof_reaches_rules_that_few_wirings_meet(name, value, monkeypatch):

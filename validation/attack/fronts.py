@@ -22,11 +22,9 @@ from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
 from fabricsearch.search.match import matches
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import FineStage
-from fabricsearch.simulate.scores import over_workloads
 from validation.attack.campaigns import write_unseeded
 from validation.attack.first_principles import check_installation, least_step_s
-from validation.fine.cases import network_and_ports
+from validation.fine.failures import overstated_resilience
 
 
 class Findings(NamedTuple):
@@ -44,14 +42,14 @@ class Findings(NamedTuple):
     longest_cable_m: float
 
 
-def examine(evaluator, stage, member, most_switches):
+def examine(evaluator, member, most_switches):
     campaign, candidate = evaluator.campaign, evaluator.prepare(member.design)
     installation, graph = install(candidate, campaign), candidate.wiring.graph
     check_installation(installation, campaign)
     scored_s, *others_s = evaluator.stress(candidate).scattered_s
     needs = evaluator.explain(candidate).routing
     return Findings(
-        hidden_failure(stage, campaign, member, graph, most_switches),
+        hidden_failure(evaluator, member, graph, most_switches),
         (np.mean(others_s) / scored_s) ** campaign.cluster.scattered_share - 1,
         max(
             least_step_s(workload, campaign.cluster, graph) / score.packed_s - 1
@@ -64,18 +62,12 @@ def examine(evaluator, stage, member, most_switches):
     )
 
 
-def hidden_failure(stage, campaign, member, graph, most_switches):
-    """Fail every switch in the fine stage, or a random few if there are more."""
+def hidden_failure(evaluator, member, graph, most_switches):
+    """Fail every switch in the final stage, or a random few if there are more."""
     if member.gpus_cut_off:
         return 0.0
     nodes = Random(0).sample(range(graph.switches), min(graph.switches, most_switches))
-    failures = [dict.fromkeys(nodes, np.inf)] * len(campaign.workloads)
-    scores = stage.times(*network_and_ports(graph, campaign), member.key, failures).workloads
-    ratios = (
-        min(1, saved.failure_s / score.failure_s)
-        for saved, score in zip(member.workloads.values(), scores, strict=True)
-    )
-    return member.resilience * (1 - over_workloads(campaign, ratios))
+    return overstated_resilience(evaluator, member.design, nodes)
 
 
 def print_gains(evaluator, front):
@@ -119,12 +111,12 @@ def main():
     if options.campaign:
         search(options)
     campaign = load_campaign(options.folder / "campaign.json")
-    evaluator, stage = Evaluator(campaign), FineStage(campaign)
+    evaluator = Evaluator(campaign)
     front = sorted(Saved(options.folder).front().members, key=lambda member: member.cost)
     rows = []
     for place in np.unique(np.linspace(0, len(front) - 1, options.members).astype(int)):
         member = front[place]
-        rows.append(examine(evaluator, stage, member, options.switches))
+        rows.append(examine(evaluator, member, options.switches))
         graph = evaluator.prepare(member.design).wiring.graph
         print(f"{member.key[:8]} {member.cost:,} {member.step_time_s:.3f} s", end=" ")
         print(f"{member.resilience:.3f}", *np.round(rows[-1], 3))

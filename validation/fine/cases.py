@@ -11,10 +11,12 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.fine.details import choices
+from fabricsearch.simulate.fine.final import Finalist
 from fabricsearch.simulate.fine.lengths import Length, Lengths, step_lengths
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan, first_transfers, step_plan
 from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
+from fabricsearch.simulate.fine.stage import FineStage, Recheck
 from fabricsearch.simulate.fine.timing import Trial
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.routing.fabric import fabric_of
@@ -58,6 +60,17 @@ def network_and_ports(graph, campaign):
     cluster, forwarding = campaign.cluster, connectivity(graph, campaign).forwarding
     fabric = fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing)
     return fabric.network, fabric.ports
+
+
+def site_of(campaign, graph, key="0"):
+    return Recheck(FineStage(campaign), *network_and_ports(graph, campaign), key)
+
+
+def finalist(campaign, graph, nodes=(), key="0"):
+    """The graph in the final stage, with each of these nodes failed under every workload."""
+    return Finalist(
+        site_of(campaign, graph, key), [list(map(int, nodes))] * len(campaign.workloads)
+    )
 
 
 class Timing(NamedTuple):

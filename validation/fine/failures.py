@@ -1,4 +1,4 @@
-"""Fail every switch in the fine stage, and see what is lost by failing only the screen's worst.
+"""Fail every switch in the final stage, and see what is lost by failing only the suspects.
 
 Reads a folder that `fabricsearch run CAMPAIGN --out FOLDER` wrote. Keep to small campaigns.
 """
@@ -11,22 +11,20 @@ import numpy as np
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.scores import over_workloads
-from validation.fine.cases import network_and_ports, rechecked
+from validation.fine.cases import finalist, rechecked
 
 
-def overstated_resilience(evaluator, stage, design):
+def overstated_resilience(evaluator, design, nodes=None):
+    """By the final stage's choice of suspects, against failing these nodes or every switch."""
     campaign, candidate = evaluator.campaign, evaluator.prepare(design)
-    result, graph = evaluator.score(candidate, "fine"), candidate.wiring.graph
-    key = result.key
-    every_switch = [dict.fromkeys(range(graph.switches), np.inf)] * len(campaign.workloads)
-    times = stage.times(*network_and_ports(graph, campaign), key, every_switch)
-    chosen_s, worst_s = (
-        over_workloads(campaign, (score.failure_s for score in scores))
-        for scores in (result.workloads.values(), times.workloads)
+    result, graph = evaluator.score(candidate, "final"), candidate.wiring.graph
+    every = finalist(campaign, graph, nodes or range(graph.switches), result.key).slowdowns()
+    ratios = (
+        min(1, score.failure_s / score.packed_s / max(every[workload].values()))
+        for workload, score in enumerate(result.workloads.values())
     )
-    return result.resilience * (1 - chosen_s / worst_s)
+    return result.resilience * (1 - over_workloads(campaign, ratios))
 
 
 def main():
@@ -38,8 +36,8 @@ def main():
     campaign = load_campaign(options.campaign)
     designs = [result.design for result in rechecked(options.folder) if not result.gpus_cut_off]
     designs = random.Random(0).sample(designs, min(options.most, len(designs)))
-    evaluator, stage = Evaluator(campaign), FineStage(campaign)
-    gaps = np.array([overstated_resilience(evaluator, stage, design) for design in designs])
+    evaluator = Evaluator(campaign)
+    gaps = np.array([overstated_resilience(evaluator, design) for design in designs])
     print(
         f"{len(gaps)} wirings: resilience is overstated by {gaps.mean():.4f} on average,", end=" "
     )

@@ -3,8 +3,7 @@
 import argparse
 from statistics import fmean
 
-from fabricsearch.simulate.fine.stage import FineStage
-from validation.fine.cases import Case, network_and_ports, small_campaign, textbook
+from validation.fine.cases import Case, finalist, network_and_ports, small_campaign, textbook
 from validation.software import UNTUNED
 
 LEAF_SLOWDOWNS = {
@@ -63,10 +62,10 @@ def gpt3_campaign(collective, routing):
 def leaf_slowdown(family, collective, routing):
     """With each of the first GPU's leaves down."""
     campaign = gpt3_campaign(collective, routing)
-    network, ports = network_and_ports(textbook(family, campaign).graph, campaign)
-    stage = FineStage(campaign)
-    scores = [stage.times(network, ports, "0", [{leaf: 1}]).workloads[0] for leaf in ports.leaf[0]]
-    return " / ".join(f"{score.failure_s / score.packed_s - 1:.1%}" for score in scores)
+    graph = textbook(family, campaign).graph
+    leaves = network_and_ports(graph, campaign)[1].leaf[0]
+    slowdowns = (finalist(campaign, graph, [leaf]).slowdowns()[0][leaf] for leaf in leaves)
+    return " / ".join(f"{slowdown - 1:.1%}" for slowdown in slowdowns)
 
 
 def main():

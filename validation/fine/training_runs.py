@@ -10,9 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.simulate.fine.stage import FineStage
 from fabricsearch.simulate.workload.job import place_job
-from validation.fine.cases import network_and_ports, small_campaign, textbook
+from validation.fine.cases import finalist, small_campaign, textbook
 from validation.software import UNTUNED
 
 TOLERANCE = 0.10
@@ -226,7 +225,7 @@ def predict(group, run, tflops):
     nics = ((1, group.nic_gbps),)
     campaign = small_campaign(run.gpus, run.workload, group.radix, group.routing, nics, **cluster)
     graph = pods(run.gpus) if run.family == "pods" else textbook(run.family, campaign).graph
-    times = FineStage(campaign).times(*network_and_ports(graph, campaign), "0", [{}])
+    times = finalist(campaign, graph).times()
     ideal_s = place_job(campaign.workloads[0], campaign.cluster).program.least_s
     return times.workloads[0].packed_s, ideal_s
 

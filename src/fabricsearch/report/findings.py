@@ -129,12 +129,15 @@ def failure_section(explanation: Explanation, names: list[str], campaign: Campai
     ]
     failures = (each for w in explanation.workloads.values() for each in w.worst_failures)
     total, cut_off = None, max((failure.gpus_cut_off for failure in failures), default=0)
-    sentences = ["By the screen, which fails every switch in turn. Like cases are shown once."]
+    sentences = [
+        "The screen fails every switch in turn, and these slowdowns are the final stage's for its "
+        "suspects. Like cases are shown once."
+    ]
     if any(worst) or cut_off:
         mean = over_workloads(campaign, (each or 1 for each in worst)) if any(worst) else None
         is_mean = len(worst) > 1 and any(worst)
         total = [
-            "Worst switch down, by the screen",
+            "Worst switch down",
             "weighted mean" * is_mean,
             text.harm(mean, cut_off),
         ]
@@ -142,7 +145,7 @@ def failure_section(explanation: Explanation, names: list[str], campaign: Campai
             "The last row is the wiring's one figure"
             + ": its slowdown is the mean of each workload's worst, weighted as step time is"
             * is_mean
-            + ". Fine scores simulate the same failures in more detail, so theirs can differ."
+            + ". It is that of its final score. Screen and fine scores estimate it."
         )
     if not fails_over(campaign):
         sentences.append(

@@ -38,7 +38,7 @@ def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
     candidate = evaluator.prepare(design)
     installation = install(candidate, campaign)
     names = node_names(installation, site_names(design, campaign))
-    explanation = evaluator.explain(candidate)
+    explanation = evaluator.explain(candidate, final=True)
     stressed = evaluator.stress(candidate) if stress else None
     result = evaluator.score(candidate, "screen")
     return replace(

@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "561005399f92080ea0c2ea2e6ae3c516"
+PROOF = "d0a3adb2ed8fd59c10b4d655fb807d06"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

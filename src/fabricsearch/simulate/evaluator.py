@@ -9,10 +9,14 @@ from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.lifelines import lifelines
+from fabricsearch.fabric.oversubscription import oversubscription
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
-from fabricsearch.simulate.fine.stage import FineStage, FineTimes, Recheck
+from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
+from fabricsearch.simulate.fine.means import FineTimes
+from fabricsearch.simulate.fine.quick import quick_times
+from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
 from fabricsearch.simulate.giving_up import Race
 from fabricsearch.simulate.memory import free_spares
 from fabricsearch.simulate.pieces import Spread, in_turn
@@ -37,6 +41,9 @@ class Evaluator:
     Each part of that is made on first use. Long work is handed to `spread`.
     """
 
+    first_final_draw = FIRST_DRAW
+    """Only validation changes it, to judge saved scores under draws that no stage uses."""
+
     def __init__(self, campaign: Campaign, spread: Spread = in_turn) -> None:
         self.campaign, self._spread, self._catalogue = campaign, spread, Catalogue(campaign)
 
@@ -51,22 +58,40 @@ class Evaluator:
         """The candidate's result, which depends on its key and the campaign alone.
 
         A search passes `rivals` with a screen, even if it has none yet. A dear wiring may then be
-        given up with Unbuildable, as `giving_up` says.
+        given up with Unbuildable, as `giving_up` says. A later stage's result is a failed one if
+        any of its draws leaves a job with no route.
         """
         reach = connectivity(candidate.wiring.compact, self.campaign)
-        if stage != "screen":
-            return self._result(candidate, stage, reach, *self._recheck(candidate, reach))
-        return self._result(candidate, stage, reach, self._screened(candidate, reach, rivals))
+        if stage == "screen":
+            return self._result(candidate, stage, reach, self._screened(candidate, reach, rivals))
+        try:
+            if stage == "fine":
+                return self._result(candidate, stage, reach, *self._quick(candidate, reach))
+            return self._result(candidate, stage, reach, *self._finalist(candidate, reach).times())
+        except NoRoute as error:
+            return Result(
+                key=candidate.wiring.key,
+                stage=stage,
+                simulator=SIMULATOR[stage],
+                outcome="failed",
+                reason=str(error),
+                design=candidate.design,
+            )
 
-    def explain(self, candidate: Candidate) -> Explanation:
-        """The breakdown of the candidate's screen scores."""
+    def explain(self, candidate: Candidate, final: bool = False) -> Explanation:
+        """The breakdown of its screen scores, with the screen's failures or the `final` ones."""
         reach = connectivity(candidate.wiring.compact, self.campaign)
-        screen, jobs, failures = self._listed_failures(candidate, reach)
+        slowdowns = self._finalist(candidate, reach).slowdowns() if final else {}
+        screen, jobs, failures = self._failures(candidate, reach, MOST_LISTED)
+        for workload, own in slowdowns.items():
+            ranked = sorted(own, key=own.__getitem__, reverse=True)
+            failures[workload] = [Failure(own[n] * jobs[workload].healthy_s, n) for n in ranked]
         workloads = {
             job.workload.name: explain_job(screen, job, found, reach.gpus_cut_off)
             for job, found in zip(jobs, failures, strict=True)
         }
-        return Explanation(workloads, routing_needs(screen, jobs + self.placed.moved))
+        needs = routing_needs(screen, jobs + self.placed.moved)
+        return Explanation(workloads, needs, "final" if final else "screen")
 
     def stress(self, candidate: Candidate) -> Stress:
         """Screen it under other scattered placements, the other routing, and with links down."""
@@ -78,9 +103,7 @@ class Evaluator:
         """What runs the pieces of a score of the candidate that was begun elsewhere."""
         reach = connectivity(candidate.wiring.compact, self.campaign)
         if kind is Recheck:
-            free_spares()
-            fabric = self._fabric(candidate, reach)
-            return Recheck(self._fine, fabric.network, fabric.ports, candidate.wiring.key)
+            return self._recheck(candidate, self._fabric(candidate, reach))
         return self._screen(candidate, reach, in_turn)
 
     def _screened(
@@ -102,23 +125,36 @@ class Evaluator:
         moved_s = [job.on(screen.pace).healthy_s for job in self.placed.moved]
         return self.placed.scores(packed_s, moved_s, failed_s)
 
-    def _recheck(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
-        """The screen chooses the switches to fail."""
-        screen, jobs, failures = self._listed_failures(candidate, reach)
-        nodes = list(map(partial(suspects, screen, reach.gpus_cut_off), jobs, failures))
+    def _quick(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
+        screen, jobs, failures = self._failures(candidate, reach, listed=0)
+        worst = {
+            workload: (found[0].node, found[0].step_s / jobs[workload].healthy_s)
+            for workload, found in enumerate(failures)
+            if found
+        }
         fabric = screen.fabric
         del screen  # Its tables can be large.
-        free_spares()
-        key, survives = candidate.wiring.key, not reach.gpus_cut_off.any()
-        return self._fine.times(fabric.network, fabric.ports, key, nodes, survives)
+        return quick_times(self._recheck(candidate, fabric), worst, not reach.gpus_cut_off.any())
 
-    def _listed_failures(
-        self, candidate: Candidate, reach: Connectivity
+    def _finalist(self, candidate: Candidate, reach: Connectivity) -> Finalist:
+        screen, jobs, failures = self._failures(candidate, reach, MOST_LISTED)
+        nodes = list(map(partial(suspects, screen, reach.gpus_cut_off), jobs, failures))
+        fabric, survives = screen.fabric, not reach.gpus_cut_off.any()
+        del screen
+        return Finalist(self._recheck(candidate, fabric), nodes, survives, self.first_final_draw)
+
+    def _recheck(self, candidate: Candidate, fabric: Fabric) -> Recheck:
+        free_spares()
+        return Recheck(self._fine, fabric.network, fabric.ports, candidate.wiring.key)
+
+    def _failures(
+        self, candidate: Candidate, reach: Connectivity, listed: int
     ) -> tuple[Screen, list[ScreenedJob], list[list[Failure]]]:
+        """The screen chooses the switches that later stages fail."""
         screen = self._screen(candidate, reach, self._spread)
         screen.route(load for job in self.placed.packed for load in job.loads)
         jobs = [job.on(screen.pace) for job in self.placed.packed]
-        return screen, jobs, worst_failures(screen, jobs, None, MOST_LISTED, reach.gpus_cut_off)
+        return screen, jobs, worst_failures(screen, jobs, None, listed, reach.gpus_cut_off)
 
     def _screen(self, candidate: Candidate, reach: Connectivity, spread: Spread) -> Screen:
         fabric = self._fabric(candidate, reach)
@@ -161,6 +197,7 @@ class Evaluator:
             switches=bill.switches,
             links=bill.links,
             copper_links=bill.copper_links,
+            oversubscription=oversubscription(candidate.wiring.compact),
             watts=bill.watts,
             known_as=self._known.family_of(candidate.wiring),
             design=candidate.design,

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.campaign.model import Routing
+from fabricsearch.simulate.result import Stage
 
 PhaseName = Literal[
     "all_reduce", "send_forward", "send_backward", "all_to_all", "context", "shards"
@@ -85,6 +86,8 @@ class Explanation(Struct, frozen=True):
 
     workloads: dict[str, WorkloadExplanation]
     routing: RoutingNeeds
+    failures_by: Stage = "screen"
+    """The stage whose slowdowns the workloads' worst failures have."""
 
 
 class LinksDown(Struct, frozen=True):

@@ -13,7 +13,7 @@ from fabricsearch.simulate.digest import PROOF
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import Part
 from fabricsearch.simulate.pieces import Outcome, Spread, in_turn
-from fabricsearch.simulate.result import STAGES
+from fabricsearch.simulate.result import STAGES, Stage
 
 _CAMPAIGN = {
     "name": "proof",
@@ -78,11 +78,18 @@ _RING_AND_TREE = (
     Attached(gbps=200, group=10),
     Upper(parent=1, gbps=200, uplinks=3, switches=4),
 )
-_KNOWN: tuple[tuple[str, Mapping[str, object], Genome], ...] = (
-    ("ecmp", {}, Genome((Attached(gbps=200, group=6, copies=2, stride=2), _SPINES))),
-    ("spray", {}, Genome(_RING_AND_TREE)),
-    ("spray", _UNEVEN, Genome((Attached(gbps=200, group=3), _SPINES))),
-    ("spray", _CROWDED, Genome(_THIN_AND_LARGE)),
+_DENSE = {
+    "cluster": {"gpus": 24, "gpus_per_server": 4, "gpu_tflops": 100},
+    "workloads": [{"name": "dense", "model": _LAYERS, "parallel": {"pp": 2}, "global_batch": 24}],
+}
+"""Its final stage has hashed flows, and is quick all the same."""
+_TWO_PLANES = Genome((Attached(gbps=200, group=6, copies=2, stride=2), _SPINES))
+_KNOWN: tuple[tuple[str, Mapping[str, object], Genome, tuple[Stage, ...]], ...] = (
+    ("ecmp", {}, _TWO_PLANES, STAGES),
+    ("ecmp", _DENSE, _TWO_PLANES, ("final",)),
+    ("spray", {}, Genome(_RING_AND_TREE), STAGES),
+    ("spray", _UNEVEN, Genome((Attached(gbps=200, group=3), _SPINES)), STAGES),
+    ("spray", _CROWDED, Genome(_THIN_AND_LARGE), (*STAGES, "final")),
 )
 
 
@@ -93,23 +100,23 @@ def small_evaluator(routing: str, spread: Spread = in_turn, /, **sections: objec
 
 
 def proof_digest() -> str:
-    """A digest of the keys, costs and scores of the known wirings, in both stages and routings.
+    """A digest of the keys, costs and scores of the known wirings, in all stages and routings.
 
-    It also has the fine stage's runs, since the choice of switches to fail seldom moves a score.
+    It also has the later stages' runs, since the choice of switches to fail seldom moves a score.
     """
     digest = hashlib.sha256()
 
     def noting_runs(
         work: Callable[..., Outcome], parts: Sequence[Any], each_s: float = 0, /, *given: Any
     ) -> Iterator[Outcome]:
-        runs = [(int(part.node), part.job) for part in parts if isinstance(part, Part)]
+        runs = [(int(part.node), part.job, part.draw) for part in parts if isinstance(part, Part)]
         digest.update(msgspec.json.encode(runs) if runs else b"")
         return in_turn(work, parts, each_s, *given)
 
-    for routing, sections, genome in _KNOWN:
+    for routing, sections, genome, stages in _KNOWN:
         evaluator = small_evaluator(routing, noting_runs, **sections)
         candidate = evaluator.prepare(genome)
-        for stage in STAGES:
+        for stage in stages:
             result = evaluator.score(candidate, stage)
             step = result.step_time_s, result.step_time_error_s
             scores = *step, result.resilience, result.failure_error, result.workloads

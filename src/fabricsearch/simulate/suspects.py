@@ -1,4 +1,4 @@
-"""Choose the switches that the fine stage fails.
+"""Choose the switches that the final stage fails.
 
 The screen may rank two failures wrongly, and a front collects the wirings on which it does. So
 every switch is a suspect that the screen puts close to the worst, and that is not like another.
@@ -6,7 +6,6 @@ It errs most on small fabrics, where a switch serves several stages. There none 
 """
 
 from collections.abc import Sequence
-from math import inf
 
 import numpy as np
 
@@ -23,21 +22,16 @@ _MOST_UNLIKE = 64
 _FEW, _SLOWED = 32, 1.01
 """Of more close failures on a large fabric, those are alike that raise the same paces so much."""
 _DIGITS = 9
-_NEXT_STAGES, _DOUBT = 3, 0.5
-"""Leaves of so many stages after the first are expected to cause this share of the worst delay."""
+_NEXT_STAGES = 3
 
 
 def suspects(
     screen: Screen, cut_off: Integers, job: ScreenedJob, failures: Sequence[Failure]
-) -> dict[int, float]:
-    """Nodes, each with the slowdown that the screen expects, or infinity if it must be failed.
-
-    None of them cuts GPUs off.
-    """
+) -> list[int]:
+    """Nodes, of which the first is the screen's worst. None of them cuts GPUs off."""
     if not failures:
-        return {}
+        return []
     healthy_s, nodes = job.step_s(screen.pace), screen.fabric.node_of[cut_off == 0]
-    doubted = 1 + _DOUBT * (failures[0].step_s / healthy_s - 1)
     first_leaves = np.intersect1d(screen.fabric.ports.leaf[0], nodes)
     if is_large := screen.cluster.gpus > _SMALL_GPUS or len(cut_off) > _SMALL_SWITCHES:
         least_s = least_close_s(healthy_s, failures[0].step_s)
@@ -45,10 +39,8 @@ def suspects(
     sure = [failure.node for failure in few_unlike(failures)]
     sure += _unlike(screen, job, nodes, sure, is_large and len(nodes) > _FEW)[:_MOST_UNLIKE]
     # The first GPU's stage ends the step, so nothing hides the loss of its leaves.
-    slowdowns = dict.fromkeys([*sure, *_unlike(screen, job, first_leaves, sure)], inf)
-    return slowdowns | {
-        n: doubted for n in _next_leaves(screen, cut_off, job) if n not in slowdowns
-    }
+    sure += _unlike(screen, job, first_leaves, sure)
+    return list(dict.fromkeys([*sure, *_next_leaves(screen, cut_off, job)]))
 
 
 def _next_leaves(screen: Screen, cut_off: Integers, job: ScreenedJob) -> list[int]:

@@ -9,22 +9,22 @@ import pytest
 
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Dimension, Genome
-from fabricsearch.simulate.fine.runs import MOST_SEEDS, Run
-from fabricsearch.simulate.fine.stage import FineStage
+from fabricsearch.simulate.fine.details import FULL, LIGHT
+from fabricsearch.simulate.fine.quick import quick_times
+from fabricsearch.simulate.fine.runs import Run
 from fabricsearch.simulate.scores import mean_step_s
 from tests.attack.jobs import heavy_case, with_cluster
 from validation.attack.campaigns import TEAMS
 from validation.fine.at_scale import cut_down, every_flow_s, wirings
-from validation.fine.cases import Case, network_and_ports, small_campaign, textbook
+from validation.fine.cases import Case, site_of, small_campaign, textbook
 
 DENSE = TEAMS / "06-always-on.yaml", 0, 1024
 EXPERTS = TEAMS.parents[1] / "examples" / "16k.yaml", 1, 512, 16, 8, 32
 
 
 def misses(campaign, graph, keys):
-    """How far each key's step is from the mean of all, in its own errors."""
-    stage, fabric = FineStage(campaign), network_and_ports(graph, campaign)
-    found = [stage.times(*fabric, f"{2 * MOST_SEEDS * key:012x}", [{}]) for key in range(keys)]
+    """How far each key's fine step is from the mean of all, in its own errors."""
+    found = [quick_times(site_of(campaign, graph, f"{key << 32:012x}"), {}) for key in range(keys)]
     steps_s = np.array([mean_step_s(campaign, times.workloads) for times in found])
     errors = np.array([times.relative_error for times in found])
     return np.abs(steps_s / steps_s.mean() - 1) / np.maximum(errors, 1e-12)
@@ -50,29 +50,27 @@ def cut(path, workload, gpus, layers=None, micro_batches=None, ep=None):
     return cut_down(Namespace(campaign=path, workload=workload, nic_failover="server", **sizes))
 
 
-def miss_and_error(case):
+def miss_and_error(case, effort=FULL):
     """Of one seed's step, against a replay of every flow."""
-    run = Run(case.lengths, case.routed, case.seed, 0.1)
+    run = Run(case.lengths, case.routed, case.seed, 0.1, effort)
     run.replay_first()
     return abs(run.estimate().mean_s / every_flow_s(case) - 1), run.short_cut_error()
 
 
 @pytest.fixture(scope="module")
-def coarse_replay():
-    """The miss and error of a sprayed, scattered job whose flows are not followed."""
+def scattered():
+    """A sprayed job whose flows only the final stage follows."""
     campaign = cut(*DENSE).model_copy(update={"routing": "spray"})
-    graph = textbook("multi-plane:25.6T:2x400G:4:1", campaign).graph
-    return miss_and_error(Case(campaign, graph, shuffle=0))
+    return Case(campaign, textbook("multi-plane:25.6T:2x400G:4:1", campaign).graph, shuffle=0)
 
 
-def test_the_error_covers_a_replay_that_follows_no_flows(coarse_replay):
-    miss, error = coarse_replay
+def test_the_error_covers_a_replay_that_follows_no_flows(scattered):
+    miss, error = miss_and_error(scattered, LIGHT)
     assert miss / 2 < error < 2 * miss
 
 
-@pytest.mark.xfail(strict=True, reason="a replay that follows no flows is 0.7% too fast")
-def test_a_scattered_run_is_within_the_tolerance_of_the_short_cuts(coarse_replay):
-    assert coarse_replay[0] < 0.005
+def test_a_final_scattered_run_is_within_the_tolerance_of_the_short_cuts(scattered):
+    assert miss_and_error(scattered)[0] < 0.001
 
 
 @pytest.mark.parametrize("build", ["fat-tree:25.6T:2x400G", "fat-tree:51.2T:1x800G"])

@@ -182,7 +182,7 @@ def _study(
     proposals = proposals_about(designs, source)
     from fabricsearch.report.study import study
 
-    return _simulate(lambda: [study(*each, stress) for each in wanted], "screen"), proposals
+    return _simulate(lambda: [study(*each, stress) for each in wanted], "final"), proposals
 
 
 def _simulate(work: Callable[[], T], stage: "Stage") -> T:

@@ -57,6 +57,7 @@ def evaluate_design(campaign: Campaign, design: Design, stage: Stage) -> Evaluat
     with on_cores(usable_cores(), campaign, design) as spread:
         evaluator = Evaluator(campaign, spread)
         candidate = evaluator.prepare(design)
-        result, breakdown = evaluator.score(candidate, stage), evaluator.explain(candidate)
+        result = evaluator.score(candidate, stage)
+        breakdown = evaluator.explain(candidate, final=stage == "final")
     paths = path_lengths(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     return Evaluation(result, breakdown, paths)

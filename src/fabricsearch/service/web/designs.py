@@ -159,7 +159,7 @@ def _study(campaign: Campaign, result: Result) -> str:
     from fabricsearch.service.pool.kernels import with_kernels
 
     campaign, design = as_saved(campaign, result)
-    dossier = with_kernels(lambda: study(campaign, design, stress=True), "screen")
+    dossier = with_kernels(lambda: study(campaign, design, stress=True), "final")
     return pages.render("design.html", dossier=dossier, offline=False)
 
 

@@ -23,6 +23,10 @@ class Detail(NamedTuple):
     """Uses of spots, counted for every step and for each transfer under way beside it."""
 
 
+LIGHT, FULL = 0.14, 1.0
+"""The efforts of the fine and of the final stage. They scale the work of pacing and of replays."""
+CLOSELY = Detail(EACH, 0.6, 0.02, 1e6), Detail(POOLS, 0.6, 0.05, 5e7), Detail(POOLS, 0.9, 0.05, 5e7)
+"""These come first at full effort, except for a scattered all-to-all, where they seldom fit."""
 FOLLOWED = (
     Detail(EACH, 0.6, 0.02, 1e6),
     Detail(POOLS, 0.6, 0.05, 1e6),
@@ -33,7 +37,7 @@ FOLLOWED = (
 UNCOUPLED = Detail(LOADS, 0.9, 0.1, 2e7), Detail(LOADS, 0.999, 0.1, 1e7)
 LAST_RESORT = Detail(BUSIEST, 0.999, 0.1, 1e8)
 SCATTERED_SHARE = 0.25
-"""Of the first list's work, what a scattered job gets."""
+"""Of the work of `FOLLOWED`, what a scattered job gets."""
 
 
 class Choice(NamedTuple):
@@ -43,14 +47,15 @@ class Choice(NamedTuple):
     length: int
 
 
-def choices(lengths: Lengths, job: Transfers, effort: float = 1.0) -> list[Choice]:
+def choices(lengths: Lengths, job: Transfers, effort: float = FULL) -> list[Choice]:
     """In the order in which they are tried. `effort` scales the work of all but the very last.
 
     A scattered job's flows on one spot go on to many different others, so it loses little if they
     are not followed. With no all-to-all to couple them, that is better than a coarser detail.
     """
     followed = FOLLOWED[: 2 if job.scattered and not job.has_all_to_all else None]
-    places, found = range(len(lengths.halvings)), []
+    closely = CLOSELY if effort == FULL and not (job.scattered and job.has_all_to_all) else ()
+    places, found = range(len(lengths.halvings)), [Choice(detail, 0) for detail in closely]
     for details, share in ((followed, SCATTERED_SHARE if job.scattered else 1), (UNCOUPLED, 1)):
         for detail in details:
             scaled = detail._replace(most_work=effort * share * detail.most_work)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.fine.details import choices
+from fabricsearch.simulate.fine.details import FULL, choices
 from fabricsearch.simulate.fine.estimates import Estimate, Level, mean, products
 from fabricsearch.simulate.fine.lengths import Length, Lengths
 from fabricsearch.simulate.fine.plan import COMPUTE
@@ -36,8 +36,6 @@ _OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
 """The errors of a coarse replay, as shares of its correction of pacing and, if it has an
 all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
 and then correct nothing."""
-_FULL_WEIGHT, _LEAST_EFFORT = 0.1, 0.14
-"""A run of less weight gets less checking and detail, in proportion, down to a share."""
 
 
 class Aim(NamedTuple):
@@ -49,15 +47,18 @@ class Aim(NamedTuple):
     """No seed is run that would take longer than this to remove so much error, at its rate."""
     most_s: float
     """Of work on a run's further seeds."""
+    of_exposed: float = 0.0
+    """The error may also be this share of the exposed communication."""
 
 
 class Run:
     """It starts with one paced seed."""
 
-    def __init__(self, lengths: Lengths, job: RoutedJob, first_seed: int, weight: float) -> None:
+    def __init__(
+        self, lengths: Lengths, job: RoutedJob, first_seed: int, weight: float, effort: float = FULL
+    ) -> None:
         self._lengths, self._job, self._first_seed, self._weight = lengths, job, first_seed, weight
-        self._effort = min(1.0, max(weight / _FULL_WEIGHT, _LEAST_EFFORT))
-        self._choices = choices(lengths, job.transfers, self._effort)
+        self._effort, self._choices = effort, choices(lengths, job.transfers, effort)
         self._is_coarse = False
         self._first = Trial(lengths, job, first_seed, self._effort)
         self.levels, self._seeds, self._spent_s = (Level(), Level(), Level()), 1, 0.0
@@ -82,6 +83,11 @@ class Run:
         self._is_coarse = trial.is_coarse
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
 
+    @property
+    def work_s(self) -> float:
+        """Counted, of all its seeds."""
+        return self._spent_s + max(level.work_s for level in self.levels)
+
     def paced(self) -> Estimate:
         """With no regard to any replay."""
         sketched, paced = self.levels[SKETCHED], self.levels[PACED]
@@ -91,16 +97,13 @@ class Run:
         return paced.estimate(below, self._paced_unseen * step_s, 1.0, _DOUBT * step_s)
 
     def estimate(self) -> Estimate:
-        """Replays keep in proportion to pacing, unless they correct it by more than it varies."""
+        """With the replays' correction, if it has had any."""
         paced_s, replayed = self.levels[PACED].own_s, self.levels[REPLAYED]
         if not replayed.own_s:
             return self.paced()
-        own_s, below_s = mean(replayed.own_s), mean(replayed.below_s)
-        unseen_s, correction_s = self._unseen * below_s, abs(own_s - below_s)
+        unseen_s = self._unseen * mean(replayed.below_s)
         variance = (products(paced_s, paced_s) + unseen_s * unseen_s) / len(paced_s)
-        unseen_s = _UNSEEN_REPLAYED * min(correction_s, math.sqrt(variance))
-        doubt_s = _DOUBT * below_s + 2 * variance / max(correction_s, _DOUBT * _DOUBT * below_s)
-        return replayed.estimate(self.paced(), unseen_s, own_s / below_s, doubt_s)
+        return corrected(self.paced(), replayed, variance)
 
     def short_cut_error(self) -> float:
         """What the replays may miss however many seeds they have, as a share of the mean."""
@@ -110,11 +113,8 @@ class Run:
         other *= self._job.transfers.has_all_to_all
         return math.sqrt(one * one + other * other) * self._is_coarse
 
-    def refine(self, aim: Aim, unless_below_s: float = 0.0) -> Estimate:
-        """Add seeds where they remove the most variance for their work.
-
-        It stops early if the mean is an error below `unless_below_s`.
-        """
+    def refine(self, aim: Aim) -> Estimate:
+        """Add seeds where they remove the most variance for their work."""
         sketched, weight = self.levels[SKETCHED], self._weight
         first_s = _FIRST_SKETCHES_SHARE * weight * aim.worth_s
         while 0 < len(sketched.own_s) < _FIRST_SKETCHES and self._spent_s < first_s:
@@ -125,11 +125,11 @@ class Run:
                 variance / ((len(level.own_s) + 1) * level.work_s) if variance else 0.0
                 for level, variance in zip(self.levels, found.variances, strict=False)
             ]
-            best, allowed_s = gains.index(max(gains)), aim.error * found.mean_s
+            best, exposed_s = gains.index(max(gains)), found.mean_s - self._lengths.least_s
+            allowed_s = max(aim.error * found.mean_s, aim.of_exposed * exposed_s)
             if (
                 weight * math.fsum(found.variances) <= allowed_s * allowed_s
                 or weight * weight * gains[best] * aim.worth_s < allowed_s * allowed_s
-                or found.mean_s * (1 + found.error) < unless_below_s
                 or not self._has_room(best, aim)
             ):
                 return found
@@ -158,6 +158,18 @@ class Run:
         step_s = trial.paced_s()
         self.levels[SKETCHED].add(step_s, 0.0, trial.work_s)
         return step_s
+
+
+def corrected(paced: Estimate, replayed: Level, variance: float) -> Estimate:
+    """Replays keep in proportion to pacing, unless they correct it by more than it varies.
+
+    `variance` is that of one paced time.
+    """
+    own_s, below_s = mean(replayed.own_s), mean(replayed.below_s)
+    correction_s = abs(own_s - below_s)
+    unseen_s = _UNSEEN_REPLAYED * min(correction_s, math.sqrt(variance))
+    doubt_s = _DOUBT * below_s + 2 * variance / max(correction_s, _DOUBT * _DOUBT * below_s)
+    return replayed.estimate(paced, unseen_s, own_s / below_s, doubt_s)
 
 
 def _sketch_of(lengths: Lengths, trial: Trial) -> tuple[Lengths, np.ndarray]:

@@ -1,7 +1,6 @@
 """What each transfer of a job asks of a fabric's resources, under any hash seed."""
 
 from collections.abc import Iterator
-from copy import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -55,22 +54,13 @@ class Transfers:
     """A placed job's, whatever the wiring."""
 
     def __init__(self, job: Job) -> None:
-        traffic, self.scattered = transfers(job), job.shuffled
+        traffic, self.scattered = transfers(job), job.placement == "scattered"
         self.batches = batches_of(traffic, job.cluster.gpus_per_server)
         self.has_all_to_all = any(batch.is_all_to_all for batch in self.batches)
         self.flows_per_pair = job.workload.flows_per_pair
         self.message_bytes = np.array([one.message_bytes.max(initial=1e-9) for one in traffic])
         receivers = np.array([max(1, one.senders.shape[1] - 1) for one in traffic])
         self.sender_bytes = self.message_bytes * receivers
-
-    def shuffled(self, servers: Indices) -> "Transfers":
-        """With `servers[s]` in the place of each server s. It shares most of its memory."""
-        moved = copy(self)
-        moved.scattered, moved.batches = True, []
-        for batch in self.batches:
-            runs = batch.runs._replace(server=servers.take(batch.runs.server))
-            moved.batches.append(batch._replace(runs=runs))
-        return moved
 
 
 class RoutedBatch(NamedTuple):
@@ -97,9 +87,12 @@ class RoutedJob:
     def __init__(self, fabric: RoutedFabric, transfers: Transfers) -> None:
         self.fabric, self.transfers = fabric, transfers
         self._kept: list[RoutedBatch] = []
+        self.stranded = False
+        """See `Kinds`."""
         link_keys, entries = np.zeros(len(fabric.bytes_per_s), np.uint64), 0
         on_servers, longest, flows, sprayed = [], [], [], []
         for routed in map(self._route, transfers.batches):
+            self.stranded |= routed.kinds.stranded
             on_servers.append(routed.on_servers)
             longest.append(routed.longest)
             flows.append(routed.hashed.totals)

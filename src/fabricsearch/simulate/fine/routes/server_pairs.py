@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.fabric.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.routing.keys import (
@@ -22,9 +22,11 @@ from fabricsearch.simulate.routing.keys import (
     scrambled,
     spelled_out,
 )
-from fabricsearch.simulate.routing.network import NONE, Distances, Indices
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices
 from fabricsearch.simulate.routing.ports import (
     Ports,
+    ServerPair,
+    Team,
     choose_gpus,
     gpu_distances,
     pair_ports,
@@ -80,6 +82,8 @@ class Kinds(NamedTuple):
     server: Indices
     """Indexed by side and kind: those of its first block."""
     routes: Routes
+    stranded: bool
+    """Some message is relayed by a GPU outside its communicator, which stock NCCL cannot do."""
 
 
 def servers_of(ports: Ports, distance: Distances, hashed: bool) -> Servers:
@@ -120,9 +124,9 @@ def route_blocks(batch: Batch, blocks: Blocks, servers: Servers) -> Kinds:
     for side in range(2):
         np.put_along_axis(members[:, side], batch.members[team[side]], batch.is_all_to_all, 1)
     relaying = np.ascontiguousarray(members[..., :-1])
-    legs = _route(servers, server, within, relaying, np.empty((width, width)), routes)
+    legs, stranded = _route(servers, server, within, relaying, np.empty((width, width)), routes)
     cut = {name: getattr(routes, name)[:legs].copy() for name in ("port_out", "port_in", "share")}
-    return Kinds(of_block, server, routes._replace(**cut))
+    return Kinds(of_block, server, routes._replace(**cut), stranded)
 
 
 def _unrouted(batch: Batch, team: Indices, servers: Servers) -> Routes:
@@ -167,10 +171,10 @@ def _route(
     teams: NDArray[np.bool_],
     shares: Floats,
     routes: Routes,
-) -> int:
-    """Fill in each message's relays and legs, and count the legs."""
+) -> tuple[int, bool]:
+    """Fill in each message's relays and legs. Returns how many legs, and if any is stranded."""
     ports, distance = servers.ports, servers.distance
-    size, width, legs = ports.gpus_per_server, len(shares), 0
+    size, width, legs, stranded = ports.gpus_per_server, len(shares), 0, False
     for kind in range(len(within)):
         source, target = server[0, kind] + 0, server[1, kind] + 0
         pair, team = gpu_distances(ports, distance, source, target), teams[kind]
@@ -179,6 +183,7 @@ def _route(
             if not within[kind]:
                 sender, receiver = routes.sender[message] + 0, routes.receiver[message] + 0
                 out, into = choose_gpus(pair, team, sender, receiver)
+                stranded |= _is_stranded(pair, team, sender, receiver)
                 routes.out[message], routes.into[message] = out, into
                 turn = servers.turn[source, out] + 0
                 one, other = pair.kind[0, out] + 0, pair.kind[1, into] + 0
@@ -193,4 +198,16 @@ def _route(
                             routes.port_in[legs] = into * width + j
                             routes.share[legs], legs = shares[i, j], legs + 1
             routes.first_leg[message + 1] = legs
-    return legs
+    return legs, stranded
+
+
+@inner_kernel
+def _is_stranded(pair: ServerPair, team: Team, sender: int, receiver: int) -> bool:
+    """Has neither the sender nor any member of the team in its server a route to the receiver?"""
+    into, size = pair.kind[1, pair.stand_in[1, receiver]], pair.kind.shape[1]
+    for step in range(size):
+        out = (sender + step) % size
+        has_route = pair.length[pair.kind[0, pair.stand_in[0, out]], into] < UNREACHABLE
+        if has_route and (step == 0 or team[0, out]):
+            return False
+    return True

@@ -1,0 +1,92 @@
+"""From the outcomes of runs to each job's mean time, and from those to a wiring's scores."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from fabricsearch.simulate.fine.estimates import Estimate, Level, mean
+from fabricsearch.simulate.fine.runs import corrected
+from fabricsearch.simulate.fine.stage import FineStage, Outcome, Part, PlacedJob
+from fabricsearch.simulate.result import WorkloadScore
+from fabricsearch.simulate.routing.network import NONE
+
+_UNSEEN = {"packed": 0.0, "drained": 0.25, "scattered": 0.1}
+"""A few draws can agree by chance. So their sum of squares gains the square of this share of what
+the placement costs, and that of one run's error from its seeds."""
+
+
+class FineTimes(NamedTuple):
+    """The scores of each workload, in the campaign's order."""
+
+    workloads: tuple[WorkloadScore, ...]
+    relative_error: float
+    """The standard error of their geometric mean, over that mean."""
+    failure_error: float
+    """The same, each with its worst switch down."""
+
+
+class Draws:
+    """One job's runs, with the same node down or none. All are paced, and some replayed too."""
+
+    def __init__(self, found: Mapping[Part, Outcome], job: PlacedJob, node: int = NONE) -> None:
+        own = sorted(part for part in found if part[:2] == (node, job))
+        self.all = [found[part] for part in own]
+        self.replayed = [found[part] for part in own if part.replay]
+        packed = (o.paced_s for p, o in found.items() if p[:2] == (NONE, PlacedJob(job.workload)))
+        lost_s = mean([one.paced_s for one in self.all]) - mean([*packed])
+        seeds_s = mean([one.error * one.step_s for one in self.replayed])
+        self._unseen_s = math.sqrt(_sum_of_squares([_UNSEEN[job.placement] * lost_s, seeds_s]))
+
+    def estimate(self) -> Estimate:
+        """Its variances are those that more draws would remove: paced ones, and replayed ones."""
+        paced, replayed = Level(), Level()
+        for one in self.all:
+            paced.add(one.paced_s, 0.0, one.work_s)
+        for one in self.replayed:
+            replayed.add(one.step_s, one.paced_s, one.work_s)
+        below = paced.estimate(Estimate(0.0), self._unseen_s, 0.0, 0.0)
+        return corrected(below, replayed, below.variances[0] * len(self.all))
+
+    def outcome(self) -> Outcome:
+        """Of all the draws together, with the work of one that is replayed."""
+        found, paced_s = self.estimate(), mean([one.paced_s for one in self.all])
+        short_cut_error = mean([one.short_cut_error for one in self.replayed])
+        work_s = mean([one.work_s for one in self.replayed])
+        return Outcome(found.mean_s, paced_s, found.error, short_cut_error, work_s)
+
+
+def fine_times(
+    stage: FineStage, found: Mapping[Part, Outcome], worst: Mapping[int, Outcome]
+) -> FineTimes:
+    """`worst` has each workload's worst failure, if any cuts no GPU off.
+
+    Neither that nor a drained job counts as faster than the packed one.
+    """
+    means = {job: Draws(found, job).outcome() for job in stage.weights}
+    scores, failed = [], []
+    for workload in range(len(stage.workload_weights)):
+        packed = means[PlacedJob(workload)]
+        scattered = means.get(PlacedJob(workload, "scattered"))
+        drained = means.get(PlacedJob(workload, "drained"))
+        failed.append(max(packed, worst.get(workload, packed)))
+        score = WorkloadScore(
+            packed_s=packed.step_s,
+            scattered_s=scattered.step_s if scattered else None,
+            failure_s=failed[-1].step_s if workload in worst else None,
+            drained_s=max(packed, drained).step_s if drained else None,
+        )
+        scores.append(score)
+    error = _error_of_mean(stage.weights.values(), [*means.values()])
+    return FineTimes(tuple(scores), error, _error_of_mean(stage.workload_weights, failed))
+
+
+def _error_of_mean(weights: Iterable[float], outcomes: Sequence[Outcome]) -> float:
+    weighed = list(zip(weights, outcomes, strict=True))
+    errors = [weight * outcome.error for weight, outcome in weighed]
+    # Short cuts nearly always err the same way, so theirs do not cancel between runs.
+    errors.append(math.fsum(weight * outcome.short_cut_error for weight, outcome in weighed))
+    return math.sqrt(_sum_of_squares(errors))
+
+
+def _sum_of_squares(values: Iterable[float]) -> float:
+    return math.fsum(value * value for value in values)

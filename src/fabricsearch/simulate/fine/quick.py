@@ -1,0 +1,46 @@
+"""The fine stage: one round of light runs, under draws that the screen never saw."""
+
+from collections.abc import Mapping
+
+from fabricsearch.simulate.fine.details import LIGHT
+from fabricsearch.simulate.fine.means import FineTimes, fine_times
+from fabricsearch.simulate.fine.runs import Aim
+from fabricsearch.simulate.fine.stage import Outcome, Part, PlacedJob, Recheck
+from fabricsearch.simulate.routing.network import NONE
+
+FIRST_DRAW = 1000
+"""Those below are the screen's and the stress test's."""
+_DRAWS = {"packed": 1, "drained": 3, "scattered": 2}
+"""The first of each is replayed, and the others are one paced seed."""
+_AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
+_UNTRIED = 0.1
+"""The error from failing only one switch, as a share of the delay that it causes."""
+_RUNS_A_ROUTING = 2
+
+
+def quick_times(
+    site: Recheck, worst: Mapping[int, tuple[int, float]], survives: bool = True
+) -> FineTimes:
+    """`worst` has, by workload, the node whose loss slows it most in the screen, and by how much.
+
+    That node is failed only if the wiring `survives` any switch, since resilience then rests on it.
+    The run is only paced, with the healthy run's correction, and is never milder than the screen's.
+    """
+    stage = site.stage
+    parts, failed = [], {}
+    for job in stage.weights:
+        draws = _DRAWS[job.placement]
+        parts.append(Part(NONE, job, FIRST_DRAW, LIGHT, _AIM, stage.importance(job) / draws))
+        parts += [Part(NONE, job, FIRST_DRAW + draw) for draw in range(1, draws)]
+    for workload, (node, _) in worst.items() if survives else ():
+        weight = stage.workload_weights[workload]
+        failed[workload] = Part(node, PlacedJob(workload), FIRST_DRAW, 0.0, _AIM, weight)
+    each_s = _RUNS_A_ROUTING * max(map(stage.routing_s, stage.weights))
+    found, failures = site.outcomes([*parts, *failed.values()], each_s), {}
+    for workload, (_, slowdown) in worst.items():
+        packed = next(found[part] for part in parts if part.job == PlacedJob(workload))
+        run = found[failed[workload]] if survives else packed
+        slowdown = max(slowdown, run.paced_s / packed.paced_s)
+        missed = packed.short_cut_error + _UNTRIED * (1 - 1 / slowdown)
+        failures[workload] = Outcome(slowdown * packed.step_s, run.paced_s, run.error, missed)
+    return fine_times(stage, found, failures)

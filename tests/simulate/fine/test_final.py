@@ -1,0 +1,116 @@
+"""The fine and the final stage: their draws, their errors, and wirings that a draw strands."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.stage import Part
+from fabricsearch.simulate.pieces import in_turn
+from fabricsearch.simulate.result import RECHECKS, SIMULATOR
+from fabricsearch.simulate.screen.jobs import Loads
+from fabricsearch.simulate.stranded import stranded
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
+from validation.fine.afresh import score_afresh
+from validation.fine.cases import Case, small_campaign
+from validation.screen.cases import random_case
+
+DENSE = {"layers": 8, "hidden": 4096, "seq_len": 4096}
+JOB = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 64}
+THIN = Genome((Attached(400, 16), Upper(0, 400, uplinks=2, switches=2)))
+
+
+def thin(routing, spread=in_turn, **cluster):
+    evaluator = Evaluator(small_campaign(128, JOB, 32, routing, **cluster), spread)
+    return evaluator, evaluator.prepare(THIN)
+
+
+def test_no_stage_has_a_draw_of_another_and_the_reference_has_none_of_theirs():
+    draws = []
+
+    def noting(work, parts, each_s=0, /, *given):
+        draws[-1] |= {part.draw for part in parts if isinstance(part, Part)}
+        return in_turn(work, parts, each_s, *given)
+
+    evaluator, candidate = thin("spray", noting)
+    for stage in RECHECKS:
+        draws.append(set())
+        assert evaluator.score(candidate, stage).simulator == SIMULATOR[stage]
+    for seed in range(2):
+        draws.append(set())
+        score_afresh(evaluator, candidate, seed, repeats=2)
+    assert min(map(len, draws)) >= 3
+    assert len({SCREEN_DRAW}.union(*draws)) == 1 + sum(map(len, draws))
+
+
+@pytest.mark.parametrize("routing", ["spray", "ecmp"])
+def test_the_saved_errors_cover_what_other_draws_give(routing):
+    evaluator, candidate = thin(routing)
+    fine, final = (evaluator.score(candidate, stage) for stage in RECHECKS)
+    others_s = [score_afresh(evaluator, candidate, seed).step_time_s for seed in range(5)]
+    assert final.step_time_error_s < fine.step_time_error_s / 2
+    assert 0.3 < np.std(others_s, ddof=1) / final.step_time_error_s < 2
+    for result in fine, final:
+        assert abs(result.step_time_s - np.mean(others_s)) < 3 * result.step_time_error_s
+
+
+@pytest.mark.parametrize("stage", RECHECKS)
+def test_hosts_out_of_use_slow_a_wiring_that_fits_one_placement(stage):
+    (evaluator, candidate), (packed, _) = thin("spray"), thin("spray", drained_share=0)
+    result = evaluator.score(candidate, stage)
+    assert result.workloads["job"].drained_s > 1.01 * result.workloads["job"].packed_s
+    assert result.step_time_s > 1.005 * packed.score(candidate, stage).step_time_s
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_drained_step_is_never_faster_than_the_packed_one(seed):
+    """Under these hashes they differ only by luck."""
+    random = Random(seed)
+    campaign = small_campaign(64, JOB, random.choice([8, 16]), scattered_share=0)
+    candidate = named_baseline(random.choice(["fat-tree", "hpn", "zcube"]), campaign).candidate
+    score = Evaluator(campaign).score(candidate, "fine").workloads["job"]
+    assert score.drained_s >= score.packed_s
+
+
+@pytest.mark.parametrize("stage", RECHECKS)
+def test_a_draw_with_no_route_fails_the_result(stage):
+    """Each ring keeps to one rail, until half a server is out of use and the ranks shift.
+
+    Only `prepare` would have refused the wiring.
+    """
+    workload = {"model": DENSE, "parallel": {"tp": 1, "pp": 8}, "gpus": 56, "global_batch": 56}
+    workload["parallel"]["order"] = ["tp", "pp", "dp"]
+    campaign = small_campaign(64, workload, 64, "spray", scattered_share=0, gpus_per_host=4)
+    candidate = assemble(Genome((Attached(400, 8, stride=8),)), campaign)
+    result = Evaluator(campaign).score(candidate, stage)
+    assert (result.outcome, result.stage, result.step_time_s) == ("failed", stage, None)
+    assert "has no route in draw" in result.reason
+
+
+def test_a_run_is_stranded_exactly_if_the_screen_would_refuse_its_job():
+    verdicts = []
+    for seed in range(2, 240, 4):
+        campaign, graph = random_case(seed, routed=False)
+        forwarding = connectivity(graph, campaign).forwarding
+        case = Case(campaign, graph, shuffle=Random(seed).choice([None, 7]))
+        jobs = [Loads(campaign).screened(case.job)]
+        verdicts.append(case.routed.stranded)
+        assert verdicts[-1] == bool(stranded(graph, campaign.cluster, forwarding, jobs))
+    assert 3 <= sum(verdicts) <= len(verdicts) - 3
+
+
+@pytest.mark.parametrize("routing", ["spray", "ecmp"])
+def test_an_explanation_has_the_worst_failure_of_the_final_score(routing):
+    campaign = small_campaign(64, JOB, 16, routing)
+    evaluator, candidate = Evaluator(campaign), named_baseline("hpn", campaign).candidate
+    explanation = evaluator.explain(candidate, final=True)
+    [worst, *_] = explanation.workloads["job"].worst_failures
+    slowdown = evaluator.score(candidate, "final").failure_slowdown
+    assert explanation.failures_by == "final"
+    assert worst.slowdown == pytest.approx(slowdown, rel=1e-12)
+    assert slowdown != pytest.approx(evaluator.score(candidate, "screen").failure_slowdown)
