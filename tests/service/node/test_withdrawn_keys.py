@@ -8,6 +8,7 @@ import pytest
 
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.peers.remote import OWN_RELEASE
 from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.waiting import eventually
@@ -20,7 +21,9 @@ async def opened_by(nodes, folder, name):
     context = plan.tls_files(folder).client_context()
     async with httpx.AsyncClient(verify=context, timeout=60, trust_env=False) as client:
         for port, path in paths.items():
-            asking = client.get(f"{plan.nodes[name].url(port, tls=True)}/{path}")
+            asking = client.get(
+                f"{plan.nodes[name].url(port, tls=True)}/{path}", headers=OWN_RELEASE
+            )
             [reply] = await asyncio.gather(asking, return_exceptions=True)
             opened += [port] * (isinstance(reply, httpx.Response) and reply.is_success)
     return opened
