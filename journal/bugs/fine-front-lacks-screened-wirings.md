@@ -14,7 +14,10 @@ fastest at a quarter of the tolerances. Errors that come from a few like re-chec
 
 Wrong guesses: that the price of a wave, the rule for ties or the quick first filter lost them. Dropping any of those gained at most 0.1 points of the front.
 
-Open: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
+Fix, for picks: A question no longer takes the fine front as it is. It [re-checks every screen](../challengers.md) that could win by the largest gap that the campaign has seen,
+and that found team 02's best buys, which ranked 171st to 330th on the screen.
+
+Open, for the front and for a gap larger than any seen: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
 Only re-checking every wiring rules that out, and on that search a re-check takes about 70 times as long as a screen.
 
 No guess from the screen can rule it out, since such a wiring looks like its neighbours until it is re-checked. Only a bound could, and the screen is no bound on the fine step.

@@ -1,6 +1,6 @@
 # Under a power filter, the pick can miss a better wiring that was only screened
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the tester of clients, on the tutorial's campaign with 2,000 evaluations. `shortlist --max-watts 51k --min-resilience 0` said that its pick has the least training cost.
 A saved wiring of 49.6 kW passed both filters, and the pick's training cost was 4.3% above its own once `evaluate` had re-checked it. The screen ranked it first.
@@ -8,8 +8,12 @@ With no power filter, or with 48 or 54 kW, both stages picked the same.
 
 Cause: Fine scores are ranked only among themselves, and re-checks cover the front of cost, step time and resilience. A power filter can exclude all that beats a wiring far behind that front.
 
-No fix was tried. It takes re-checks that cover a front of four objectives, which would change the fine results and the running time of every campaign.
+It was worse than that. Of 40 power limits on each of nine campaigns, 36 had a regret over 0.5%, and the worst 36%.
 
-Test: `test_the_best_wiring_under_a_power_filter_is_rechecked` in `tests/search/test_recheck.py`, expected to fail.
+Wrong guess: that it takes a front of four objectives. No front can serve every price and filter, and one question needs few re-checks.
 
-Until then, put the limit in the campaign as `limits.max_watts`. Or run the same `shortlist` with `--stage screen`, and re-check its pick.
+The fix: each question [re-checks its own challengers](../challengers.md), whatever its filters. Where nothing can be scored, the pick is called provisional.
+
+Left as it was: the search breeds nothing for a power filter. `limits.max_watts` makes it do so.
+
+Tests: `test_a_power_limit_finds_the_wiring_that_was_only_screened` in `tests/report/test_question.py`, and `tests/cli/test_questions.py`.
