@@ -33,6 +33,7 @@ from fabricsearch.service.pool.engine import prove
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Result
+from validation.fine.afresh import score_afresh
 
 MOST_REGRET = 0.005
 PRICES = 5_000, 15_000, 35_000, 70_000
@@ -55,7 +56,7 @@ def _score(campaign_json: str, level: str, screen: Result) -> Timed:
     evaluator, began_s = _evaluator(campaign_json), time.process_time()
     candidate = evaluator.prepare(screen.design)
     if level == "fresh":
-        result = evaluator.score_afresh(candidate, 1)
+        result = score_afresh(evaluator, candidate)
     else:
         result = evaluator.score(candidate, "fine" if level == "fine" else "final")
     return Timed(level, result, time.process_time() - began_s)

@@ -53,7 +53,7 @@ class Records:
             campaign="c", stage=stage, simulator="s", upto=40, saved=saved, members=members
         )
 
-    def results(self):
+    def results(self, stage):
         return iter(self.log)
 
     def dominated(self):

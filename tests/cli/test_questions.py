@@ -86,7 +86,9 @@ def test_a_service_settles_a_question_and_archives_all_that_it_took(tmp_path):
         pick = campaign.named("recommended", question.filters, question.gpu_price)
         url, token = f"{service.url}/v1/campaigns/{campaign.id}/question", service.admin_token
         for query in "max_cost=lots", "gpu_price=-1", "watts=1":
-            reply = httpx.post(f"{url}?{query}", headers={"Authorization": f"Bearer {token}"})
+            reply = httpx.post(
+                f"{url}?{query}", headers={"Authorization": f"Bearer {token}"}, trust_env=False
+            )
             assert reply.status_code == 422
         campaign.archive(tmp_path / "a.zip")
         archive = Saved(tmp_path / "a.zip")

@@ -32,9 +32,10 @@ async def test_two_servers_that_settle_one_question_score_each_wiring_once(world
 
 @simulated()
 async def test_a_question_that_cannot_be_settled_says_why(world):
-    campaign = await world.submit(campaign_named("asked early", 300))
-    assert "has not ended" in (await users.settle(api_of(world), campaign, FRUGAL)).problem
-    await world.finished(campaign)
+    campaign = await put_away(world, 300)
+    running = await world.submit(campaign_named("asked early", 30))
+    assert "has not ended" in (await users.settle(api_of(world), running, FRUGAL)).problem
+    await world.finished(running)
     for worker in world.workers:
         worker.pool.crashes_in = {"final": "it crashed"}
     standing = await users.settle(api_of(world), campaign, FRUGAL)
@@ -56,7 +57,7 @@ async def test_a_campaign_whose_finalists_no_worker_can_score_ends_and_names_the
 
 @simulated()
 async def test_a_new_quote_reuses_challengers_and_finalists_as_nobodys_own(world):
-    old = await put_away(world, 200)
+    old = await put_away(world, 300)
     await users.settle(api_of(world), old, FRUGAL)
     new = await quote(world, old)
     await world.finished(new)
@@ -77,7 +78,7 @@ async def test_one_teams_questions_leave_another_its_share(world):
         return now() - began
 
     asked, alone_s = await put_away(world, 1500), await seconds("alone")
-    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 5
+    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 50
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]
     asking = asyncio.gather(*(users.settle(api_of(world), asked, each) for each in questions))
     await asyncio.sleep(1)
