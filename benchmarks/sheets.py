@@ -12,7 +12,7 @@ from fabricsearch.importing.files import Upload
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from tests.fabric.campaigns import campaign
-from tests.fabric.workbooks import as_csv, as_workbook
+from tests.importing.workbooks import as_csv, as_workbook
 
 
 def main(gpus: int) -> None:

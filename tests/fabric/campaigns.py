@@ -103,13 +103,12 @@ def renamed(graph, rng):
 
 
 def cable_list(graph):
-    """A list that says that its odd switches, and its GPUs with no cable, are meant."""
+    """A list that says that its GPUs with no cable are meant."""
 
     def name(node):
         return f"gpu{node}" if node < graph.gpus else f"s{node}"
 
     rows = zip(*single_links(graph), strict=True)
-    lines = ["a,b,gbps,known_switch", *(f"{name(a)},{name(b)},{gbps}" for a, b, gbps in rows)]
+    lines = ["a,b,gbps", *(f"{name(a)},{name(b)},{gbps}" for a, b, gbps in rows)]
     lines += [f"gpu{gpu},none" for gpu in np.setdiff1d(np.arange(graph.gpus), graph.a)]
-    lines += [f"{name(node)},none,,{name(node)}" for node in graph.gpus + np.arange(graph.switches)]
     return "\n".join(lines) + "\n"

@@ -62,17 +62,16 @@ def test_a_list_as_people_save_it_gives_the_clean_files_result(read, text):
     [
         ("", "header row with the columns a, b and gbps"),
         (CLEAN.replace("a,a_port", "x,y"), "header row"),
-        (CLEAN.replace("cable,", "B,"), "line 1: there are two columns named b"),
-        (CLEAN.splitlines()[0], "no row joins a GPU"),
+        (CLEAN.splitlines()[0], "and rows below it"),
         (CLEAN.replace("gpu", "host"), "has 2 hosts, and no set of devices fits"),
         (CLEAN + "gpu0,2,gpu2,2,400", "line 8: .* links between two GPUs"),
         (CLEAN + "gpu4,1,left,9,400", "line 8: there is no 'gpu4'; the campaign has gpu0 to gpu3"),
         (CLEAN + "left,8,LEFT,9,400", "joined to itself"),
-        (CLEAN + "left,8,,9,400", "must both name a device"),
-        (CLEAN + "left,8,right", "line 8: gbps is ''"),
+        (CLEAN + "left,8,,9,400", "line 8: the port '9' has no device"),
+        (CLEAN + "left,8,right", "line 8 stops short"),
         (CLEAN + "left,8,right,8,fast\x1b", r"gbps is 'fast\\x1b'"),
         (CLEAN + "left,8,right,8,12.5", "gbps is '12.5'"),
-        (CLEAN + "left,8,right,8,100", "no cable in hardware.cables runs at 100G"),
+        (CLEAN.replace(",200,dac-200", ",100,"), "no cable in hardware.cables runs at 100G"),
         (CLEAN + "left,3,right,3,200", "line 8: port '3' of 'left' is used twice, .* line 6"),
         (
             CLEAN.replace("left", "leaf1").replace("right", "leaf2")
@@ -97,7 +96,7 @@ def test_a_mistake_is_named(read, data, message):
     [
         (resolve, "MAX_CABLE_LIST_BYTES", "larger than"),
         (cable_list, "MAX_CABLE_LIST_BYTES", "larger than"),
-        (cable_list, "MAX_CABLE_LIST_LINKS", "more than 1 links"),
+        (cable_list, "MAX_CABLE_LIST_LINKS", "more than 1 rows"),
         (cable_list, "MAX_SWITCHES", "more than 1 switches"),
     ],
 )

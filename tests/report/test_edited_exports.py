@@ -9,12 +9,12 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
-from tests.fabric.hall import DOWN, QUESTION, UP
-from tests.fabric.readings import built, design_of, sheet
-from tests.fabric.workbooks import as_csv, as_workbook
+from tests.importing.hall import DOWN, PORTS, QUESTION, UP
+from tests.importing.readings import built, confirmed, design_of, sheet
+from tests.importing.workbooks import as_csv, as_workbook
 
 HALVES = [[a, p, f"lf{at // 12 * 2 + at % 4 // 2}", ""] for at, (a, p, *_) in enumerate(DOWN)]
-DESIGN = design_of(sheet(HALVES + UP))
+DESIGN = design_of(sheet(HALVES + UP), f"nics: {PORTS}")
 
 
 def cables_of(format, **options):
@@ -52,7 +52,8 @@ def test_the_ranks_in_netbox_comments_are_read_wherever_they_stand(save):
 
 @pytest.mark.parametrize("format", ["dot", "netbox"])
 def test_a_lone_uplink_that_had_no_port_reads_back(format):
-    design = design_of(sheet(DOWN + [[f"lf{low}", "", "spine1", ""] for low in range(8)]))
+    data = sheet(DOWN + [[f"lf{low}", "", "spine1", ""] for low in range(8)])
+    design = design_of(data, confirmed(data))
     assert built(design_of(export(QUESTION, design, format).packed()[1])) == built(design)
 
 

@@ -10,9 +10,9 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from tests.fabric.campaigns import CABLES, campaign
-from tests.fabric.hall import AT_400, DOWN, PORTS, QUESTION, ROWS, UP
-from tests.fabric.readings import built, design_of, plain, renamed, sheet
-from tests.fabric.workbooks import as_csv, as_workbook
+from tests.importing.hall import AT_400, DOWN, PORTS, QUESTION, ROWS, UP
+from tests.importing.readings import built, confirmed, design_of, plain, renamed, sheet
+from tests.importing.workbooks import as_csv, as_workbook
 from tests.report.test_site_names import READABLE, ends_in_dot, exported, table
 
 RACKS = campaign(48, cluster={"gpus_per_server": 24}, hardware=AT_400)
@@ -46,7 +46,8 @@ def test_a_plain_list_keeps_its_nics_names():
 
 
 def test_a_port_with_no_name_gets_one_and_the_others_keep_theirs():
-    files = export(QUESTION, design_of(sheet([*ROWS[:-1], [*ROWS[-1][:3], ""]])), "dot")
+    data = sheet([*ROWS[:-1], [*ROWS[-1][:3], ""]])
+    files = export(QUESTION, design_of(data, confirmed(data)), "dot")
     assert ends_in_dot(files.packed()[1]) == sorted([*ROWS[:-1], [*ROWS[-1][:3], "unnamed1"]])
     assert "'sp1'" in files.notes[0]
 
@@ -87,8 +88,7 @@ def test_ranks_that_names_do_not_give_read_back(format):
 
 def test_netboxs_cables_alone_read_back_with_an_odd_switch_and_two_speeds():
     question = campaign(48, cluster={"gpus_per_server": 4})
-    text = plain(gbps=200).replace("gbps", "gbps,known_switch")
-    design = CableList(text + "\nlf0,x,400\nlf1,x,400,x")
+    design = CableList(plain(gbps=200) + "\nlf0,x,400\nlf1,x,400")
     data = export(question, design, "netbox").files["cables.csv"]
     assert built(design_of(data, question=question), question) == built(design, question)
 

@@ -18,9 +18,9 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from tests.fabric.campaigns import cable_list, campaign, random_graph
-from tests.fabric.hall import AT_400, PORTS, QUESTION, ROWS
-from tests.fabric.readings import built, design_of, plain, sheet
-from tests.fabric.workbooks import as_csv, as_workbook
+from tests.importing.hall import AT_400, PORTS, QUESTION, ROWS
+from tests.importing.readings import built, confirmed, design_of, plain, sheet
+from tests.importing.workbooks import as_csv, as_workbook
 
 READABLE = ("cables", "dot", "graphml", "netbox")
 
@@ -57,9 +57,10 @@ def test_any_wiring_reads_back_from_every_format_with_shuffled_rows_and_other_na
             continue
         count += 1
         graph = candidate.wiring.graph
-        name = rng.choice(["dgx-{number:03}", "gpu{number}", "hall2-n{server}.example"])
+        name = str(rng.choice(["dgx-{number:03}", "gpu{number}", "hall2-n{server}.example"]))
         links = np.bincount(graph.a, graph.links)[:48]
-        mapping = "uncabled_gpus: true" * (len(links) < 48 or len(set(links)) > 1)
+        mapping = f"hosts: {[name.format(number=n + 1, server=n) for n in range(6)]}\n"
+        mapping += "uncabled_gpus: true" * (len(links) < 48 or len(set(links)) > 1)
         files = {
             format: shuffled(exported(candidate, format, question, server_name=name), format, rng)
             for format in READABLE
@@ -72,7 +73,9 @@ def test_any_wiring_reads_back_from_every_format_with_shuffled_rows_and_other_na
         header = ["Host", "Port", "Switch", "Port", "Speed", *header[11:]]
         files["sheet"] = as_csv([header, *ends])
         for format, data in files.items():
-            design = design_of(data, mapping * (format == "sheet"), question)
+            design = design_of(
+                data, confirmed(data, mapping, question) * (format == "sheet"), question
+            )
             assert built(design, question) == (candidate.wiring.key, candidate.bill), format
 
 
@@ -106,7 +109,7 @@ def test_a_list_of_nics_names_the_ports_of_a_server_or_of_a_tray():
 def test_users_names_stay_text():
     odd = {"n1": "=n1", "lf0": '=1+1"<b>&', "lf1": "@x\\", "sp0": 'a" -- "b', "swp1": "+1"}
     rows = [[odd.get(cell, cell) for cell in row] for row in ROWS]
-    design = design_of(sheet(rows), "hosts: ['=n1', n*]\nswitches: ['=1*', '@*', a*]")
+    design = design_of(sheet(rows), confirmed(sheet(rows), "hosts: ['=n1', n*]"))
     texts = [design.csv.encode(), exported(design, "cables")]
     texts += export(QUESTION, design, "netbox").files.values()
     cells = {cell for text in texts for row in table(text) for cell in row}
@@ -118,12 +121,25 @@ def test_users_names_stay_text():
 @pytest.mark.parametrize(
     ("family", "said", "unsaid"),
     [
-        ("fat-tree", ["merges"], ["hashes", "relay"]),
+        ("fat-tree", ["merges"], ["hashes", "relay", "BUFFER_SIZE"]),
         ("hpn", ["128 GPUs here reach 2 switches", "200 of its GPU's 400 Gbps", "PXN"], ["route"]),
-        ("rail-only", ["no relay", "no route"], ["hashes", "merges"]),
+        ("rail-only", ["AS_PXN_ENABLE=1", "not an all-to-all"], ["hashes", "merges"]),
     ],
 )
 def test_simai_says_what_it_will_model_differently_in_this_wiring(family, said, unsaid):
     question = campaign(128, cluster={"nic_failover": "server"})
     notes = " ".join(export(question, named_baseline(family, question).candidate, "simai").notes)
     assert [words for words in said + unsaid if words in notes] == said
+
+
+def test_simai_is_told_to_raise_a_buffer_that_its_ports_headroom_would_exceed():
+    hardware = {
+        "switches": [{"name": "box", "price": 1, "ports": {800: 144}}],
+        "nics": [{"name": "card", "ports": 1, "gbps": 800, "price": 1}],
+        "cables": [{"name": "optic", "gbps": 800, "max_m": 500, "price": 1}],
+    }
+    question = campaign(128, cluster={"hop_latency_us": 1}, hardware=hardware)
+    design = CableList("a,b,gbps\n" + "".join(f"gpu{gpu},sw,800\n" for gpu in range(128)))
+    assert "from 32 to 70. A switch here sets 38 MiB" in " ".join(
+        export(question, design, "simai").notes
+    )

@@ -13,7 +13,7 @@ from fabricsearch.cli.local.run import run_in
 from fabricsearch.store import sqlite
 from fabricsearch.store.base import Span, Transaction
 from fabricsearch.store.sqlite import SqliteStore
-from tests.fabric.hall import QUESTION
+from tests.importing.hall import QUESTION
 
 IN_THE_HEADER, IN_THE_FIRST_FRAME, IN_THE_LAST_FRAME = 17, 100, -100
 

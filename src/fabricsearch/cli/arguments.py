@@ -182,7 +182,7 @@ def open_priced(
     A family's bare name is refused if it could mean one of the source's wirings that are `shown`.
     """
     from fabricsearch.fabric.baselines import family_named
-    from fabricsearch.importing.convert import inferred
+    from fabricsearch.importing.notes import inferred
     from fabricsearch.importing.resolve import read_design
 
     if saved := open_saved(argument, source):

@@ -11,7 +11,16 @@ from typing import Annotated, NoReturn
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.commands import campaign_files, cluster, designs, manage, read, run, tokens
+from fabricsearch.cli.commands import (
+    campaign_files,
+    cluster,
+    designs,
+    manage,
+    proposals,
+    read,
+    run,
+    tokens,
+)
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note, say
 
@@ -32,7 +41,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
-for commands in (campaign_files, run, designs, read, manage, cluster):
+for commands in (campaign_files, run, designs, proposals, read, manage, cluster):
     app.add_typer(commands.app)
 app.add_typer(tokens.app, name="token")
 

@@ -6,7 +6,6 @@ What a new file must also show is asked in `importing`.
 
 import re
 import unicodedata
-from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cache
 from itertools import groupby
@@ -15,8 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.cable_doubts import doubtful_switches
-from fabricsearch.fabric.cable_rows import Row, as_yaml, cable_rows, refusal, shown
+from fabricsearch.fabric.cable_rows import Row, cable_rows, refusal, shown
 from fabricsearch.fabric.cable_speeds import stored_gbps
 from fabricsearch.fabric.graph import Graph, graph_of_links
 from fabricsearch.fabric.shape import MAX_SWITCHES
@@ -29,10 +27,8 @@ NOTHING = "none"
 OTHER_GPUS = "gpu*"
 GPU = re.compile(r"gpu([0-9]{1,18})")
 
-_MOST_NAMED = 6
 _NEARLY_GPU = re.compile(r"gpu[\W_]+([0-9]{1,18})")
 _QUANTITY = re.compile(r"([0-9]{1,9})(\.0{1,2})?")
-_EXPORTED_NAME = re.compile(r"(leaf|spine|core|super)[0-9]{3,}")
 
 
 def read_cable_list(text: str, gpus: int, literal: bool = False, spare_gpus: int = 0) -> Graph:
@@ -66,6 +62,11 @@ class Link(NamedTuple):
     b_port: str
 
 
+def graph_of(links: list[Link], gpus: int) -> Graph:
+    table = np.array([link[1:5] for link in links], np.int32)
+    return graph_of_links(gpus, *np.repeat(table[:, :3], table[:, 3], axis=0).T)
+
+
 class Links:
     """The links read so far. A mistake in the row that is being added raises ValueError."""
 
@@ -94,8 +95,7 @@ class Links:
     def graph(self) -> Graph:
         if not any(link.a < self._gpus or link.b < self._gpus for link in self._links):
             raise refusal("no row joins a GPU; name the GPUs gpu0, gpu1 and so on")
-        table = np.array([link[1:5] for link in self._links], np.int32)
-        return graph_of_links(self._gpus, *np.repeat(table[:, :3], table[:, 3], axis=0).T)
+        return graph_of(self._links, self._gpus)
 
     def _link(self, row: Row) -> Link:
         a, b = self._node(row.a), self._node(row.b)
@@ -139,10 +139,6 @@ class CheckedLinks(Links):
     _if_uncabled = (
         f"add a row that joins {{gpu}} to {NOTHING}, or {OTHER_GPUS} to {NOTHING} for all of them"
     )
-    _if_doubtful = (
-        "remove the rows of hosts that have no GPU. If it is a switch and its cables are meant, "
-        "put its name in a column known_switch, on any row"
-    )
 
     def __init__(self, gpus: int, spare_gpus: int) -> None:
         super().__init__(gpus)
@@ -152,11 +148,8 @@ class CheckedLinks(Links):
         self._without_cable: dict[int, int | str] = {}
         """The GPUs that are said to have no cable, and on which line."""
         self._others_have_none = False
-        self._known_switches: set[str] = set()
 
     def _add(self, row: Row) -> Link | None:
-        if row.known_switch:
-            self._known_switches.add(self._name(row.known_switch))
         if NOTHING in (names := (self._name(row.a), self._name(row.b))):
             self._others_have_none |= OTHER_GPUS in names
             for name in filter(GPU.fullmatch, names):
@@ -182,8 +175,7 @@ class CheckedLinks(Links):
     def graph(self) -> Graph:
         graph = super().graph()
         self._check_directions()
-        if problems := [*self._gpu_problems(graph), *self._switch_problems(graph)]:
-            raise refusal(". Also, ".join(problems))
+        self._check_gpus(graph)
         return graph
 
     def _check_directions(self) -> None:
@@ -211,60 +203,24 @@ class CheckedLinks(Links):
             "columns a_port and b_port"
         )
 
-    def _gpu_problems(self, graph: Graph) -> list[str]:
+    def _check_gpus(self, graph: Graph) -> None:
         cabled = set(graph.a[graph.a < self._gpus].tolist())
         for gpu in sorted(cabled & self._without_cable.keys()):
-            return [f"line {self._without_cable[gpu]} joins gpu{gpu} to none, but it has a cable"]
+            line = self._without_cable[gpu]
+            raise refusal(f"line {line} joins gpu{gpu} to none, but it has a cable")
         missing = sorted(set(range(self._gpus)) - cabled - self._without_cable.keys())
         if not missing or self._others_have_none or self._are_spare(missing, cabled):
-            return []
+            return
         runs = ([gpu for _, gpu in run] for _, run in groupby(enumerate(missing), _gap))
         names = some([" to ".join(map(self._shown, sorted({run[0], run[-1]}))) for run in runs])
         who = f"{names} has" if len(missing) == 1 else f"{len(missing):,} GPUs ({names}) have"
-        return [
+        raise refusal(
             f"{who} no cable. Add the rows, or mend the names. If that is meant, "
             + self._if_uncabled.format(gpu=f"gpu{missing[0]}")
-        ]
+        )
 
     def _are_spare(self, missing: list[int], cabled: set[int]) -> bool:
         return self._gpus - len(cabled) <= self._spare_gpus
-
-    def _switch_problems(self, graph: Graph) -> list[str]:
-        if self._is_as_exported():
-            return []
-        return self._unless_known(doubtful_switches(graph, list(self._switches)))
-
-    def _unless_known(self, doubts: dict[int, str]) -> list[str]:
-        names = list(self._switches)
-        lines: dict[int, list[str]] = defaultdict(list)
-        for link in self._links:
-            for node in link.a, link.b:
-                if node in doubts and names[node - self._gpus] not in self._known_switches:
-                    lines[node].append(str(link.line))
-        if not lines:
-            return []
-        each = [
-            f"{shown(names[node - self._gpus])} (line{'s' * (len(rows) > 1)} {some(rows)}) "
-            + doubts[node]
-            for node, rows in lines.items()
-        ]
-        doubted = as_yaml(names[node - self._gpus] for node in lines)
-        advice = self._if_doubtful.format(names=doubted)
-        return [f"{some(each, '; ')}. Mend a mistyped name, and {advice}"]
-
-    def _is_as_exported(self) -> bool:
-        """Whether switches are named, and each one's ports numbered from 1, as `export` does it.
-
-        A search may find an odd switch worth having. A slip in such a list leaves a gap in ports.
-        """
-        if not all(map(_EXPORTED_NAME.fullmatch, self._switches)):
-            return False
-        links = Counter(node for link in self._links for node in (link.a, link.b))
-        return all(
-            (node, str(port + 1)) in self._users
-            for node, count in links.items()
-            for port in range(count)
-        )
 
     def _shown(self, node: int) -> str:
         return f"gpu{node}" if node < self._gpus else shown([*self._switches][node - self._gpus])
@@ -293,7 +249,7 @@ def _gap(numbered: tuple[int, int]) -> int:
     return numbered[1] - numbered[0]
 
 
-def some(items: list[str], separator: str = ", ") -> str:
+def some(items: list[str], separator: str = ", ", most: int = 6) -> str:
     """The first few, and how many more there are."""
-    more = len(items) - _MOST_NAMED
-    return separator.join(items[:_MOST_NAMED]) + (f" and {more:,} more" if more > 0 else "")
+    more = len(items) - most
+    return separator.join(items[:most]) + (f" and {more:,} more" if more > 0 else "")

@@ -3,10 +3,9 @@
 import csv
 import io
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from fabricsearch.campaign.harmless import printable
 from fabricsearch.fabric.errors import Unbuildable
 
 _COLUMNS = ("a", "b", "gbps")
@@ -16,7 +15,6 @@ COUNT_WORDS = frozenset(
     ("quantity", "quantities", "qty", "count", "cnt", "amount", "pcs", "pieces", "multiplicity")
 ) | {"links", "cables", "connections", "uplinks", "nlinks", "numlinks", "linkcount", "cablecount"}
 COUNT_FILLERS = frozenset(("of", "number", "num", "no", "n", "link", "cable", "parallel"))
-_PLAIN_WORD = re.compile(r"[A-Za-z0-9][\w./*-]*", re.ASCII)
 
 
 class Row(NamedTuple):
@@ -30,18 +28,8 @@ class Row(NamedTuple):
     a_port: str = ""
     b_port: str = ""
     quantity: str = ""
-    known_switch: str = ""
     a_label: str = ""
     b_label: str = ""
-
-
-def has_header(text: str) -> bool:
-    """Whether the text has the columns a, b and gbps."""
-    try:
-        _find_header(io.StringIO(text[: 2**20].removeprefix("\ufeff"), newline=""))
-    except (Unbuildable, csv.Error):
-        return False
-    return True
 
 
 def cable_rows(text: str, literal: bool) -> Iterator[Row]:
@@ -121,15 +109,6 @@ def check_surplus(cells: list[str], line: int | str) -> None:
 def shown(cell: str) -> str:
     """A user's text, short and safe to print."""
     return repr(cell.strip()[:60])
-
-
-def as_yaml(value: object) -> str:
-    """Some of a user's names, or lists of them, as a mapping would have them."""
-    if isinstance(value, Iterable) and not isinstance(value, str):
-        return f"[{', '.join(map(as_yaml, value))}]"
-    text = printable(str(value)[:300])
-    is_plain = _PLAIN_WORD.fullmatch(text) and text.lower() != "null"
-    return text if is_plain else "'" + text.replace("'", "''") + "'"
 
 
 def refusal(problem: str) -> Unbuildable:

@@ -11,7 +11,6 @@ from fabricsearch.fabric.cable_rows import shown
 
 MOST_GBPS = 1_000_000
 USUAL_GBPS = frozenset(map(Fraction, (25, 40, 50, 100, 200, 400, 800, 1600, 3200)))
-INFINIBAND_LANES = 4
 
 _INFINIBAND_GBPS = {"edr": 100, "hdr": 200, "ndr": 400, "xdr": 800}
 """Of a port of four lanes. One of two lanes is written as in NDR200."""
@@ -109,12 +108,6 @@ def _speeds_in(text: str) -> frozenset[Fraction]:
     )
     modules = (_MODULE_GBPS[each] for each in _MODULE.findall(text))
     return frozenset(speeds or [*map(Fraction, named)] or map(Fraction, modules))
-
-
-def is_generation(cell: str) -> bool:
-    """Whether the cell is a name such as NDR, whose speed depends on the port's lanes."""
-    named = _NAMED.search(cell[:200])
-    return bool(named and not named["rate"] and not _AMOUNT.search(cell[:200]))
 
 
 def unit_in(header: str) -> tuple[Fraction | None, str]:

@@ -23,8 +23,6 @@ class SiteNames(NamedTuple):
     """For a GPU, its host."""
     ports: dict[tuple[int, int, int], list[str]]
     """For a node, its peer and a speed, its ports in the order of the list's links, or blanks."""
-    known: set[int]
-    """The nodes that the list says are switches."""
 
 
 class _End(NamedTuple):
@@ -36,7 +34,7 @@ class _End(NamedTuple):
 
 def site_names(design: Design, campaign: Campaign) -> SiteNames:
     """The names in a design that can be built. Only a cable list that is not literal has any."""
-    names = SiteNames({}, {}, defaultdict(list), set())
+    names = SiteNames({}, {}, defaultdict(list))
     if not isinstance(design, CableList) or design.literal:
         return names
     gpus, server_gpus = campaign.cluster.gpus, campaign.cluster.gpus_per_server
@@ -55,15 +53,13 @@ def site_names(design: Design, campaign: Campaign) -> SiteNames:
             blanks = [end._replace(port="", label="")] * (link.quantity - 1)
             ends += [end, *blanks]
     colons = _colons_in_hosts([end for end in ends if end.link[0] < gpus], server_gpus)
-    known, spellings = {plain_name(row.known_switch) for row in rows}, dict[str, str]()
+    spellings: dict[str, str] = {}
     for end in ends:
         node, port = end.link[0], end.port
         if node >= gpus:
             names.switches.setdefault(node, end.device)
             if end.label.startswith(f"{end.device}:"):
                 port = unguarded(end.label.removeprefix(f"{end.device}:"))
-            if known & {plain_name(end.device), plain_name(f"'{end.device}")}:
-                names.known.add(node)
         else:
             host, port = _host_and_port(end, colons)
             if host:

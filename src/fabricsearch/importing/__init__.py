@@ -1,1 +1,1 @@
-"""A vendor's file as it arrives, turned into a plain cable list. Start at `convert`."""
+"""Turn a user's design, such as a vendor's file of cables, into a Design."""

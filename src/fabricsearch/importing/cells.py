@@ -7,13 +7,12 @@ from functools import cache, lru_cache
 
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_LINKS, plain_name, plain_port, quantity_of
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.importing.cable_evidence import without_domain
+from fabricsearch.importing.names import without_domain
 from fabricsearch.importing.tables import Cable
 
 DATE_MARK = "#DATE!"
-NIC_STEMS = ("mlx", "ens", "enp", "ibp", "ibs", "hca", "bnxtre", "rocep", "rdma")
 
-_FAILED = re.compile(r"#[¡¿]?[^\W\d_][^\sa-z]*|Err:[0-9]+|#{2,}|#(Error|Name)\W*")
+_FAILED = re.compile(r"#[¡¿]?[^\W\d_]+(/0)?[!?]|#N/?[A-Z]|Err:[0-9]+|#{2,}|#Error")
 _MONTHS = (
     "jan|feb|m[aä]r|apr|ma[yi]|jun|jul|aug|sep|o[ck]t|nov|de[cz]|ene|f[eé]v|a[bv]r|juin|ao[uû]"
 )
@@ -28,17 +27,6 @@ _TO = r"\s*(?:[-\u2010-\u2015\u2212~…]|\.{2,3}|to|thru|through|bis)\s*"
 _RANGE = re.compile(rf"(.*?)(?<![0-9])([0-9]{{1,9}}){_TO}(?:\1)?([0-9]{{1,9}})", re.I)
 _BRACKETS = re.compile(r"(.*)[\[{(]([0-9][-\u20130-9,.: ]*)[\]})](.*)")
 _AND = re.compile(r"\s*(?:[,;&+|\n、]|\band\b)\s*|(?<=[0-9])(?:\s+|/(?=[^\W\d_]))", re.I)
-_TIMES = re.compile(
-    r"^(?!0x)[0-9]+ ?[x\xd7](?![a-z])|\(\+?[0-9]+\)|[0-9]ff"
-    r"|[ (][x\xd7] ?[0-9]+\)?$|\([0-9]+ ?[x\xd7]\)|\*|\bports\b|[0-9] ?[+&]$",
-    re.I,
-)
-_TWO_LANES = re.compile(
-    r"[0-9](?: ?\(?[a-z] ?[-/+,&] ?[a-z]\)?|\W?([a-z]+|\.)[0-9] ?[/+&] ?\1[0-9])$", re.I
-)
-"""As in `17A/B` and `17 P1/P2`."""
-_NUMBERED = re.compile(r"[^0-9]*\([0-9]+\)")
-_UNCHOSEN = re.compile(r"tb[acd]|n/?a|any|auto|none|null|unknown|x+", re.I)
 _LONGEST, _MOST_PORTS = 2000, 4096
 
 
@@ -121,11 +109,11 @@ def links_of(cable: Cable) -> int:
 
 
 def _ports_in(cell: str, split: set[str]) -> list[str]:
-    """The ports that a cell names. It names none if it means several that cannot be told."""
+    """The ports that a cell names. It names none if it is a range that cannot be counted."""
     text = cell.strip().strip('"')
-    if not plain_port(text) or _UNCHOSEN.fullmatch(text):
+    if not plain_port(text):
         return [""]
-    if len(text) > _LONGEST or (_TIMES.search(text) and not _NUMBERED.fullmatch(text)):
+    if len(text) > _LONGEST:
         return []
     text, before, after = re.sub(rf"(?<=[0-9])(?=\s)(?>{_TO})", "-", text), "", ""
     if (inner := _BRACKETS.fullmatch(text)) and not inner[2].strip().isdigit():
@@ -135,8 +123,6 @@ def _ports_in(cell: str, split: set[str]) -> list[str]:
         others = [
             part.removeprefix(last[0]) if stem_of(part) == last[0] else part for part in others
         ]
-    if _TWO_LANES.search(text) and not (others and stem_of(others[0]) in ("", stem_of(first))):
-        return []
     if others and any(stem_of(part) not in ("", stem_of(first)) for part in others):
         return [text]  # Such as `Slot 1, Port 2`.
     head = (span[1] if (span := _RANGE.fullmatch(first)) else first).rstrip("0123456789")

@@ -1,57 +1,11 @@
-"""What our own DOT and NetBox exports say of a cable, so that they read back unchanged."""
+"""The ranks that our own exports state, so that they read back unchanged."""
 
-import re
 from collections import defaultdict
-from typing import NamedTuple
 
-from fabricsearch.fabric.cable_list import GPU, OTHER_GPUS, plain_name
+from fabricsearch.fabric.cable_list import GPU, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.importing.columns import EXPORTED_RANK
-from fabricsearch.importing.tables import ROWS_BEFORE_HEADER, Cable, Contents
-
-COMMENT_MARK = "fabricsearch:"
-UNNAMED_PORT = "unnamed"
-"""With a number, a port that has no name beside some that have."""
-
-_FACT = re.compile(r"(\w+)=(\w+)")
-_NETBOX = "side_a_device", "side_b_device", "comments"
-
-
-class Facts(NamedTuple):
-    """A NetBox cable's comment has those that are not empty."""
-
-    gbps: str = ""
-    gpu: str = ""
-    """Of the GPU at end a."""
-    known_switch: str = ""
-    """`a`, `b` or `ab`."""
-    uncabled_gpus: str = ""
-
-    def comment(self) -> str:
-        return " ".join([COMMENT_MARK, *(f"{k}={v}" for k, v in self._asdict().items() if v)])
-
-
-def facts_in(comment: str) -> Facts:
-    said = dict(_FACT.findall(comment[:500])) if comment.startswith(COMMENT_MARK) else {}
-    return Facts(*(said.get(name, "") for name in Facts._fields))
-
-
-def spread_comments(rows: list[list[str]], contents: Contents) -> None:
-    """Give what the NetBox export says in its `comments` columns of its own, after the others."""
-    titles = ([*map(plain_name, row)] for row in rows[:ROWS_BEFORE_HEADER])
-    top, header = next((each for each in enumerate(titles) if {*_NETBOX} <= {*each[1]}), (0, []))
-    if not header:
-        return
-    a, b, comment = map(header.index, _NETBOX)
-    for row in rows[top + 1 :]:
-        if len(row) == len(header):
-            facts = facts_in(row[comment])
-            row[comment] = "" if any(facts) else row[comment]
-            row += facts.gbps, facts.gpu
-            ends = {"a": row[a], "b": row[b]}
-            contents.switches += [name for end, name in ends.items() if end in facts.known_switch]
-            contents.bare_gpus += [OTHER_GPUS] * bool(facts.uncabled_gpus)
-    rows[top] += "gbps", EXPORTED_RANK
+from fabricsearch.importing.tables import Cable
 
 
 def check_labels(cables: list[Cable], server_gpus: int) -> None:
@@ -78,7 +32,7 @@ def check_labels(cables: list[Cable], server_gpus: int) -> None:
 
 def with_gpus(cables: list[Cable]) -> list[Cable]:
     """With the GPU that a cable's row states in place of its host, which becomes its label."""
-    columns = {table: table.header.having("exported rank") for table in {c.table for c in cables}}
+    columns = {table: table.header.having(EXPORTED_RANK) for table in {c.table for c in cables}}
     return [
         cable._replace(a=f"gpu{rank}", a_label=f"{cable.a}:{cable.a_port}")
         if (rank := "".join(map(cable.row.cell, columns[cable.table])))

@@ -1,13 +1,11 @@
-"""Tell what kind of file was given, and take its cables out of it."""
+"""Tell what kind of file was given, and take its tables and notes out of it."""
 
 import csv
 import io
 import lzma
-import re
 import zipfile
 import zlib
 from itertools import islice
-from typing import cast
 
 from msgspec import Struct
 
@@ -15,20 +13,18 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import DELIMITERS, refusal, shown
-from fabricsearch.fabric.cable_speeds import speeds_in
-from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.importing import dumps
 from fabricsearch.importing.columns import headers_in
-from fabricsearch.importing.exported import spread_comments
 from fabricsearch.importing.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
-from fabricsearch.importing.mapping import Mapping, question
-from fabricsearch.importing.marks import is_gone
-from fabricsearch.importing.number_formats import Formatted
+from fabricsearch.importing.mapping import Mapping
+from fabricsearch.importing.netbox import rewrite_netbox
+from fabricsearch.importing.reading import Reading
 from fabricsearch.importing.tables import (
+    MOST_CELLS,
     ROWS_BEFORE_HEADER,
     Contents,
     Line,
-    Table,
-    cables_in,
+    Remark,
     likely_columns,
     tables_in,
 )
@@ -41,9 +37,6 @@ _EXPORTED = ("cables.csv", ".dot", ".graphml")
 _BADLY_PACKED = zipfile.BadZipFile, zlib.error, lzma.LZMAError, OSError
 """The last is bzip2's."""
 _START = 2**16
-_MOST_CELLS = 2**25
-_COUNTS = re.compile(r"[0-9]|pair|twin|dual|double|quad|dozen|bundle|lane", re.I)
-_NUMBERED = re.compile(r"[^\W\d_][-_]?[0-9]")
 
 
 class Upload(
@@ -71,41 +64,26 @@ def text_of(data: bytes, name: str) -> str:
     try:
         return data.decode("utf-8-sig")
     except UnicodeDecodeError:
+        dumps.refuse_known_format(data[:8].decode("latin-1"))
         raise InputError(f"{name}: it is not UTF-8 text; save it as CSV UTF-8") from None
 
 
-def contents_of_text(text: str, mapping: Mapping) -> Contents:
-    """Those of a CSV, DOT or GraphML file."""
-    text = text.removeprefix("\ufeff")
+def contents_of(file: bytes | str, reading: Reading) -> Contents:
+    """Those of a zip's bytes, or of any other file's text."""
+    if isinstance(file, bytes):
+        return _zip_contents(file, reading)
+    text, mapping = file.removeprefix("\ufeff"), reading.mapping
     if is_dot(text):
         return dot_contents(text, mapping)
-    if GRAPHML.search(text[:_START]):
+    if GRAPHML.search(start := text[:_START]):
         return graphml_contents(text, mapping)
-    return _csv_contents(text, mapping)
-
-
-def contents_of_zip(data: bytes, mapping: Mapping) -> Contents:
-    """Those of a workbook, or of the files that `export` has zipped."""
-    try:
-        archive = zipfile.ZipFile(io.BytesIO(data))
-        if sum(each.file_size for each in archive.infolist()) > MAX_UNPACKED_BYTES:
-            raise refusal(f"unpacked, it is larger than {MAX_UNPACKED_BYTES // 2**20} MiB")
-        if "xl/workbook.xml" in archive.namelist():
-            return _workbook_contents(data, archive, mapping)
-        if len(names := archive.namelist()) == 1 and names[0].endswith(_EXPORTED):
-            if archive.getinfo(names[0]).file_size > (most := cable_list.MAX_CABLE_LIST_BYTES):
-                raise refusal(f"unpacked, it is larger than {most // 2**20} MiB")
-            return contents_of_text(text_of(archive.read(names[0]), shown(names[0])), mapping)
-        if not {"cables.csv", "devices.csv"} <= set(archive.namelist()):
-            raise refusal("it is a zip, but neither a workbook nor for NetBox; save it as .xlsx")
-        contents = _csv_contents(text_of(archive.read("cables.csv"), "cables.csv"), mapping)
-        devices = io.StringIO(text_of(archive.read("devices.csv"), "devices.csv"), newline="")
-        for device in csv.DictReader(devices):
-            if device.get("role") in ("leaf", "spine", "core", "super"):
-                contents.switches.append(device.get("name") or "")
-        return contents
-    except (*_BADLY_PACKED, csv.Error, EOFError, RuntimeError, ValueError) as error:
-        raise refusal(f"the file is damaged ({error}); save or send it again") from None
+    check_rows(max(text.count("\n"), text.count("\r")))
+    if dumps.IBNETDISCOVER.search(start):
+        return dumps.ibnetdiscover_contents(text, mapping)
+    if dumps.CONTAINERLAB.search(start):
+        return dumps.containerlab_contents(text, mapping)
+    dumps.refuse_known_format(start)
+    return _csv_contents(text, reading)
 
 
 def check_rows(rows: int) -> None:
@@ -113,103 +91,103 @@ def check_rows(rows: int) -> None:
         raise refusal(f"it has more than {cable_list.MAX_CABLE_LIST_LINKS:,} rows")
 
 
-def _csv_contents(text: str, mapping: Mapping) -> Contents:
-    check_rows(max(text.count("\n"), text.count("\r")))
-    if sum(map(text.count, DELIMITERS)) > _MOST_CELLS:
-        raise refusal(f"it has more than {_MOST_CELLS:,} cells")
+def _zip_contents(data: bytes, reading: Reading) -> Contents:
+    """Those of a workbook, or of the files that `export` has zipped."""
+    try:
+        archive = zipfile.ZipFile(io.BytesIO(data))
+        if sum(each.file_size for each in archive.infolist()) > MAX_UNPACKED_BYTES:
+            raise refusal(f"unpacked, it is larger than {MAX_UNPACKED_BYTES // 2**20} MiB")
+        if "xl/workbook.xml" in (names := archive.namelist()):
+            return _workbook_contents(data, archive, reading)
+        names = ["cables.csv"] if {"cables.csv", "devices.csv"} <= set(names) else names
+        if len(names) != 1 or not names[0].endswith(_EXPORTED):
+            raise refusal("it is a zip, but neither a workbook nor for NetBox; save it as .xlsx")
+        if archive.getinfo(names[0]).file_size > (most := cable_list.MAX_CABLE_LIST_BYTES):
+            raise refusal(f"unpacked, it is larger than {most // 2**20} MiB")
+        return contents_of(text_of(archive.read(names[0]), shown(names[0])), reading)
+    except (*_BADLY_PACKED, csv.Error, EOFError, RuntimeError, ValueError) as error:
+        raise refusal(f"the file is damaged ({error}); save or send it again") from None
+
+
+def _csv_contents(text: str, reading: Reading) -> Contents:
+    """The separator is the first with which some row is a header, or else the commonest."""
+    if sum(map(text.count, DELIMITERS)) > MOST_CELLS:
+        raise refusal(f"it has more than {MOST_CELLS:,} cells")
     start = list(islice(io.StringIO(text[:_START], newline=""), ROWS_BEFORE_HEADER))
-    splits = {
-        each: [next(csv.reader([line], delimiter=each, skipinitialspace=True)) for line in start]
-        for each in DELIMITERS
-    }
-    for delimiter, first_rows in splits.items():
-        if any(headers_in(row, len(row), mapping) for row in first_rows):
-            whole = io.StringIO(text, newline="")
-            reader = csv.reader(whole, delimiter=delimiter, skipinitialspace=True, strict=True)
-            try:
-                rows = list(reader)
-            except csv.Error as error:
-                raise refusal(
-                    f"at line {reader.line_num} it is not valid CSV ({error}); check its quotation "
-                    "marks"
-                ) from None
-            contents = Contents()
-            spread_comments(rows, contents)
-            contents.tables, contents.loose[""] = tables_in(rows, "", mapping)
-            return contents
-    widest = max(splits.values(), key=lambda rows: sum(map(len, rows)))
-    raise _no_header([Line("", row) for row in widest])
 
+    def evidence(delimiter: str) -> tuple[bool, int]:
+        rows = [
+            next(csv.reader([each], delimiter=delimiter, skipinitialspace=True)) for each in start
+        ]
+        return any(headers_in(row, len(row), reading.mapping) for row in rows), sum(map(len, rows))
 
-def _workbook_contents(data: bytes, archive: zipfile.ZipFile, mapping: Mapping) -> Contents:
-    from fabricsearch.importing.workbook import sheets_of
-
-    wanted, contents = set(map(plain_name, mapping.sheets)), Contents()
-    missing, total = set(wanted), 0
-    for sheet in sheets_of(data, archive):
-        missing.discard(name := plain_name(sheet.name))
-        if wanted and name not in wanted:
-            contents.unread.append(sheet.name)
-            continue
-        check_rows(total := total + sum(map(any, sheet.rows)))
-        spread_comments(sheet.rows, contents)
-        tables, loose = tables_in(sheet.rows, sheet.name, mapping)
-        for table in tables:
-            _keep_numbers(table)
-        if sheet.hidden and not wanted:
-            contents.unread.append(sheet.name)
-            contents.hidden += tables
-        elif wanted and not tables:
-            raise _no_header(loose, f"the sheet {shown(sheet.name)}")
-        else:
-            contents.tables += tables
-            contents.comments += sheet.remarks({at for t in tables for at in t.header.ends[::2]})
-        if loose:
-            contents.loose[sheet.name] = loose
-    if missing:
-        raise refusal(f"the workbook has no sheet {shown(min(missing))}, which the mapping names")
+    whole, delimiter = io.StringIO(text, newline=""), max(DELIMITERS, key=evidence)
+    reader = csv.reader(whole, delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        rows = list(reader)
+    except csv.Error as error:
+        raise refusal(
+            f"at line {reader.line_num} it is not valid CSV ({error}); check its quotation marks"
+        ) from None
+    rewrite_netbox(rows, contents := Contents())
+    contents.tables, loose = tables_in(rows, "", reading.mapping)
     if not contents.tables:
-        raise _no_header(max(contents.loose.values(), key=len, default=[]))
-    if not wanted:
-        _drop_covers(contents)
+        contents.tables, loose = tables_in(rows, "", _with_likely_columns(loose, reading))
+    contents.remarks += _remarks(loose)
     return contents
 
 
-def _keep_numbers(table: Table) -> None:
-    """A column of numbers keeps them bare, unless a format's words change their meaning."""
-    header = table.header
-    for column in header.having("quantity", "gpu", "rank", "lanes", "speed", "harmless"):
-        for line in table.lines:
-            if isinstance(cell := (line.cells[column:] or [""])[0], Formatted):
-                is_unit = header.roles[column] == "speed" and speeds_in(cell)
-                is_count = _COUNTS.search(cell.words) or cell.value not in cell
-                if not (is_unit or is_count or is_gone(cell.words)):
-                    cast(list[str], line.cells)[column] = cell.value
+def _workbook_contents(data: bytes, archive: zipfile.ZipFile, reading: Reading) -> Contents:
+    """Every visible sheet that has a header is read, unless the mapping chooses the sheets."""
+    from fabricsearch.importing.workbook import sheets_of
+
+    mapping, contents = reading.mapping, Contents()
+    wanted, sheets = set(map(plain_name, mapping.sheets)), list(sheets_of(data, archive))
+    check_rows(sum(sum(map(any, sheet.rows)) for sheet in sheets))
+    if missing := wanted - {plain_name(sheet.name) for sheet in sheets}:
+        raise refusal(f"the workbook has no sheet {shown(min(missing))}, which the mapping names")
+    chosen = [s for s in sheets if (plain_name(s.name) in wanted if wanted else not s.hidden)]
+    for sheet in chosen:
+        rewrite_netbox(sheet.rows, contents)
+    found = {sheet.name: tables_in(sheet.rows, sheet.name, mapping) for sheet in chosen}
+    bare = [name for name, (tables, _) in found.items() if not tables]
+    if len(bare) == len(found) or (wanted and bare):
+        loose = max((found[name][1] for name in bare), key=len, default=[])
+        mapping = _with_likely_columns(loose, reading)
+        found = {sheet.name: tables_in(sheet.rows, sheet.name, mapping) for sheet in chosen}
+    for sheet in sheets:
+        tables, loose = found.get(sheet.name, ([], []))
+        contents.tables += tables
+        if tables:
+            contents.remarks += _remarks(loose)
+            contents.remarks += sheet.remarks({at for t in tables for at in t.header[1:3]})
+        else:
+            lines = [Line(str(at), row) for at, row in enumerate(sheet.rows, 1) if any(row)]
+            contents.remarks += _remarks(lines, sheet.name)
+    return contents
 
 
-def _drop_covers(contents: Contents) -> None:
-    """`From` and `To` also head a letter, whose rows have no numbered names."""
-    if not any(table.header.has_ports for table in contents.tables):
-        return
-    for table in [table for table in contents.tables if not table.header.has_ports]:
-        cables = list(cables_in(table))
-        if not any(cable.quantity or _NUMBERED.search(f"{cable.a} {cable.b}") for cable in cables):
-            contents.tables.remove(table)
-            contents.loose.setdefault(table.sheet, []).extend(table.lines)
+def _remarks(lines: list[Line], sheet: str = "") -> list[Remark]:
+    texts = (line.joined(range(len(line.cells)), " ") for line in lines)
+    return [Remark(f"line {ln.place}", text, sheet) for ln, text in zip(lines, texts, strict=True)]
 
 
-def _no_header(lines: list[Line], what: str = "it") -> Unbuildable:
-    first = next((",".join(line.cells) for line in lines if "".join(line.cells).strip()), "")
-    problem = f"{what} needs a header row with the columns a, b and gbps"
+def _with_likely_columns(lines: list[Line], reading: Reading) -> Mapping:
+    """For rows under no known header. It is refused unless their cells suggest the columns."""
+    first = next((",".join(line.cells) for line in lines), "")
+    columns = likely_columns(lines)
+    if columns and not reading.mapping.columns:
+        reading.ask(
+            f"No header is known. Which columns are the two devices, their ports and the speed? "
+            f"Line {lines[0].place} is {shown(first)}.",
+            "columns",
+            columns,
+        )
+        return reading.proposed
     if not first:
-        return refusal(f"{problem}, but it is empty")
-    problem += (
-        ", or with two devices and their ports as in `Host, Port, Switch, Port`, but it begins "
-        f"{shown(first)}. Its columns may have other names"
-    )
-    if columns := likely_columns(lines):
-        return question(problem, "columns", columns)
-    return refusal(
-        f"{problem}: list those of a device, its port, the other device and its port under "
-        "`columns` in a mapping, the file NAME.mapping.yaml"
+        raise refusal("it needs a header row with the columns a, b and gbps, and rows below it")
+    raise refusal(
+        "it needs a header row with the columns a, b and gbps, or with two devices and their ports "
+        f"as in `Host, Port, Switch, Port`, but line {lines[0].place} is {shown(first)}. List "
+        "other titles under a mapping's `columns`, in that order"
     )

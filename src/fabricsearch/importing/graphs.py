@@ -12,11 +12,10 @@ from xml.etree import ElementTree
 from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.importing.cable_evidence import family
-from fabricsearch.importing.columns import header_of, role_of
+from fabricsearch.importing.hints import role_of
 from fabricsearch.importing.mapping import Mapping
-from fabricsearch.importing.marks import is_gone
-from fabricsearch.importing.tables import Contents, Line, Table
+from fabricsearch.importing.names import family
+from fabricsearch.importing.tables import MOST_CELLS, Contents, Edge, Remark, table_of_edges
 
 GRAPHML = re.compile(r"<graphml\b")
 
@@ -32,18 +31,12 @@ _OPENING = re.compile(
     rf"{_SPACE}\{{",
     re.I | re.S,
 )
-_ID = r'"[^"\n]{1,200}+"|[\w.]++'
-_BARE_EDGE = re.compile(rf"(?<![^\s;{{])({_ID})\s*+-[->]\s*+({_ID})(?!\s*:)")
 _TOKEN = re.compile(r"--|->|[{},;]|:?[^\s{},;:-]+")
 _LOOKS = {"arrowhead", "arrowtail", "arrowsize", "constraint", "dir", "fontcolor", "fontname"}
 _LOOKS |= {"fontsize", "len", "minlen", "pos", "lp", "labelangle", "labeldistance", "lldp", "bfd"}
-_MOST_CELLS = 2**25
 _LAST_NODE = "_end_of_the_file"
 _XML_NAMES = "{http://graphml.graphdrawing.org/xmlns}"
 _GRAPHML_LABELS = {"source_label": "a_label", "target_label": "b_label"}
-
-_Edge = tuple[str, str, str, str, dict[str, str]]
-"""Two devices, each with its port, and the other attributes."""
 
 
 def is_dot(text: str) -> bool:
@@ -75,22 +68,19 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
         raise refusal(
             "a device in the DOT file has an empty name, or one that begins with %"
         ) from None
-    contents = _contents([*_dot_edges(graph)], mapping)
-    for found in _BARE_EDGE.finditer(text):
-        contents.tables[0].as_written.append((found[1].strip('"'), found[2].strip('"')))
-    contents.comments, contents.nodes = comments, [*map(str, nodes)]
+    table = table_of_edges([("", edge) for edge in _dot_edges(graph)], mapping)
+    contents = Contents([table], comments, [str(node) for node in nodes if node != _LAST_NODE])
     _add_labels(graph, nodes, contents)
-    contents.switches += [str(node) for node in nodes if node.attr["known_switch"]]
     contents.bare_gpus += [OTHER_GPUS] * bool(dict(graph.graph_attr).get("uncabled_gpus"))
     return contents
 
 
-def _comments(text: str) -> list[tuple[str, str]]:
+def _comments(text: str) -> list[Remark]:
     comments, line, start = [], 1, 0
     for found in _LEXEME.finditer(text) if re.search(r"//|/\*|#", text) else ():
         if not found.lastgroup:
             line, start = line + text.count("\n", start, found.start()), found.start()
-            comments.append((f"the comment on line {line}", found[0].strip("/*# ")))
+            comments.append(Remark(f"the comment on line {line}", found[0].strip("/*# ")))
     return comments
 
 
@@ -99,29 +89,25 @@ def _add_labels(graph: Any, nodes: list[Any], contents: Contents) -> None:
     headings = {}
     for each in (graph, *_subgraphs(graph)):
         label = dict(each.graph_attr).get("label") or ""
-        contents.comments.append(("a graph's label", label))
+        contents.remarks += [Remark("a graph's label", label)] * bool(label)
         for edge in each.edges_iter() if each is not graph else ():
             ends = edge[0], edge.attr["tailport"] or "", edge[1], edge.attr["headport"] or ""
             is_own = label and label != dict(graph.graph_attr).get("label")
             headings[tuple(map(str, ends))] = label if is_own else each.name or ""
-    gone = {str(node): said for node in nodes for said in node.attr.values() if is_gone(said)}
-    gone = dict(_unlike_their_peers(nodes)) | gone
+    odd = dict(_unlike_their_peers(nodes))
     [table] = contents.tables
-    for at, line in enumerate(table.lines if headings or gone else ()):
-        own = gone.get(line.cells[0]) or gone.get(line.cells[2])
+    for at, line in enumerate(table.lines if headings or odd else ()):
+        own = odd.get(line.cells[0]) or odd.get(line.cells[2])
         table.lines[at] = line._replace(heading=own or headings.get(tuple(line.cells[:4]), ""))
 
 
 def _unlike_their_peers(nodes: list[Any]) -> Iterator[tuple[str, str]]:
     """Each node of a few that have an attribute which the others of their name agree not to."""
     kinds: dict[object, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
-    for name in {name for node in nodes for name in node.attr}:
-        if name != "known_switch" and (
-            role_of(name) != "harmless" or re.search("color|label", name)
-        ):
-            for node in nodes:
-                value = (node.attr[name] or "").replace(node, "")
-                kinds[family(plain_name(node)), name][f"{name}={value}"].append(str(node))
+    for name in sorted({name for node in nodes for name in node.attr} - {"known_switch"}):
+        for node in nodes:
+            value = (node.attr[name] or "").replace(node, "")
+            kinds[family(plain_name(node)), name][f"{name}={value}"].append(str(node))
     for values in (each for each in kinds.values() if len(each) == 2):
         (said, few), (_, many) = sorted(values.items(), key=lambda each: len(each[1]))
         yield from ((node, said) for node in few if len(few) < len(many))
@@ -139,14 +125,14 @@ def _without_comments_or_keys(found: re.Match[str]) -> str:
     return "id=" if found["key"] else found["name"] or " " + "\n" * found[0].count("\n")
 
 
-def _dot_edges(graph: Any) -> Iterator[_Edge]:
+def _dot_edges(graph: Any) -> Iterator[Edge]:
     """One that states no speed has the graph's."""
     usual = _speeds(graph)
     _check_subgraphs(graph, usual)
     names = [name for name in graph.edge_attr if name.lower() not in _LOOKS]
-    speeds = [name for name in names if role_of(name) in ("speed", "odd speed")]
-    if len(names) * graph.number_of_edges() > _MOST_CELLS:
-        raise refusal(f"its edges have more than {_MOST_CELLS:,} attributes")
+    speeds = [name for name in names if role_of(name) == "gbps"]
+    if len(names) * graph.number_of_edges() > MOST_CELLS:
+        raise refusal(f"its edges have more than {MOST_CELLS:,} attributes")
     for edge in graph.edges_iter():
         (a, b), attributes = map(str, edge), edge.attr
         said = {name: attributes[name] or "" for name in names}
@@ -156,7 +142,7 @@ def _dot_edges(graph: Any) -> Iterator[_Edge]:
 
 def _speeds(graph: Any) -> dict[str, str]:
     said = dict(graph.graph_attr).items()
-    return {name: value for name, value in said if value and role_of(name) == "speed"}
+    return {name: value for name, value in said if value and role_of(name) == "gbps"}
 
 
 def _check_subgraphs(graph: Any, usual: dict[str, str]) -> None:
@@ -219,11 +205,11 @@ def _parsed(text: str) -> Any:
 
 
 def graphml_contents(text: str, mapping: Mapping) -> Contents:
-    """A node that is declared to be a switch is no slip."""
+    """A GPU that has no parts is meant to have no cable."""
     keys: dict[str | None, str] = {}
     usual: dict[str, str] = {}
-    edges: list[_Edge] = []
-    switches, bare = [], []
+    edges: list[Edge] = []
+    bare = []
     try:
         for _, element in ElementTree.iterparse(io.StringIO(text)):
             tag, get = element.tag.removeprefix(_XML_NAMES), element.attrib.get
@@ -238,8 +224,6 @@ def graphml_contents(text: str, mapping: Mapping) -> Contents:
                     one = data.pop("source_port", get("sourceport", ""))
                     other = data.pop("target_port", get("targetport", ""))
                     edges.append((get("source", ""), one, get("target", ""), other, usual | data))
-                elif data.get("kind") == "switch":
-                    switches.append(get("id", ""))
                 elif data.get("kind") == "gpu":
                     bare += [] if data.get("parts") else [get("id", "")]
                 element.clear()
@@ -247,19 +231,4 @@ def graphml_contents(text: str, mapping: Mapping) -> Contents:
                 bare.append(OTHER_GPUS)
     except ElementTree.ParseError as error:
         raise refusal(f"it is not valid GraphML: {error}") from None
-    contents = _contents(edges, mapping)
-    contents.switches, contents.bare_gpus = switches, bare
-    return contents
-
-
-def _contents(edges: list[_Edge], mapping: Mapping) -> Contents:
-    names = list({name: None for *_, said in edges for name in said})
-    if len(names) * len(edges) > _MOST_CELLS:
-        raise refusal(f"its edges have more than {_MOST_CELLS:,} attributes")
-    titles = ["a", "a_port", "b", "b_port", *names]
-    table = Table("", "", header_of(titles, [0, 1, 2, 3], range(len(titles)), mapping))
-    for a, a_port, b, b_port, said in edges:
-        place = f"{a[:60]!r}:{a_port[:60]!r} -- {b[:60]!r}:{b_port[:60]!r}"
-        cells = [a, a_port, b, b_port, *(said.get(name, "") for name in names)]
-        table.lines.append(Line(place, cells))
-    return Contents([table])
+    return Contents([table_of_edges([("", edge) for edge in edges], mapping)], bare_gpus=bare)

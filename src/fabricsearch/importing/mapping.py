@@ -1,58 +1,113 @@
-"""What a user says of a file that has more than one reading."""
+"""A mapping: what a user has confirmed about a file."""
 
 import fnmatch
 import re
 from collections.abc import Iterable
-from typing import Annotated
+from typing import Any, Literal
 
-from msgspec import Meta, Struct, ValidationError, convert
+import msgspec
+from msgspec import Struct, ValidationError
 
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.harmless import printable
 from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
-from fabricsearch.fabric.cable_rows import as_yaml, refusal
 from fabricsearch.fabric.cable_speeds import gbps_of
-from fabricsearch.fabric.errors import Unbuildable
 
 _MOST_PATTERNS = 1000
-_FLAGS = ("uncabled_gpus", "skip_remarks")
+_LONGEST_QUOTE = 120
+_SINGLE = ("file", "confirmed", "uncabled_gpus", "links_per_row")
+_GROWING = ("quantity", "skip_columns", "skip_remarks", "ignore", "switches")
+"""An answer adds to these lists, and replaces any other."""
+_PLAIN_WORD = re.compile(r"[A-Za-z0-9][\w./*=-]*", re.ASCII)
 
 
-class Mapping(Struct, frozen=True, forbid_unknown_fields=True):
-    """Each field settles one question. In a device's name, `*` stands for any text."""
+class Counts(Struct, frozen=True, forbid_unknown_fields=True):
+    """From the quote: a total, or a number for each tier from the GPUs up."""
 
+    switches: int | tuple[int, ...] | None = None
+    links: int | tuple[int, ...] | None = None
+
+
+class Columns(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The titles in one table's header. A title that is given twice means two columns."""
+
+    a: str
+    b: str
+    a_port: str | tuple[str, ...] = ()
+    """Several are joined, as a slot and a port are."""
+    b_port: str | tuple[str, ...] = ()
+    gbps: str | tuple[str, ...] = ()
+    gpu: str | tuple[str, ...] = ()
+    rank: str | tuple[str, ...] = ()
+
+    def titles(self, role: str) -> tuple[str, ...]:
+        value = getattr(self, role)
+        return (value,) if isinstance(value, str) else value
+
+
+class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Each field answers one kind of question. In a device's name, `*` stands for any text."""
+
+    file: str = ""
+    """The digest of the file that it was written for."""
+    confirmed: bool = True
+    expect: Counts = Counts()
     sheets: tuple[str, ...] = ()
     """The workbook's sheets to read."""
-    columns: Annotated[tuple[str, ...], Meta(max_length=5)] = ()
-    """The headers of a device, its port, the other device, its port, and perhaps the speed."""
+    columns: tuple[str | Columns, ...] = ()
+    """Every table's header. Or, as titles alone: a device, its port, the other, its port, speed."""
     quantity: tuple[str, ...] = ()
-    """The headers under which a row has its number of links."""
+    """The titles under which a row has its number of links."""
+    links_per_row: int | None = None
+    """Of rows between switches that have neither ports nor a quantity."""
+    rows: dict[str, Literal["keep", "skip"]] = {}
+    """For rows that are set apart, as by `Status=Removed`, whether they are cables."""
+    skip_rows: tuple[str, ...] = ()
+    """Short for `skip` under `rows`."""
     skip_columns: tuple[str, ...] = ()
     """Columns that say nothing about the wiring."""
-    skip_rows: tuple[str, ...] = ()
-    """Rows that are left out, as in `Status=Removed` or `line=7`."""
-    skip_remarks: bool = False
-    """Titles, footnotes and comments give no row's quantity or speed."""
+    skip_remarks: bool | tuple[str, ...] = ()
+    """The notes, or all of them, that change nothing."""
     ignore: tuple[str, ...] = ()
     """Devices, or `device:port`, whose cables are left out."""
+    switches: tuple[str, ...] = ()
+    """Devices that are switches, and whose cables are meant, however odd."""
     hosts: tuple[str, ...] = ()
     """In rank order, with `none` for a tray that is missing."""
     nics: tuple[str | tuple[str, ...], ...] = ()
     """For each GPU of a host its port, its ports, or `none`. Other ports are left out."""
     gbps: tuple[str, ...] = ()
     """Where the file has no speed: that of GPUs' links, then of each tier's. The last repeats."""
-    switches: tuple[str, ...] = ()
-    """Devices that are switches, and whose cables are meant, however odd."""
     uncabled_gpus: bool = False
     """GPUs with no cable, or with fewer than the others, are meant."""
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether it names every table's columns, so that no hint is used."""
+        return bool(self.columns) and isinstance(self.columns[0], Columns)
+
     def skips(self, column: str) -> bool:
-        return column in map(plain_name, self.skip_columns)
+        return plain_name(column) in map(plain_name, self.skip_columns)
+
+    def choices(self) -> dict[str, str]:
+        """`keep` or `skip`, by `selector`."""
+        given = self.rows | dict.fromkeys(self.skip_rows, "skip")
+        return {selector(*each.split("=", 1)).casefold(): how for each, how in given.items()}
 
     def gpu_ports(self) -> list[list[str]]:
         """`nics` in their plain spelling, with a list for every GPU."""
         lists = ([entry] if isinstance(entry, str) else entry for entry in self.nics)
         return [[port for port in map(plain_port, each) if port != NOTHING] for each in lists]
+
+    def answered(self, key: str, answer: Any) -> "Mapping":
+        """With one more answer."""
+        if key == "rows":
+            answer = self.rows | answer
+        elif isinstance(answer, list):
+            earlier = (getattr(self, key) or ()) if key in _GROWING else ()
+            answer = (*earlier, *(each for each in answer if each not in earlier))
+        return msgspec.structs.replace(self, **{key: answer})
 
 
 def read_mapping(text: str) -> Mapping:
@@ -63,26 +118,51 @@ def read_mapping(text: str) -> Mapping:
     if document.repeated:
         raise InputError(*document.repeated)
     if isinstance(values := document.values, dict):
-        values = {
-            key: [value] if isinstance(value, str) and key not in _FLAGS else value
-            for key, value in values.items()
-            if value is not None
-        }
+        values = {key: _listed(key, value) for key, value in values.items() if value is not None}
     try:
-        mapping = convert(values, Mapping, strict=False)
+        mapping = msgspec.convert(values, Mapping, strict=False)
         for speed in mapping.gbps:
             gbps_of(speed)
     except (ValidationError, ValueError) as error:
         keys = ", ".join(Mapping.__struct_fields__)
         raise InputError(f"mapping: {error}. Its keys are {keys}.") from None
-    if 0 < len(mapping.columns) < 4 or not all(mapping.columns):
-        raise InputError("mapping: columns must name a device, its port, the other and its port")
-    if not all("=" in entry for entry in mapping.skip_rows):
-        raise InputError("mapping: skip_rows takes a column and a value, as in Status=Removed")
+    if problem := _problem(mapping):
+        raise InputError(f"mapping: {problem}")
+    return mapping
+
+
+def _listed(key: str, value: object) -> object:
+    if key == "columns" and isinstance(value, dict):
+        return [value]
+    if not isinstance(value, str) or key in _SINGLE:
+        return value
+    return value if key == "skip_remarks" and value.lower() in ("true", "false") else [value]
+
+
+def _problem(mapping: Mapping) -> str:
+    titles = [each for each in mapping.columns if isinstance(each, str)]
+    if titles and not (len(titles) == len(mapping.columns) in (4, 5) and all(titles)):
+        return "columns must name a device, its port, the other and its port"
+    if not all("=" in entry for entry in (*mapping.skip_rows, *mapping.rows)):
+        return "rows and skip_rows take a column and a value, as in Status=Removed"
+    if (mapping.expect.switches is None) != (mapping.expect.links is None):
+        return "expect needs both the quote's switches and its links"
+    if mapping.links_per_row is not None and mapping.links_per_row < 1:
+        return "links_per_row must be at least 1"
     named = (*mapping.hosts, *mapping.ignore, *mapping.switches)
     if sum("*" in name for name in named) > _MOST_PATTERNS:
-        raise InputError(f"mapping: it has more than {_MOST_PATTERNS:,} names with a *")
-    return mapping
+        return f"it has more than {_MOST_PATTERNS:,} names with a *"
+    return ""
+
+
+def selector(title: str, value: str) -> str:
+    """What a mapping calls the rows that have a value under a title."""
+    return f"{quotation(title).replace('=', ' ')}={quotation(value)}"
+
+
+def quotation(text: str) -> str:
+    """The start of a text, as a mapping holds it."""
+    return printable(" ".join(text.split()))[:_LONGEST_QUOTE].rstrip()
 
 
 def pattern_of(names: Iterable[str]) -> re.Pattern[str]:
@@ -91,14 +171,17 @@ def pattern_of(names: Iterable[str]) -> re.Pattern[str]:
     return re.compile("|".join(each) or "(?!)")
 
 
-def question(problem: str, key: str, example: Iterable[object] | bool) -> Unbuildable:
-    """A refusal that shows the line of a mapping that would settle it."""
-    return refusal(
-        f"{problem}. Say so in a mapping, with a line such as\n  {mapping_line(key, example)}\n"
-        "The mapping of vendor.xlsx is the file vendor.mapping.yaml beside it, and so for any "
-        "name. The pages and the API have a field for it."
-    )
-
-
-def mapping_line(key: str, values: Iterable[object] | bool) -> str:
-    return f"{key}: {'true' if values is True else as_yaml(values)}"
+def as_yaml(value: object) -> str:
+    """A mapping's value on one line."""
+    value = msgspec.to_builtins(value)
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{as_yaml(k)}: {as_yaml(v)}" for k, v in value.items()) + "}"
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(map(as_yaml, value))}]"
+    if not isinstance(value, str):
+        return msgspec.json.encode(value).decode()
+    if _PLAIN_WORD.fullmatch(value) and value.lower() != "null":
+        return value
+    if printable(value) == value:
+        return "'" + value.replace("'", "''") + "'"
+    return '"' + printable(value.replace("\\", "\\\\")).replace('"', '\\"') + '"'

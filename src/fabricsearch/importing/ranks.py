@@ -2,20 +2,92 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Iterator
+from functools import cache
 from itertools import groupby, product
+from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import NOTHING
-from fabricsearch.importing.mapping import question
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.importing.names import groups, natural, shape, split, varying
+from fabricsearch.importing.reading import Reading
+from fabricsearch.importing.tables import Cable
 
-_NUMBER = re.compile(r"([0-9]{1,18})")
+_NUMBERED = re.compile(r"[^\W\d]{0,8}[ #-]?([0-9]{1,9})(\.0)?|\D*\bgpu[ #_-]?([0-9]{1,9})\D*", re.I)
 
-Plugs = dict[str, dict[str, tuple[str, float]]]
-"""For each device in the file's order, and each of its ports, the peer and the speed."""
+Port = tuple[str, str]
+"""A host and one of its ports, in their plain spelling."""
+Plugs = dict[str, dict[str, tuple[str, int]]]
+"""For each device in the file's order, and each of its ports, the peer and the speed or 0."""
 
 
-def in_order(hosts: list[str], plugs: Plugs, in_server: int) -> list[str]:
-    """`hosts` are in the file's order, and `in_server` of them share a scale-up domain."""
+class Numbering(NamedTuple):
+    """A column that has a number for each port of each host."""
+
+    title: str
+    is_stated: bool
+    """Whether its role is to give ranks or GPUs."""
+    numbers: dict[Port, int]
+
+    def of_hosts(self) -> dict[str, list[int]]:
+        found = defaultdict(set)
+        for (host, _), number in self.numbers.items():
+            found[host].add(number)
+        return {host: sorted(each) for host, each in found.items()}
+
+    def host_order(self) -> list[str] | None:
+        """The hosts by these numbers, if no two share one."""
+        hosts = self.of_hosts()
+        if sum(map(len, hosts.values())) > len(set(self.numbers.values())):
+            return None
+        return sorted(hosts, key=hosts.__getitem__)
+
+    def gpus(self, size: int) -> dict[Port, int] | None:
+        """Each port's GPU in its host, if the numbers count GPUs: from 0 or 1, or as ranks."""
+        first, hosts = min(self.numbers.values()), self.of_hosts().values()
+        blocks = ({(number - first) // size for number in each} for each in hosts)
+        if first > 1 or max(map(len, hosts)) < size or any(len(each) > 1 for each in blocks):
+            return None
+        return {port: (number - first) % size for port, number in self.numbers.items()}
+
+
+def numberings(cables: list[Cable], hosts: set[str], reading: Reading) -> Iterator[Numbering]:
+    """The columns of ranks or GPUs, and the unread ones that count from 0 or 1 with no gap."""
+    number_in = cache(lambda cell: _NUMBERED.fullmatch(cell[:200]))
+    wanted = cache(lambda table: table.header.having("gpu", "rank", "unread"))
+    found: dict[tuple[str, bool], dict[Port, int]] = defaultdict(dict)
+    rows: dict[Port, Cable] = {}
+    for cable in (cable for cable in cables if wanted(cable.table)):
+        header = cable.table.header
+        for device, port in (end for end in cable.ends if reading.name(end[0]) in hosts):
+            rows[end := (reading.name(device), reading.port(port))] = cable
+            for column in wanted(cable.table):
+                if number := number_in(cable.row.cell(column)):
+                    key = header.name(column), header.roles[column] != "unread"
+                    found[key][end] = int(number[1] or number[3])
+    for (title, is_stated), numbers in found.items():
+        column, values = Numbering(title, is_stated, numbers), set(numbers.values())
+        own = column.of_hosts()
+        if own.keys() == hosts and len(numbers) == len(rows):
+            if is_stated or (min(values) <= 1 and max(values) - min(values) < len(values)):
+                yield column
+        elif is_stated and own.keys() == hosts and all(len(each) == 1 for each in own.values()):
+            yield Numbering(title, True, {end: own[end[0]][0] for end in rows})  # It is shown once.
+        elif is_stated:
+            bare = next(
+                (f"line {c.line}" for end, c in rows.items() if end not in numbers), "a host"
+            )
+            raise refusal(
+                f"{bare} has no number in the column {shown(title)}, as other hosts' rows have. "
+                "Fill it in, or leave the port out with a mapping's `nics` or `ignore`"
+            )
+
+
+def likely_order(hosts: list[str], plugs: Plugs, in_server: int) -> tuple[list[str], bool]:
+    """The hosts by rank, and whether that is the only reading.
+
+    `hosts` are in the file's order, and `in_server` of them share a scale-up domain.
+    """
     named = sorted(hosts, key=natural)
     links = {host: frozenset(plugs[host].items()) for host in hosts}
     kinds = len(set(links.values()))
@@ -26,33 +98,23 @@ def in_order(hosts: list[str], plugs: Plugs, in_server: int) -> list[str]:
     places = varying(hosts) or []
     numbers = [natural(host)[places[0]] for host in named] if len(places) == 1 else []
     if kinds == 1:
-        return named
+        return named, True
     if in_server > 1 and len(places) > 1:
         racks = [at for at in places if _parts_evenly(hosts, at, in_server)]
         if racks and places[0] not in racks:
-            raise _ask(sorted(named, key=lambda host: natural(host)[racks[0]]))
+            return sorted(named, key=lambda host: natural(host)[racks[0]]), False
     if keeps_together(named) or (kinds == len(hosts) and hosts in (named, named[::-1])):
-        return named
+        return named, True
     is_counted = numbers and int(numbers[-1]) - int(numbers[0]) == len(hosts) - 1
     if is_counted and not keeps_together(hosts):
-        return named
+        return named, True
     if keeps_together(hosts) or kinds == len(hosts):
-        raise _ask(hosts)
-    raise _ask([host for kind in groups(named, links.get) for host in kind])
+        return hosts, False
+    return [host for kind in groups(named, links.get) for host in kind], False
 
 
 def _parts_evenly(hosts: list[str], place: int, size: int) -> bool:
     return set(Counter(natural(host)[place] for host in hosts).values()) == {size}
-
-
-def _ask(likely: list[str]) -> Exception:
-    return question(
-        "the hosts' names may not be in rank order, which decides the scores. List them in that "
-        "order; the names that one * matches keep their own. Going by the cables and the rows, it "
-        "is as below",
-        "hosts",
-        briefly(likely),
-    )
 
 
 def briefly(names: list[str]) -> list[str]:
@@ -64,7 +126,7 @@ def briefly(names: list[str]) -> list[str]:
     for place in varying(real) or []:
 
         def pattern(name: str, place: int = place) -> str:
-            parts = _NUMBER.split(name)
+            parts = split(name)
             return "".join([*parts[:place], "*", *parts[place + 1 :]]) if name != NOTHING else name
 
         sizes, entries = Counter(map(pattern, real)), []
@@ -85,27 +147,3 @@ def with_gaps(names: list[str], count: int) -> list[str] | None:
     for span in spans:
         size *= len(span)
     return [found.get(each, NOTHING) for each in product(*spans)] if size == count else None
-
-
-def groups(names: Iterable[str], key: Callable[[str], Hashable]) -> list[list[str]]:
-    found = defaultdict(list)
-    for name in names:
-        found[key(name)].append(name)
-    return list(found.values())
-
-
-def shape(name: str) -> str:
-    return _NUMBER.sub("*", name)
-
-
-def natural(name: str) -> list[int | str]:
-    """The key by which `n2` comes before `n10`."""
-    return [int(part) if at % 2 else part for at, part in enumerate(_NUMBER.split(name))]
-
-
-def varying(names: list[str]) -> list[int] | None:
-    """Where names differ that differ only in their numbers; None for any others."""
-    if len(set(map(shape, names))) > 1:
-        return None
-    columns = zip(*map(natural, names), strict=False)
-    return [at for at, column in enumerate(columns) if len(set(column)) > 1]

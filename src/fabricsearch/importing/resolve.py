@@ -12,6 +12,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.textbook import FAMILIES
 from fabricsearch.importing.convert import as_cable_list
+from fabricsearch.importing.dumps import refuse_known_format
 from fabricsearch.importing.files import ZIP_MARK, Upload, text_of
 
 
@@ -24,17 +25,23 @@ def design_argument(argument: str) -> object:
     """A command's argument as the JSON value that `design_from_json` and the HTTP API take."""
     if family_named(argument):
         return argument
-    path = Path(argument)
-    data = _read(path)
-    if data.startswith(ZIP_MARK):
-        return msgspec.to_builtins(Upload(file=data, mapping=_mapping_beside(path)))
-    text = text_of(data, argument)
-    if not text.lstrip().startswith("{") and not argument.casefold().endswith(".json"):
-        return msgspec.to_builtins(Upload(csv=text, mapping=_mapping_beside(path)))
+    upload = upload_of(Path(argument))
+    is_json = upload.csv.lstrip().startswith("{") or argument.casefold().endswith(".json")
+    if upload.file or not is_json:
+        return msgspec.to_builtins(upload)
+    refuse_known_format(upload.csv)
     try:
-        return msgspec.json.decode(text)
+        return msgspec.json.decode(upload.csv)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"{argument}: {error}") from None
+
+
+def upload_of(path: Path) -> Upload:
+    """A file, with the mapping beside it."""
+    data = _read(path)
+    if data.startswith(ZIP_MARK):
+        return Upload(file=data, mapping=_mapping_beside(path))
+    return Upload(csv=text_of(data, str(path)), mapping=_mapping_beside(path))
 
 
 def design_from_json(value: object, campaign: Campaign) -> Design:
@@ -51,6 +58,12 @@ def design_from_json(value: object, campaign: Campaign) -> Design:
         if "\n" in value.strip():
             return as_cable_list(Upload(csv=value), campaign)
         return named_baseline(value, campaign).candidate.design
+    design = given_design(value)
+    return as_cable_list(design, campaign) if isinstance(design, Upload) else design
+
+
+def given_design(value: object) -> Genome | Upload:
+    """A design's JSON object, as it was sent."""
     if isinstance(value, dict) and isinstance(file := value.get("file"), str):
         value = value | {"file": file.replace("\r", "").replace("\n", "")}  # Base64 in lines.
     try:
@@ -59,7 +72,7 @@ def design_from_json(value: object, campaign: Campaign) -> Design:
         raise InputError(
             f"design: {error}. Give a result, its `design`, a textbook name or a cable list"
         ) from None
-    return as_cable_list(design, campaign) if isinstance(design, Upload) else design
+    return design
 
 
 def mappings_of(path: Path) -> list[Path]:

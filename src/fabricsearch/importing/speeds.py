@@ -1,93 +1,214 @@
-"""The speeds that a file leaves out."""
+"""The speed that a row states, and those that a file leaves out."""
 
+import re
 from collections import Counter, defaultdict
+from collections.abc import Iterator
+from fractions import Fraction
+from functools import cache
 from itertools import islice, product
 
 import numpy as np
 
-from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.harmless import inert
 from fabricsearch.fabric.cable_list import Link, some
-from fabricsearch.fabric.cable_rows import refusal
-from fabricsearch.fabric.cable_speeds import gbps_of
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of, gbps_of, speeds_in, unit_in
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph, node_tiers
-from fabricsearch.importing.mapping import Mapping, question
+from fabricsearch.importing import hints
+from fabricsearch.importing.mapping import selector
+from fabricsearch.importing.names import groups
+from fabricsearch.importing.reading import Reading, rows_at
+from fabricsearch.importing.tables import Cable, Contents
 
 UNSTATED = 999_999
 """A link's speed until it is known."""
 
 _MOST_READINGS = 4096
+_USUAL_PROPOSAL = 400
+_IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
 
 _Needs = frozenset[tuple[int, int]]
 """A device's links, counted by speed. An unstated speed at level n counts as -1 - n."""
 
 
-def speeds_of(
-    links: list[Link], graph: Graph, campaign: Campaign, mapping: Mapping, notes: list[str]
-) -> list[int]:
-    """Each link's speed. Unstated ones are equal within a level: the tier of their lower end."""
-    if all(link.gbps != UNSTATED for link in links):
-        return [link.gbps for link in links]
-    tiers = np.maximum(node_tiers(graph), 0).tolist()
+def stated_speeds(cables: list[Cable], again: dict[int, Cable], reading: Reading) -> list[int]:
+    """Each cable's, or 0: from a column of speeds, or from the name of a cable in the catalogue.
+
+    One that is listed `again` may have it on either row.
+    """
+    parts, parse, unit_of = _parts(reading), cache(gbps_of), cache(_bare_unit)
+    columns = cache(
+        lambda t: [(at, unit_in(t.header.name(at))[0]) for at in t.header.having("gbps")]
+    )
+    others = cache(lambda table: table.header.having("unread", "label", "skipped"))
+
+    def stated(cable: Cable) -> Iterator[int]:
+        cell = cable.row.cell
+        try:
+            for at, unit in (each for each in columns(cable.table) if reading.port(cell(each[0]))):
+                yield parse(cell(at), unit_of(cell(at + 1)) or unit)
+        except ValueError as error:
+            raise refusal(f"line {cable.line}: {error}") from None
+
+    def speed(cable: Cable) -> int:
+        rows = [cable, again[id(cable.row)]] if id(cable.row) in again else [cable]
+        if len(speeds := {gbps for row in rows for gbps in stated(row)}) > 1:
+            raise refusal(
+                f"line {cable.line}: its speeds are {' and '.join(map(str, sorted(speeds)))}"
+                ". Mend one, or name its column under a mapping's `skip_columns`"
+            )
+        named = (parts.get(reading.name(cable.row.cell(at))) for at in others(cable.table))
+        return speeds.pop() if speeds else next(filter(None, named), 0)
+
+    return list(map(speed, cables))
+
+
+def ask_about_slow_rows(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
+    """A few that are slower than any cable of the catalogue may be another network's."""
+    least, choices = min(_parts(reading).values(), default=0), reading.mapping.choices()
+    slow = [cable for cable, gbps in zip(cables, speeds, strict=True) if 0 < gbps < least]
+    answers = {
+        key: "skip"
+        for cable in (slow if 4 * len(slow) < len(cables) else ())
+        for at in cable.table.header.having("gbps")[:1]
+        if (key := selector(cable.table.header.name(at), cable.row.cell(at))).casefold()
+        not in choices
+    }
+    if answers:
+        text = f"Some cables are slower than any in the catalogue: {rows_at(slow)}."
+        reading.ask(f"{text} Are they cables of the fabric?", "rows", answers)
+
+
+def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
+    """A stated speed may be a cage's or a lane's, if an unread column has a lower one or lanes."""
+    parts, may_hint = _parts(reading), not reading.mapping.is_complete
+    for rows in groups(zip(cables, speeds, strict=True), lambda each: each[0].table):
+        header = rows[0][0].table.header
+        for column in header.having("unread"):
+            title = header.name(column)
+            cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
+            for (cell, gbps), cable in cells.items():
+                said = {parts[n]} if (n := reading.name(cell)) in parts else speeds_in(cell)
+                has_lanes = may_hint and cell and hints.LANES.search(f"{title} {cell}")
+                if max(USUAL_GBPS.intersection(said), default=gbps) < gbps or has_lanes:
+                    reading.ask(
+                        f"Line {cable.line} has {shown(cell)} in the column {shown(title)}, which "
+                        f"is not read. Does its link run at {gbps}G? If not, mend its speed.",
+                        "skip_columns",
+                        [title],
+                    )
+                    break
+
+
+def mentions(contents: Contents, cables: list[Cable]) -> dict[Fraction, str]:
+    """Each usual speed that stands anywhere that is not read as one, with the text that has it."""
+    texts = {remark.text for remark in contents.remarks} | {t.sheet for t in contents.tables}
+    found = {}
+    for table in contents.tables:
+        for column in table.header.having("unread", "label"):
+            cells, title = {line.cell(column) for line in table.lines}, table.header.name(column)
+            texts |= {title, *cells}
+            for cell in cells if len(cells) <= len(USUAL_GBPS) else ():
+                if table.header.roles[column] == "unread" and (amount := amount_of(cell)):
+                    found[amount] = f"{title}: {cell}"
+    for port in {port for cable in cables for port in (cable.a_port, cable.b_port)}:
+        found |= {Fraction(gbps): port for gbps in _IN_A_PORT.findall(port)}
+    found |= {speed: text for text in sorted(texts) for speed in speeds_in(text)}
+    return {speed: text for speed, text in found.items() if speed in USUAL_GBPS}
+
+
+def with_speeds(
+    links: list[Link], graph: Graph, said: dict[Fraction, str], reading: Reading
+) -> list[Link]:
+    """The links, each with a speed. Unstated ones are equal within the tier of their lower end.
+
+    They need no question if only one reading fits the catalogue, and no other speed is `said`.
+    """
+    tiers, given = np.maximum(node_tiers(graph), 0).tolist(), reading.mapping.gbps
     speeds = [
         link.gbps if link.gbps != UNSTATED else -1 - min(tiers[link.a], tiers[link.b])
         for link in links
     ]
     levels = sorted({-1 - speed for speed in speeds if speed < 0})
-    if mapping.gbps:
-        chosen = {at: gbps_of(mapping.gbps[min(at, len(mapping.gbps) - 1)]) for at in levels}
+    if given:
+        chosen = {at: gbps_of(given[min(at, len(given) - 1)]) for at in levels}
+        why = "by the mapping"
     else:
-        needs: dict[int, Counter[int]] = defaultdict(Counter)
-        for link, speed in zip(links, speeds, strict=True):
-            needs[link.a][speed] += link.quantity
-            needs[link.b][speed] += link.quantity
-        kinds = {(node < graph.gpus, frozenset(each.items())) for node, each in needs.items()}
-        chosen = _only_fit(levels, sorted(kinds, key=str), Catalogue(campaign))
-    why = "by the mapping" if mapping.gbps else "since no other speeds fit the catalogue"
-    notes.append(f"Speeds that the file lacks: {_said(chosen)}, {why}.")
-    return [speed if speed > 0 else chosen[-1 - speed] for speed in speeds]
+        fits = _fitting(levels, _kinds(links, speeds, graph.gpus), reading)
+        chosen = max(fits, key=lambda fit: set(fit.values()) == set(said), default={})
+        chosen = chosen or dict.fromkeys(levels, _USUAL_PROPOSAL)
+        doubts = [
+            f"it mentions {shown(text)}"
+            for speed, text in said.items()
+            if speed not in chosen.values() or len(fits) != 1
+        ]
+        if len(fits) > 1:
+            doubts.append(f"the catalogue can build it with {_said(fits[0])}, or {_said(fits[1])}")
+        elif not fits:
+            doubts.append(
+                "at none do its ports fit" if reading.campaign else "no catalogue is given"
+            )
+        answer = [str(chosen.get(at, chosen[levels[0]])) for at in range(levels[-1] + 1)]
+        why = "as proposed" if doubts else "since no other speeds fit the catalogue"
+        if doubts:
+            reading.ask(
+                f"The file lacks speeds, and {some(doubts, ', and ')}. What is the speed of the "
+                "GPUs' links, and then of each tier's uplinks?",
+                "gbps",
+                answer,
+            )
+        reading.settle("gbps", answer)
+    reading.notes.append(f"Speeds that the file lacks: {_said(chosen)}, {why}.")
+    final = (speed if speed > 0 else chosen[-1 - speed] for speed in speeds)
+    return [link._replace(gbps=gbps) for link, gbps in zip(links, final, strict=True)]
 
 
-def _only_fit(
-    levels: list[int], kinds: list[tuple[bool, _Needs]], catalogue: Catalogue
-) -> dict[int, int]:
+def _parts(reading: Reading) -> dict[str, int]:
+    """The speed of each cable in the catalogue, by its name."""
+    parts = reading.campaign.hardware.cables if reading.campaign else ()
+    return {reading.name(name): p.gbps for p in parts for name in (p.name, inert(p.name))}
+
+
+def _bare_unit(cell: str) -> Fraction | None:
+    unit, rest = unit_in(cell)
+    return unit if len(cell) > 2 and not rest.strip() else None
+
+
+def _kinds(links: list[Link], speeds: list[int], gpus: int) -> list[tuple[bool, _Needs]]:
+    needs: dict[int, Counter[int]] = defaultdict(Counter)
+    for link, speed in zip(links, speeds, strict=True):
+        needs[link.a][speed] += link.quantity
+        needs[link.b][speed] += link.quantity
+    return sorted({(node < gpus, frozenset(each.items())) for node, each in needs.items()}, key=str)
+
+
+def _fitting(
+    levels: list[int], kinds: list[tuple[bool, _Needs]], reading: Reading
+) -> list[dict[int, int]]:
+    """The speeds by level that the catalogue can build. None if there are too many to try."""
+    if not reading.campaign:
+        return []
+    catalogue = Catalogue(reading.campaign)
     offered = sorted(catalogue.cables, reverse=True)
+    if len(offered) ** len(levels) > _MOST_READINGS:
+        return []
     readings = (
         dict(zip(levels, each, strict=True)) for each in product(offered, repeat=len(levels))
     )
-    fitting = (each for each in islice(readings, _MOST_READINGS) if _fits(each, kinds, catalogue))
-    fits = list(islice(fitting, 3))
-    tried_all = len(offered) ** len(levels) <= _MOST_READINGS
-    if len(fits) == 1 and tried_all:
-        return fits[0]
-    if not fits and tried_all:
-        raise refusal(
-            "it lacks speeds, and at none do its devices' ports fit the catalogue's NICs and "
-            "switches. Give the speeds, in a column or as a mapping's `gbps`, to learn which do not"
-        )
-    example = fits[0] if fits else {}
-    raise question(
-        "it lacks speeds, and the catalogue can build it in more than one way, such as with "
-        + some([_said(each) for each in fits[:2]], ", or ")
-        + ". What is the speed of the GPUs' links, and then of each tier's uplinks",
-        "gbps",
-        [example.get(level, offered[0]) for level in range(levels[-1] + 1)],
-    )
+    return list(islice((each for each in readings if _fits(each, kinds, catalogue)), 16))
 
 
 def _fits(chosen: dict[int, int], kinds: list[tuple[bool, _Needs]], catalogue: Catalogue) -> bool:
-    switches = []
+    devices: dict[bool, list[tuple[tuple[int, int], ...]]] = {False: [], True: []}
+    for is_gpu, needs in kinds:
+        ports: Counter[int] = Counter()
+        for speed, count in needs:
+            ports[speed if speed > 0 else chosen[-1 - speed]] += count
+        devices[is_gpu].append(tuple(sorted(ports.items())))
     try:
-        for is_gpu, needs in kinds:
-            ports: Counter[int] = Counter()
-            for speed, count in needs:
-                ports[speed if speed > 0 else chosen[-1 - speed]] += count
-            if is_gpu:
-                catalogue.nics_for(tuple(sorted(ports.items())))
-            else:
-                switches.append(tuple(sorted(ports.items())))
-        catalogue.protocols_for(switches)
+        catalogue.protocols_for(switches=devices[False], gpus=devices[True])
     except Unbuildable:
         return False
     return True

@@ -5,7 +5,6 @@ import re
 import zipfile
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
 from xml.parsers import expat
 
 from fabricsearch.importing.looks import BOLD, PLAIN, STRUCK, UNDERLINED, Look, together
@@ -18,14 +17,6 @@ _BLACK = {"000000", "theme 1", "index 0", "index 8", *_AUTOMATIC}
 _WHITE = {"FFFFFF", "theme 0", "index 1", "index 9", *_AUTOMATIC}
 _PAGE_CODE = re.compile(r'&(?:"[^"]*"|[0-9]+|K\w{6}|[A-Z])')
 _TINY = re.compile(r"[0-5](\.[0-9]*)?")
-
-
-class Rule(NamedTuple):
-    """A conditional format. Its formula is not worked out, but it has the `words` that it seeks."""
-
-    ranges: str
-    look: Look
-    words: set[str]
 
 
 class Styles:
@@ -41,7 +32,7 @@ class Styles:
         """By its number, each shared string of which some part has a look."""
         self.with_margins: set[str] = set()
         """The parts that are known to have a page's header or footer."""
-        self._of_rules: list[Look] = []
+        self._has_rules = False
         self.parts: dict[str, str] = {}
         """For each sheet's name, its part of the archive."""
         related = self._related("xl/workbook.xml")
@@ -108,26 +99,21 @@ class Styles:
                 self._read(table, lambda tag, _: tags.add(tag))
         return "filterColumn" in tags
 
-    def rules(self, part: str) -> list[Rule]:
-        """Those of a sheet that give a look."""
-        found: list[tuple[str, Look, list[str]]] = []
-        ranges, is_formula = "", False
+    def rules(self, part: str) -> dict[str, str]:
+        """The formulas of a sheet's conditional formats, which are not worked out."""
+        texts, is_formula = [""], False
 
-        def start(tag: str, attributes: dict[str, str]) -> None:
-            nonlocal ranges, is_formula
-            is_formula = tag == "formula" and bool(found)
-            if tag == "conditionalFormatting":
-                ranges = attributes.get("sqref", "")
-            elif tag == "cfRule":
-                found.append((ranges, _item(self._of_rules, attributes.get("dxfId", "")), []))
+        def start(tag: str, _: dict[str, str]) -> None:
+            nonlocal is_formula
+            if is_formula := tag == "formula":
+                texts.append("")
 
-        if any(map(any, self._of_rules)):
-            self._read(part, start, lambda text: found[-1][2].append(text) if is_formula else None)
-        return [
-            Rule(ranges, look, set(re.findall(r'"([^"]*)"', "".join(formula).casefold())) - {""})
-            for ranges, look, formula in found
-            if any(look)
-        ]
+        def add(text: str) -> None:
+            texts[-1] = (texts[-1] + text * is_formula)[:_LONGEST_COMMENT]
+
+        if self._has_rules:
+            self._read(part, start, add)
+        return {f"conditional format {at}": text for at, text in enumerate(texts) if text}
 
     def _read_strings(self, part: str) -> None:
         number = -1
@@ -155,12 +141,10 @@ class Styles:
             elif _LISTS.get(within) == tag:
                 lists[within].append(PLAIN)
             elif lists.get(within) and (within != "borders" or tag == "diagonal"):
-                if (within, tag) == ("dxfs", "bgColor"):
-                    tag = "fgColor"
                 lists[within][-1] = together(lists[within][-1], look_of_tag(tag, attributes))
 
         self._read(part, start)
-        self._of_rules = lists.pop("dxfs")
+        self._has_rules = bool(lists.pop("dxfs"))
         for at, style in enumerate(styles):
             own = (_item(each, style.get(f"{_LISTS[name]}Id", "")) for name, each in lists.items())
             code = codes.get(style.get("numFmtId", ""), "")

@@ -1,22 +1,26 @@
-"""Sort every row of a sheet into a table of cables, or among the rows that are in none."""
+"""Sort every row of a sheet into a table of cables, or among the notes."""
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import combinations
 from typing import NamedTuple
 
-from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.cable_list import NOTHING, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of
-from fabricsearch.importing.columns import Header, headers_in
+from fabricsearch.importing.columns import Header, header_of_format, headers_in
 from fabricsearch.importing.mapping import Mapping
 
 ROWS_BEFORE_HEADER = 100
+MOST_CELLS = 2**25
 
 _DIGIT = re.compile(r"[0-9]")
 _MOST_COLUMNS = 256
+
+Edge = tuple[str, str, str, str, dict[str, str]]
+"""Two devices, each with its port, and a cable's other attributes."""
 
 
 class Line(NamedTuple):
@@ -25,14 +29,13 @@ class Line(NamedTuple):
     place: str
     cells: Sequence[str]
     heading: str = ""
-    """The last row above it that had only words."""
+    """The last row above it that was a note."""
 
     def cell(self, column: int) -> str:
-        return self.cells[column].strip() if 0 <= column < len(self.cells) else ""
+        return self.cells[column].strip() if column < len(self.cells) else ""
 
-    @property
-    def text(self) -> str:
-        return " ".join(cell for cell in self.cells if cell.strip())
+    def joined(self, columns: Iterable[int], separator: str = "/") -> str:
+        return separator.join(filter(None, map(self.cell, columns)))
 
 
 @dataclass(eq=False)
@@ -43,11 +46,6 @@ class Table:
     place: str
     header: Header
     lines: list[Line] = field(default_factory=list)
-    as_written: list[tuple[str, str]] = field(default_factory=list)
-    """Where `lines` have lost the file's order, the two devices of those that it shows."""
-
-    def __str__(self) -> str:
-        return f"the table under line {self.place}" if self.place else "the graph"
 
 
 class Cable(NamedTuple):
@@ -70,10 +68,13 @@ class Cable(NamedTuple):
     def ends(self) -> tuple[tuple[str, str], tuple[str, str]]:
         return (self.a, self.a_port), (self.b, self.b_port)
 
-    def said(self, column: int) -> str:
-        """A cell and its column, for a message."""
-        name = shown(self.table.header.name(column))
-        return f"line {self.line} has {shown(self.row.cell(column))} in the column {name}"
+
+class Remark(NamedTuple):
+    """Text that is in no cable's row. `sheet` is set if its sheet is not read at all."""
+
+    place: str
+    text: str
+    sheet: str = ""
 
 
 @dataclass
@@ -81,19 +82,15 @@ class Contents:
     """All that a file holds."""
 
     tables: list[Table] = field(default_factory=list)
-    loose: dict[str, list[Line]] = field(default_factory=dict)
-    """For each sheet, the rows that are under no header."""
-    hidden: list[Table] = field(default_factory=list)
-    unread: list[str] = field(default_factory=list)
-    """The sheets that are hidden or that the mapping leaves out."""
-    comments: list[tuple[str, str]] = field(default_factory=list)
-    """Words that are in no row, each after its place."""
+    remarks: list[Remark] = field(default_factory=list)
     nodes: list[str] = field(default_factory=list)
     """A graph's devices, with edges or without."""
-    switches: list[str] = field(default_factory=list)
-    """Devices that the file declares to be switches."""
+    no_switches: set[str] = field(default_factory=set)
+    """Devices that the format shows to be hosts of some kind."""
     bare_gpus: list[str] = field(default_factory=list)
     """GPUs that it declares to have no cable."""
+    notes: list[str] = field(default_factory=list)
+    """What the reader of its format has to say."""
 
 
 def tables_in(
@@ -111,8 +108,8 @@ def tables_in(
             continue
         if len(filled) > _MOST_COLUMNS and current:
             raise refusal(f"line {number}{of_sheet} has more than {_MOST_COLUMNS} cells")
-        is_heading = len(filled) == 1 or (len(filled) < 4 and _is_heading(cells, current))
-        heading = filled[0].strip() if is_heading else heading
+        is_note = len(filled) == 1 or (len(filled) < 4 and _is_note(Line("", cells), current))
+        heading = filled[0].strip() if is_note else heading
         line = Line(f"{number}{of_sheet}", cells, heading)
         may_head = _may_head(line, current) if current else len(loose) < ROWS_BEFORE_HEADER
         headers = headers_in(cells, width, mapping) if may_head else []
@@ -120,94 +117,80 @@ def tables_in(
             if [table.header for table in current] != headers:
                 current = [Table(sheet, line.place, header) for header in headers]
                 tables += current
-            continue
-        if is_heading or not current:
+        elif is_note or not current:
             loose.append(line)
-        for table in current:
-            table.lines.append(line)
+        else:
+            for table in current:
+                table.lines.append(line)
     return [table for table in tables if table.lines], loose
 
 
-def _is_heading(cells: Sequence[str], tables: list[Table]) -> bool:
-    """As `Removed, see rev B` is: it has one end, with no number, and that end has no port."""
+def _is_note(line: Line, tables: list[Table]) -> bool:
+    """As `Removed, see rev B` is: it has one end, and that has no number."""
     if len(tables) != 1:
         return False
-    a, port, b, other = map(Line("", cells).cell, tables[0].header.ends)
-    return bool(a) and not (b or other or _DIGIT.search(a) or port[-1:].isdigit())
+    header = tables[0].header
+    far = line.joined([header.b, *header.having("b_port", "quantity")])
+    return bool(line.cell(header.a)) and not (far or _DIGIT.search(line.cell(header.a)))
 
 
 def _may_head(line: Line, tables: list[Table]) -> bool:
-    """Nearly every cable has a number in a device's name, and no title has."""
+    """Nearly every cable has a number in a device's name, or a speed, and no header has."""
     return any(
         line.cells == table.header.cells
-        or not _DIGIT.search(line.cell(table.header.ends[0]) + line.cell(table.header.ends[2]))
+        or not _DIGIT.search(line.cell(table.header.a) + line.cell(table.header.b))
         for table in tables
-    )
+    ) and not any(amount_of(cell) or plain_name(cell) == NOTHING for cell in line.cells)
 
 
 def _is_cable(header: Header, rows: Sequence[Sequence[str]]) -> bool:
     """A row such as `leaf1, port1, spine1, port2` has names that other rows have too."""
-    names = {header.cells[column] for column in header.ends[::2]}
+    names = {header.cells[header.a], header.cells[header.b]}
     if not any(map(_DIGIT.search, names)):
         return False
     return any(row != header.cells and not names.isdisjoint(row) for row in rows)
 
 
-def by_table(cables: list[Cable]) -> dict[Table, list[Cable]]:
-    tables: dict[Table, list[Cable]] = {}
-    for cable in cables:
-        tables.setdefault(cable.table, []).append(cable)
-    return tables
+def table_of_edges(edges: Sequence[tuple[str, Edge]], mapping: Mapping) -> Table:
+    """With a column for each attribute. An edge follows its place, or is known by its ends."""
+    names = list({name: None for _, edge in edges for name in edge[4]})
+    if len(names) * len(edges) > MOST_CELLS:
+        raise refusal(f"its edges have more than {MOST_CELLS:,} attributes")
+    table = Table("", "", header_of_format(["a", "a_port", "b", "b_port", *names], mapping))
+    for place, (a, a_port, b, b_port, said) in edges:
+        place = place or f"{a[:60]!r}:{a_port[:60]!r} -- {b[:60]!r}:{b_port[:60]!r}"
+        cells = [a, a_port, b, b_port, *(said.get(name, "") for name in names)]
+        table.lines.append(Line(place, cells))
+    return table
 
 
 def cables_in(table: Table) -> Iterator[Cable]:
     """A cable for each row, even if it has only one end or none."""
     header = table.header
-    quantity, *others = header.having("quantity") or [-1]
-    if others:
+    counts, a_ports, b_ports = map(header.having, ("quantity", "a_port", "b_port"))
+    if counts[1:]:
         raise refusal(
             f"line {table.place}: two columns may be the row's number of links; name the other "
             "under a mapping's `skip_columns`"
         )
-    last = max(header.ends)
-    joined = _port_columns(table)
-    has_colons = not header.has_ports and _ends_have_ports(table)
+    last = table.lines[-1] if table.lines else Line("", [])
+    if len(last.cells) <= max(header.a, header.b, *b_ports) and last.joined(a_ports):
+        raise refusal(f"line {last.place} stops short of a cable's two ends; is the file whole?")
+    has_colons = not (a_ports or b_ports) and _ends_have_ports(table)
     for line in table.lines:
-        a, a_port, b, b_port = map(line.cell, header.ends)
-        is_short = len(line.cells) <= last and (a_port or b_port) and line is table.lines[-1]
-        if is_short and not a.lower().startswith("total"):
-            raise refusal(
-                f"line {line.place} stops short of a cable's two ends; is the file whole?"
-            )
-        if joined:
-            a_port, b_port = ("/".join(filter(None, map(line.cell, each))) for each in joined)
+        a, b = line.cell(header.a), line.cell(header.b)
+        a_port, b_port = line.joined(a_ports), line.joined(b_ports)
         if has_colons:
             (a, _, a_port), (b, _, b_port) = a.partition(":"), b.partition(":")
-        yield Cable(a.strip(), a_port, b.strip(), b_port, line.cell(quantity), line, table)
-
-
-def _port_columns(table: Table) -> list[list[int]]:
-    """Each end's port and the columns beside it, such as `Slot`, if it needs them to be one."""
-    header, parts = table.header, table.header.having("of a port")
-    if not parts or not header.has_ports:
-        return []
-    sides, is_needed = [], False
-    for device, port in header.ends[:2], header.ends[2:]:
-        both = sorted([port, *(at for at in parts if abs(at - port) == 1 and port >= 0)])
-        alone, together = (
-            len({tuple(map(line.cell, (device, *each))) for line in table.lines})
-            for each in ([port], both)
-        )
-        sides.append(both)
-        is_needed |= together > alone
-    return sides if is_needed else []
+        yield Cable(a.strip(), a_port, b.strip(), b_port, line.joined(counts), line, table)
 
 
 def _ends_have_ports(table: Table) -> bool:
     """As in `node01:mlx5_0`, where no cell is on more rows than a cable's two."""
-    cells = Counter(line.cell(at) for line in table.lines for at in table.header.ends[::2])
+    ends = table.header.a, table.header.b
+    cells = Counter(line.cell(at) for line in table.lines for at in ends)
     uses = [times for cell, times in cells.items() if ":" in cell]
-    return 2 * len(uses) >= len(cells) and 0 < max(uses, default=0) <= 2
+    return 3 * len(uses) >= 2 * len(cells) and 0 < max(uses, default=0) <= 2
 
 
 def likely_columns(lines: Sequence[Line]) -> list[str]:

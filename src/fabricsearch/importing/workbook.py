@@ -14,10 +14,10 @@ from python_calamine import CalamineError, CalamineWorkbook, SheetTypeEnum, Shee
 
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.importing.cells import DATE_MARK, Merged
-from fabricsearch.importing.looks import BY_A_RULE, HIDDEN, PLAIN, Look, Styled, together
-from fabricsearch.importing.marks import is_gone
+from fabricsearch.importing.looks import HIDDEN, PLAIN, Look, Styled, together
 from fabricsearch.importing.number_formats import formatted
-from fabricsearch.importing.styles import Rule, Styles, look_of_tag
+from fabricsearch.importing.styles import Styles, look_of_tag
+from fabricsearch.importing.tables import Remark
 
 MAX_CELLS = 2**24
 """In the rectangles from A1 that hold the sheets' values. The library keeps every one of them."""
@@ -44,15 +44,15 @@ class Sheet(NamedTuple):
     comments: dict[str, str]
     margins: dict[str, str]
 
-    def remarks(self, devices: set[int]) -> Iterator[tuple[str, str]]:
-        """Each after its place. A comment may be about its row's `devices`, which are columns."""
-        yield from ((f"{at} of {shown(self.name)}", text) for at, text in self.margins.items())
+    def remarks(self, devices: set[int]) -> Iterator[Remark]:
+        """A comment names its row's `devices`, which are columns."""
+        for place, text in self.margins.items():
+            yield Remark(f"{place} of {shown(self.name)}", text)
         for cell, text in self.comments.items():
-            if (place := _PLACE.fullmatch(cell)) and 0 < int(place[2]) <= len(self.rows):
-                own = devices if is_gone(text) else devices & {_column_number(place[1]) - 1}
-                row = enumerate(self.rows[int(place[2]) - 1])
-                text += "".join(f" ({name})" for at, name in row if at in own and name)
-            yield f"the comment on {cell} of {shown(self.name)}", text
+            if (found := _PLACE.fullmatch(cell)) and 0 < int(found[2]) <= len(self.rows):
+                row = enumerate(self.rows[int(found[2]) - 1])
+                text += "".join(f" ({name})" for at, name in row if at in devices and name)
+            yield Remark(f"the comment on {cell} of {shown(self.name)}", text)
 
 
 def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
@@ -76,13 +76,12 @@ def sheets_of(data: bytes, archive: zipfile.ZipFile) -> Iterator[Sheet]:
                     if 0 < number <= len(rows) and 0 <= at < len(row := rows[number - 1]):
                         row[at] = formatted(row[at], cells[number - 1][at], code)
                 _fill(rows, sheet.merged_cell_ranges or [])
-                _apply(styles.rules(part), rows, looks)
                 for number, own in looks.items():
                     if 0 < number <= len(rows):
                         rows[number - 1] = row = Styled(rows[number - 1])
                         row.looks = own
                 is_hidden = each.visible != SheetVisibleEnum.Visible
-                words = styles.comments(each.name), styles.margins(each.name)
+                words = styles.comments(each.name), styles.margins(each.name) | styles.rules(part)
                 yield Sheet(each.name, is_hidden, rows, *words)
     except CalamineError as error:
         raise refusal(f"the workbook cannot be read ({error}); save it again as .xlsx") from None
@@ -94,24 +93,6 @@ def _fill(rows: list[list[str]], ranges: list[tuple[tuple[int, int], tuple[int, 
     for (top, left), (bottom, _) in ranges:
         for row in rows[top + 1 : bottom + 1]:
             row[left : left + 1] = map(Merged, rows[top][left : left + 1])
-
-
-def _apply(rules: list[Rule], rows: list[list[str]], looks: _Looks) -> None:
-    """A rule may colour a cell that has its words, and strike out such a cell's row or any."""
-    budget = MAX_CELLS
-    for rule in (rule for rule in rules if rule.words or rule.look.gone):
-        for area in rule.ranges.split():
-            numbers = [int(each[2]) for each in _PLACE.finditer(area)] or [1, len(rows)]
-            for number in range(max(numbers[0], 1), min(numbers[-1], len(rows)) + 1):
-                row = [cell.casefold() for cell in rows[number - 1]]
-                if (budget := budget - 1 - len(row) * len(rule.words)) < 0:
-                    raise refusal("the workbook has too many conditional formats; clear them")
-                hits = [at for at, cell in enumerate(row) if any(w in cell for w in rule.words)]
-                look = Look(ground=BY_A_RULE)
-                if rule.look.gone and (hits or not rule.words):
-                    hits, look = [*range(len(row))], Look(gone=BY_A_RULE)
-                for at in hits:
-                    _add(looks, number, at, look)
 
 
 def _add(looks: _Looks, row: int, column: int, look: Look) -> None:

@@ -10,7 +10,7 @@ from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import Installation, Line, install
 from fabricsearch.fabric.site_names import node_names, site_names
-from fabricsearch.importing.convert import inferred
+from fabricsearch.importing.notes import stored_notes
 from fabricsearch.report import findings, text
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
@@ -69,7 +69,7 @@ def _sketch(
     anatomy = dissect(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     return Dossier(
         key=candidate.wiring.key,
-        description=Section("The wiring", [*describe(anatomy), *inferred(candidate.design)]),
+        description=Section("The wiring", [*describe(anatomy), *stored_notes(candidate.design)]),
         diagram=tier_diagram(anatomy, names),
         bill=_bill_section(candidate, installation),
         bom_csv=bom_csv(installation.lines),

@@ -80,7 +80,9 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     rows = "".join(f"gpu{gpu},leaf{leaves[gpu]},400,{'long ' * 40}\n" for gpu in range(64))
     cables = {"kind": "cables", "csv": "a,b,gbps,cable\n" + rows}
     own = call("POST", f"{one}/evaluations", {"design": cables, "stage": "fine"})
+    assert own.pop("inferred")[-1].startswith("Counts not checked")
     assert call("POST", f"{one}/evaluations", {"design": own, "stage": "fine"}) == own
+    assert "expect:" in call("POST", f"{one}/imports", {"design": cables})["mapping"]
     values |= {"key": own["key"], "sha256": own["design"]["sha256"]}
     for method, path in operations(schema):
         if method == "GET":

@@ -17,7 +17,7 @@ from fabricsearch.report.exports.formats import export
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.system.limits import Limits
 from tests.cli.support import small
-from tests.fabric.workbooks import as_workbook
+from tests.importing.workbooks import as_workbook
 
 CASES = 150
 CAMPAIGN = parse_campaign(json.dumps(small()).encode(), "small")

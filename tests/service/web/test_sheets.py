@@ -1,9 +1,11 @@
 """A vendor's workbook through the pages, the client and the commands, on a real server."""
 
+import re
+
 from playwright.sync_api import expect
 
 from tests.cli.support import command as command
-from tests.fabric.workbooks import as_workbook
+from tests.importing.workbooks import as_workbook
 from tests.report.browser import needs_chromium
 from tests.service.web.test_verdicts import browser as browser
 from tests.service.web.test_verdicts import finished
@@ -14,21 +16,28 @@ pytestmark = needs_chromium
 
 ROWS = [[f"<i>n{g // 8}", f"ib{g % 8}", f"<b>tor{g % 4}", f"swp{g // 4}"] for g in range(64)]
 ROWS += [[f"<b>tor{n % 4}", f"up{n // 4}", f"sp{n // 12}", f"swp{n}"] for n in range(24)]
-WORKBOOK = as_workbook({"Links": [["Host", "Port", "Switch", "Port"], *ROWS]})
+ROWS += [[f"<b>tor{n % 4}", f"up{9 + n // 4}", "sp2", f"swp{n}", "<u>later"] for n in range(12)]
+WORKBOOK = as_workbook({"Links": [["Host", "Port", "Switch", "Port", "Phase"], *ROWS]})
 
 
-def test_a_workbook_is_scored_with_a_mapping_and_exported_with_its_names(
+def test_a_workbook_is_scored_by_the_forms_answers_and_exported_with_its_names(
     page, service, command, tmp_path, monkeypatch, caplog
 ):
     campaign = finished(page, service, 3)
     (path := tmp_path / "acme.xlsx").write_bytes(WORKBOOK)
     page.get_by_label("Cable list").set_input_files(path)
     page.get_by_role("button", name="Score it").click()
-    expect(page.locator("#score [role=alert]")).to_contain_text("gbps: [400, 400]")
+    expect(page.locator("#answers")).to_contain_text("'<u>later' (12 rows")
+    expect(page.locator("#answers")).to_contain_text("lacks speeds")
+    expect(page.get_by_label("nics")).to_have_value(re.compile('"ib0","ib1"'))
 
-    page.get_by_label("Mapping").fill("gbps: NDR")
+    page.get_by_label("Switches in the quote").fill("6")
+    page.get_by_label("Links in the quote").fill("88")
+    page.get_by_role("button", name="Confirm and score it").click()
+    expect(page.locator("#score [role=alert]")).to_contain_text("7 switches where 6 are expected")
+    page.get_by_label("Phase=<u>later").select_option("Left out")
     with page.expect_response("**/evaluations") as answer:
-        page.get_by_role("button", name="Score it").click()
+        page.get_by_role("button", name="Confirm and score it").click()
     key = answer.value.json()["key"]
     expect(page.locator("#score .notes")).to_contain_text("8 hosts of 8 GPUs, from '<i>n0'")
     design = page.locator(f".design[data-key='{key}']")
@@ -39,7 +48,16 @@ def test_a_workbook_is_scored_with_a_mapping_and_exported_with_its_names(
     expect(design.locator(".notes")).to_contain_text("merges 24 parallel links")
     expect(design).to_contain_text("<b>tor")
 
-    path.with_suffix(".mapping.yaml").write_text("gbps: 400")
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Save this mapping").click()
+    download.value.save_as(tmp_path / download.value.suggested_filename)
+
+    (tmp_path / "short.csv").write_text("Host,Port,Switch,Port\nn1,ib0,tor1,1\n")
+    page.get_by_label("Cable list").set_input_files(tmp_path / "short.csv")
+    page.get_by_role("button", name="Score it").click()
+    expect(page.locator("#score [role=alert]")).to_contain_text("has 8 hosts")
+    expect(page.locator("#score .notes")).to_have_count(0)
+
     assert campaign.score(path).key == key and "acme.xlsx: 8 hosts of 8" in caplog.text
     monkeypatch.setenv("FABRICSEARCH_SERVERS", service.url)
     monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)

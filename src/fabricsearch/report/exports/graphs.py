@@ -80,9 +80,8 @@ def dot(plan: Plan) -> dict[str, str]:
         + attributes(link)
         for link, a, b in plan.cables
     )
-    nodes = (f"  {quoted(name)} [known_switch=true];" for name in plan.odd_switches)
     facts = f"gbps={usual}" + ", uncabled_gpus=true" * plan.has_odd_gpus
-    lines = ['graph "fabric" {', f"  graph [{facts}];", *nodes, *edges, "}", ""]
+    lines = ['graph "fabric" {', f"  graph [{facts}];", *edges, "}", ""]
     return {"topology.dot": "\n".join(lines)}
 
 

@@ -6,7 +6,7 @@ from hashlib import sha256
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.hardware import Cable
 from fabricsearch.fabric.installation import Link
-from fabricsearch.importing.exported import Facts
+from fabricsearch.importing.netbox import Facts
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import csv_text, inert, listed
@@ -21,6 +21,12 @@ _INTERFACE_TYPES = {
     400: "400gbase-x-osfp",
     800: "800gbase-x-osfp",
     1600: "1.6tbase-x-osfp1600",
+}
+_INFINIBAND_TYPES = {
+    100: "infiniband-edr-4x",
+    200: "infiniband-hdr-4x",
+    400: "infiniband-ndr-4x",
+    800: "infiniband-xdr-4x",
 }
 _LONGEST_NAME, _LONGEST_TAG, _LONGEST_MODEL = 64, 50, 100
 _SERVER = "gpu-server"
@@ -64,8 +70,8 @@ def _tags(plan: Plan) -> dict[str, str]:
     """For a named site, each device's asset tag. Another site may have a device of its name."""
     if (site := plan.options.site) == ExportOptions().site:
         plan.notes.append(
-            "If any other site in NetBox has a device of one of these names, give --site, or "
-            "NetBox will refuse interfaces.csv."
+            "If any other site in NetBox has a device of one of these names, name the site in "
+            "the export (--site), or NetBox will refuse interfaces.csv."
         )
         return {}
     tags = {host: inert(f"{site}/{host}") for host in plan.hosts}
@@ -92,12 +98,12 @@ def _devices(plan: Plan, tags: dict[str, str]) -> str:
 
 
 def _interfaces(plan: Plan, tags: dict[str, str]) -> str:
-    safe = cache(inert)
+    safe, types = cache(inert), _INFINIBAND_TYPES if _is_infiniband(plan) else _INTERFACE_TYPES
     rows = (
         (
             tags.get(end.host) or safe(end.host),
             safe(end.port),
-            _INTERFACE_TYPES.get(link.gbps, "other"),
+            types.get(link.gbps, "other"),
             f"{link.gbps} Gbps",
         )
         for link, *ends in plan.cables
@@ -106,17 +112,21 @@ def _interfaces(plan: Plan, tags: dict[str, str]) -> str:
     return csv_text(("device.asset_tag" if tags else "device", "name", "type", "description"), rows)
 
 
+def _is_infiniband(plan: Plan) -> bool:
+    """A wiring's switches all have one protocol."""
+    model = plan.installation.devices[-1].parts[0]
+    [protocol] = (each.protocol for each in plan.campaign.hardware.switches if each.name == model)
+    return (protocol or "").casefold() in ("infiniband", "ib")
+
+
 def _cables(plan: Plan) -> str:
     site, safe = inert(plan.options.site), cache(inert)
     parts = {part.name: (_medium(part), inert(part.name)) for part in plan.campaign.hardware.cables}
-    gpus, odd = plan.campaign.cluster.gpus, set(plan.odd_switches)
 
     def facts(link: Link) -> Facts:
-        ends = zip("ab", (link.a, link.b), strict=True)
-        known = "".join(side for side, node in ends if plan.names[node] in odd)
-        if link.a >= gpus:
-            return Facts(str(link.gbps), "", known)
-        return Facts(str(link.gbps), str(link.a), known, "true" * plan.has_odd_gpus)
+        if link.a >= plan.campaign.cluster.gpus:
+            return Facts(str(link.gbps))
+        return Facts(str(link.gbps), str(link.a), "true" * plan.has_odd_gpus)
 
     rows = (
         (

@@ -1,7 +1,7 @@
 """The two files of an order: the bill of materials and the cable list."""
 
 from functools import cache
-from itertools import chain, zip_longest
+from itertools import chain
 
 from fabricsearch.fabric.cable_list import NOTHING, OTHER_GPUS
 from fabricsearch.fabric.installation import Line
@@ -48,12 +48,7 @@ def cables(plan: Plan) -> dict[str, str]:
     )
     blanks = [""] * (len(CABLE_COLUMNS) - 3)
     gpus = [device.name for device in devices if not device.ports]
-    # A list with this program's own names for switches is known by them, and none is doubted.
     is_ours = plan.names == [device.name for device in devices]
-    odd = [] if is_ours else plan.odd_switches
     gpus += [OTHER_GPUS] * (not is_ours and plan.has_odd_gpus)
     bare = ((gpu, "", NOTHING, *blanks) for gpu in gpus)
-    if not odd:
-        return {"cables.csv": csv_text(CABLE_COLUMNS, chain(rows, bare))}
-    marked = ((*row, safe(name)) for row, name in zip_longest(chain(rows, bare), odd, fillvalue=""))
-    return {"cables.csv": csv_text((*CABLE_COLUMNS, "known_switch"), marked)}
+    return {"cables.csv": csv_text(CABLE_COLUMNS, chain(rows, bare))}

@@ -12,15 +12,13 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.hardware import Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
-from fabricsearch.fabric.cable_doubts import doubtful_switches
-from fabricsearch.fabric.cable_list import plain_name, plain_port
+from fabricsearch.fabric.cable_list import plain_port
 from fabricsearch.fabric.catalogue import cages_of
 from fabricsearch.fabric.installation import Installation, Link
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
-from fabricsearch.importing.cable_evidence import uneven_gpus, unproven_switches
-from fabricsearch.importing.exported import UNNAMED_PORT
+from fabricsearch.importing.links import uneven_gpus
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.text import listed
 
@@ -88,16 +86,6 @@ class Plan:
         return cables
 
     @cached_property
-    def odd_switches(self) -> list[str]:
-        """Those that a reader of the file would doubt, unless it says that they are switches."""
-        graph = self.candidate.wiring.graph
-        names = [*map(plain_name, self.names[graph.gpus :])]
-        doubts = self._site.known.union(
-            doubtful_switches(graph, names), *unproven_switches(graph, names)
-        )
-        return [self.names[node] for node in sorted(doubts)]
-
-    @cached_property
     def has_odd_gpus(self) -> bool:
         """Whether a reader would miss some GPUs' cables, unless told that this is meant."""
         gpus = self.installation.devices[: self.campaign.cluster.gpus]
@@ -159,7 +147,7 @@ class Plan:
                 lost[why].append(host)
                 continue
             taken = {plain_port(name) for name, _ in cables}
-            spare = (name for n in count(1) if (name := f"{UNNAMED_PORT}{n}") not in taken)
+            spare = (name for n in count(1) if (name := f"unnamed{n}") not in taken)
             for node, at, _ in ends:
                 named[node][at] = found[node][at] or next(spare)
             if len(cables) < len(ends):

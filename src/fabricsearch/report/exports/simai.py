@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
+from math import ceil
 from typing import get_args
 
 from fabricsearch.fabric.graph import gpu_rows
@@ -15,6 +16,9 @@ MOST_LINKS = 64_770
 """It gives link i the subnet 10.(i / 254 + 1).(i % 254 + 1).0."""
 STOCK_GBPS = {25, 50, 100, 200, 400, 1600}
 """The rates for which its stock configuration has ECN thresholds."""
+STOCK_BUFFER_MIB = 32
+_HEADROOM_DELAYS, _RESERVE_BYTES = 3, 4096
+"""What it sets aside for each port: the bytes of so many link delays, and a reserve."""
 _SCALE_UP_DELAY = "0.000025ms"
 
 
@@ -34,7 +38,7 @@ def simai(plan: Plan) -> dict[str, str]:
     links += [f"{a} {b} {gbps}Gbps {delay} 0" for (a, b), gbps in rates.items()]
     nodes = gpus + servers + graph.switches
     header = f"{nodes} {size} {servers} {graph.switches} {len(links)} {_gpu_type(plan)}"
-    plan.notes[:0] = _notes(plan, len(links), set(rates.values()))
+    plan.notes[:0] = [*_notes(plan, len(links), set(rates.values())), *_buffer(plan, rates)]
     return {"simai.txt": "\n".join([header, " ".join(map(str, range(gpus, nodes))), *links, ""])}
 
 
@@ -55,6 +59,21 @@ def _notes(plan: Plan, links: int, rates: set[int]) -> list[str]:
     if missing := [f"{gbps}Gbps" for gbps in sorted(rates - STOCK_GBPS)]:
         notes.append(f"Add {listed(missing)} to KMIN_MAP, KMAX_MAP and PMAX_MAP in SimAI.conf.")
     return [*notes, *_port_choice(plan), *_merged_links(plan), *_relays(plan), *_settings(plan)]
+
+
+def _buffer(plan: Plan, rates: Counter[tuple[int, int]]) -> Iterator[str]:
+    """If the ports need more than a switch's buffer, SimAI's unsigned rest wraps round."""
+    bytes_a_gbps = _HEADROOM_DELAYS * plan.campaign.cluster.hop_latency_us * 1000 / 8
+    needs: dict[int, float] = defaultdict(float)
+    for ends, gbps in rates.items():
+        for node in ends:
+            needs[node] += gbps * bytes_a_gbps + _RESERVE_BYTES
+    if (most := ceil(max(needs.values()) / 2**20)) >= STOCK_BUFFER_MIB:
+        yield (
+            f"Raise SimAI.conf's BUFFER_SIZE from {STOCK_BUFFER_MIB} to {most + STOCK_BUFFER_MIB}. "
+            f"A switch here sets {most} MiB aside for its ports' headroom, and with less buffer "
+            "than that SimAI's pause thresholds are wrong."
+        )
 
 
 def _settings(plan: Plan) -> Iterator[str]:
@@ -108,16 +127,16 @@ def _relays(plan: Plan) -> Iterator[str]:
         leaves[gpu].add(leaf)
     if not all(one & other for one in kinds for other in kinds):
         yield (
-            "SimAI has no relay: its GPUs never forward, and some here have no path between their "
-            "own ports. It has no route for a message between them, which the scores send through "
-            "other GPUs."
+            "Some GPUs here have no path between their own ports, so the scores send messages "
+            "through other GPUs. Set AS_PXN_ENABLE=1, or SimAI aborts for want of a route. That "
+            "relays a ring within its servers, but not an all-to-all."
         )
     elif connectivity(compact, plan.campaign).forwarding:
-        yield "SimAI has no relay: its GPUs never forward, and the scores here assume that they do."
+        yield "SimAI's GPUs never forward between their ports, and the scores here assume they do."
     elif any(leaves[gpu] != leaves[gpu - gpu % compact.server_gpus] for gpu in range(graph.gpus)):
         yield (
-            "SimAI has no relay, and a server's GPUs are on different switches here. The scores "
-            "let an all-to-all take a shorter path through another GPU of its server, as NCCL's "
-            "PXN does. In SimAI it leaves by the GPU's own port, and loads the links between "
-            "switches more."
+            "A server's GPUs are on different switches here, and the scores let a message take a "
+            "shorter path through another GPU of its server, as NCCL's PXN does. Set "
+            "AS_PXN_ENABLE=1 for SimAI to relay rings so. Its all-to-alls still leave by the GPU's "
+            "own port, and load the links between switches more."
         )

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 
 from fabricsearch import __version__
-from fabricsearch.service.api import campaign_routes, question_routes, token_routes
+from fabricsearch.service.api import campaign_routes, import_routes, question_routes, token_routes
 from fabricsearch.service.api.access import check_token, wait_for_the_check
 from fabricsearch.service.api.allowance import Allowance
 from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
@@ -160,6 +160,7 @@ def _encoded_schema() -> bytes:
 OPERATIONS = [
     *campaign_routes.OPERATIONS,
     *question_routes.OPERATIONS,
+    *import_routes.OPERATIONS,
     *token_routes.OPERATIONS,
     Operation("GET", "/healthz", health, Health),
     Operation("GET", "/metrics", prometheus, str, media_type="text/plain"),

@@ -13,7 +13,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.importing.convert import inferred
+from fabricsearch.importing.notes import inferred
 from fabricsearch.importing.resolve import design_from_json
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Call, decode_body, is_small, reply

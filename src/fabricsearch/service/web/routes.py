@@ -21,7 +21,15 @@ from fabricsearch.service.web.sources import WholeLogs
 _STATIC = Path(__file__).with_name("static")
 _ASSETS = {path.name: path for path in pages.ASSETS} | {
     name: _STATIC / name
-    for name in ("app.css", "api.js", "campaigns.js", "campaign.js", "tokens.js", "app.js")
+    for name in (
+        "app.css",
+        "api.js",
+        "campaigns.js",
+        "proposal.js",
+        "campaign.js",
+        "tokens.js",
+        "app.js",
+    )
 }
 _POLICY = (
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"

@@ -109,10 +109,7 @@ function campaignView(root, signal, id) {
     await call(`${api}/extend`, { json: { budget: budget.valueAsNumber } });
     await refresh();
   });
-  onSubmit(byId("score"), async ({ file, title, mapping }) => {
-    const bytes = await base64Of(await readChosen(file));
-    const design = { kind: "cables", file: bytes, mapping: mapping.value };
-    const name = title.value.trim() || [...file.files[0].name].slice(0, title.maxLength).join("");
+  proposalForm(api, async (design, name) => {
     // The page may move on to fine scores meanwhile, and then the proposal needs one too.
     let result;
     while (result?.stage !== shown.stage) {
@@ -122,10 +119,8 @@ function campaignView(root, signal, id) {
       signal.throwIfAborted();
     }
     explorer.pick([result.key]);
-    // A running search redraws the verdict, so the form keeps what was inferred too.
     showNotes(byId(`about-${result.key}`).querySelector("h2"), result.inferred ?? []);
-    showNotes(byId("score").querySelector(".notice"), result.inferred ?? []);
     byId(`about-${result.key}`).scrollIntoView();
-    byId("score").reset();
+    return result;
   });
 }

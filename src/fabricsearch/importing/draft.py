@@ -1,0 +1,96 @@
+"""A complete mapping for a file, with every question and its proposed answer, to be confirmed."""
+
+import textwrap
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from fabricsearch.campaign.harmless import printable
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.importing.convert import digest_of, file_of, read
+from fabricsearch.importing.files import Upload
+from fabricsearch.importing.mapping import Counts, Mapping, as_yaml, read_mapping
+from fabricsearch.importing.reading import Question, Reading
+
+_HELP = {
+    "file": "The file that this is for. If it is revised, run `fabricsearch import` on it again.",
+    "confirmed": "Check the answer under each QUESTION, and then write true here.",
+    "expect": "Type these from the quote, and not from the file: a total, or a list by tier. Links "
+    "include the GPUs'. Until they are given, the proposal is marked as not checked.",
+    "columns": "The titles in each table: the two devices, their ports, and any speed.",
+    "rows": "Rows that are set apart: `keep` or `skip`.",
+    "skip_columns": "Columns that say nothing about the wiring.",
+    "hosts": "In rank order.",
+    "nics": "The port or ports of each of a host's GPUs.",
+    "gbps": "Where the file has no speed: that of the GPUs' links, then of each tier's uplinks.",
+}
+_REVISED = (
+    "The file has changed since its mapping was written. Do the earlier answers still hold? "
+    "The counts, and answers by line, have been taken out."
+)
+
+
+class Draft(Struct, frozen=True):
+    """`mapping` is YAML, and `values` is the same as JSON."""
+
+    mapping: str
+    values: dict[str, Any]
+    questions: list[Question]
+    inferred: list[str]
+    """How the file reads with the proposed answers."""
+    problem: str | None
+    """Why it does not, if it does not."""
+
+
+def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = None) -> Draft:
+    """It keeps the answers of the upload's own mapping. Raises if there is nothing to confirm."""
+    file, mapping = file_of(upload), read_mapping(upload.mapping)
+    is_revised = mapping.file not in ("", digest := digest_of(file))
+    mapping = _for_a_revision(mapping) if is_revised else mapping
+    reading = Reading(mapping.answered("expect", expect) if expect else mapping, campaign)
+    reading.questions += [Question(_REVISED, "file", digest)] * is_revised
+    problem = None
+    try:
+        read(file, reading)
+    except Unbuildable as error:
+        if not (reading.questions or reading.proposed.is_complete):
+            raise
+        problem = str(error)
+    is_confirmed = mapping.confirmed and not reading.questions
+    proposed = reading.proposed.answered("file", digest).answered("confirmed", is_confirmed)
+    values = {key: each for key, each in msgspec.to_builtins(proposed).items() if each != ()}
+    values["expect"] = msgspec.to_builtins(proposed.expect)
+    text = "\n".join(_entry(key, values[key], reading.questions) for key in _ordered(values))
+    questions = [Question(printable(q.text), q.key, q.answer) for q in reading.questions]
+    return Draft(text, values, questions, [*map(printable, reading.notes)], problem)
+
+
+def _for_a_revision(mapping: Mapping) -> Mapping:
+    def holds(selector: str) -> bool:
+        return selector.partition("=")[0].strip().casefold() != "line"
+
+    return msgspec.structs.replace(
+        mapping,
+        expect=Counts(),
+        rows={key: choice for key, choice in mapping.rows.items() if holds(key)},
+        skip_rows=tuple(filter(holds, mapping.skip_rows)),
+        skip_remarks=() if mapping.skip_remarks is True else mapping.skip_remarks,
+    )
+
+
+def _ordered(values: dict[str, Any]) -> list[str]:
+    return [key for key in Mapping.__struct_fields__ if key in values]
+
+
+def _entry(key: str, value: Any, questions: list[Question]) -> str:
+    texts = [f"QUESTION: {each.text}" for each in questions if each.key == key]
+    comments = (textwrap.wrap(printable(text), 98) for text in texts or [_HELP.get(key, "")])
+    lines = [f"# {line}" for comment in comments for line in comment]
+    if isinstance(value, dict):
+        pairs = (f"  {as_yaml(k)}: {'' if v is None else as_yaml(v)}" for k, v in value.items())
+        lines += [f"{key}:", *map(str.rstrip, pairs)]
+    else:
+        lines.append(f"{key}: {as_yaml(value)}")
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,175 @@
+"""Dumps of a running fabric, files of a lab, and the formats that are known but not read."""
+
+import re
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any
+
+from ruamel.yaml import YAML
+from ruamel.yaml.error import YAMLError
+
+from fabricsearch.fabric.cable_list import plain_name
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.importing.mapping import Mapping, pattern_of
+from fabricsearch.importing.tables import Cable, Contents, Edge, table_of_edges
+
+IBNETDISCOVER = re.compile(r'^(Switch|Ca)\s+[0-9]+\s+"[SH]-[0-9a-f]+"', re.M)
+CONTAINERLAB = re.compile(r"^topology:[ \t]*(#.*)?\r?$", re.M)
+MAX_LAB_BYTES = 4 * 2**20
+
+_NODE = re.compile(r'(Switch|Ca|Rt)\s+[0-9]+\s+"([^"]+)"\s*(?:#\s*"(.*)")?')
+_PORT = re.compile(r'\[([0-9]+)\][^"]*"([^"]+)"\[([0-9]+)\]')
+_RATE = re.compile(r"\s([0-9]{1,2})x([A-Z]DR(?:10)?)(?:\s[^\"]*)?$")
+_LANE_GBPS = {"QDR": 10, "FDR10": 10, "FDR": 14, "EDR": 25, "HDR": 50, "NDR": 100, "XDR": 200}
+_MANAGED_SWITCH = re.compile(r"MF[0-9];([^:]+):[^/]*/(?:U1|(.*))")
+_ADAPTER = re.compile(r"(\S+) (mlx[0-9]_\w+|HCA-[0-9]+|hfi1_[0-9]+|ib\w+|roce\w+)")
+_IN_SWITCH = "Aggregation Node"
+"""SHARP's engine, which shows as an adapter on a switch's last port."""
+_AS_CSV = "as CSV, with a row for each cable under the header `Host, Port, Switch, Port`"
+_NOT_READ = {
+    r"^(Switch:? 0x[0-9a-f]+ |CA: ).*:\s*$|^0x[0-9a-f]{16} .*==\(": (
+        "the output of iblinkinfo. Run `ibnetdiscover > fabric.txt` on the same host, and give that"
+    ),
+    r"^(SW|CA) +[0-9]+ +[0-9]+ 0x[0-9a-f]{16} ": (
+        "the report of `ibnetdiscover -p`. Run it with no option, and give that output"
+    ),
+    r"^ *(?i:SwitchName|BlockName)=": (
+        "Slurm's topology.conf, which has no ports, and no numbers of links. Give the output of "
+        f"`ibnetdiscover`, or the cabling plan {_AS_CSV}"
+    ),
+    r"<DeviceMiniGraph\b": (
+        f"a SONiC minigraph, which has one switch's links. Give the whole cabling plan {_AS_CSV}"
+    ),
+    r'"DEVICE_(NEIGHBOR|METADATA)"\s*:': (
+        f"SONiC's config_db, which has one switch's links. Give the whole cabling plan {_AS_CSV}"
+    ),
+    r'"format"\s*:\s*"JSON"|"(node|interface)"\s*:[^{}]{0,200}"(node|interface)"\s*:': (
+        "NVIDIA Air's JSON. Give the simulation's topology.dot, or make CSV of it with `jq -r '"
+        '"a,a_port,b,b_port", ((.content // .).links[] | select(all(type == "object")) | '
+        "map(.node, .interface) | @csv)'`"
+    ),
+    r"^[0-9]+ [0-9]+ [0-9.]+Gbps [0-9.]+ms ": (
+        "a topology for SimAI, which has lost its parallel links. Export `cables`, and give that"
+    ),
+    r"\A%PDF-": f"a PDF. Ask the vendor for its table {_AS_CSV}",
+}
+
+
+def refuse_known_format(text: str) -> None:
+    """If a file's first lines are those of a format that is not read."""
+    for pattern, what in _NOT_READ.items():
+        if re.search(pattern, text[: 2**16], re.M):
+            raise refusal(f"it is {what}")
+
+
+def ibnetdiscover_contents(text: str, mapping: Mapping) -> Contents:
+    """Every link is there from both ends, and is taken once."""
+    descriptions, kinds, node = {}, {}, ""
+    links: dict[frozenset[tuple[str, str]], tuple[int, str, str, str, str, str]] = {}
+    for number, line in enumerate(text.splitlines(), 1):
+        if found := _NODE.match(line := line.strip()[:1000]):
+            node = found[2]
+            kinds[node], descriptions[node] = found[1], (found[3] or "").strip()
+        elif node and (found := _PORT.match(line)):
+            rate = _RATE.search(line)
+            gbps = str(int(rate[1]) * _LANE_GBPS.get(rate[2], 0) or rate[0]) if rate else ""
+            ends = frozenset(((node, found[1]), (found[2], found[3])))
+            links.setdefault(ends, (number, node, found[1], found[2], found[3], gbps))
+    for number, _, _, peer, *_ in links.values():
+        if peer not in kinds:
+            raise refusal(f"line {number}: {shown(peer)} has no record; is the dump whole?")
+    engines = {node for node, text in descriptions.items() if text.endswith(_IN_SWITCH)}
+    kept = [link for link in links.values() if engines.isdisjoint(link[1:4:2])]
+    names, adapters = _node_names({n: descriptions[n] for n in kinds if n not in engines}, kinds)
+    unnamed = [node for node in names if kinds[node] == "Ca" and node not in adapters]
+    is_ignored = pattern_of(mapping.ignore).match
+    if unnamed := [names[node] for node in unnamed if not is_ignored(plain_name(names[node]))]:
+        raise refusal(
+            f"{len(unnamed):,} adapters do not name their host, such as {shown(unnamed[0])}. On "
+            "those hosts start rdma-ndd, which sets descriptions such as `node01 mlx5_0`, and dump "
+            "the fabric again. Or leave them out with a mapping's `ignore`"
+        )
+    uses = Counter(node for link in kept for node in link[1:4:2])
+
+    def end(node: str, port: str) -> tuple[str, str]:
+        if node not in adapters:
+            return names[node], port
+        return names[node], adapters[node] + f"/{port}" * (uses[node] > 1 or port != "1")
+
+    edges = [(str(at), (*end(a, p), *end(b, q), {"gbps": g})) for at, a, p, b, q, g in kept]
+    contents = Contents([table_of_edges(edges, mapping)])
+    contents.no_switches = {names[node] for node in names if kinds[node] != "Switch"}
+    if engines:
+        contents.notes.append(
+            f"Left out, as parts of switches: {len(engines):,} aggregation nodes."
+        )
+    return contents
+
+
+def _node_names(
+    descriptions: dict[str, str], kinds: dict[str, str]
+) -> tuple[dict[str, str], dict[str, str]]:
+    """Each node's device, and each adapter's name in its host. A GUID tells namesakes apart."""
+    names, adapters, uses = {}, {}, Counter(descriptions.values())
+    for node, text in descriptions.items():
+        if kinds[node] == "Switch":
+            names[node] = _switch_name(text) if text and uses[text] == 1 else node
+        elif len(words := text.split()) == 2 and uses[text] == 1:
+            names[node], adapters[node] = words
+        else:
+            names[node] = f"{' '.join(words)} {node}"
+    return names, adapters
+
+
+def _switch_name(description: str) -> str:
+    found = _MANAGED_SWITCH.fullmatch(description)
+    return "/".join(filter(None, found.groups())) if found else description
+
+
+def with_node_descriptions(cables: list[Cable]) -> list[Cable]:
+    """A table that was made from a dump has `host mlx5_0` for a device, and its port is 1."""
+    cells = {device for cable in cables for device in (cable.a, cable.b)}
+    adapters = {cell: found for cell in cells if (found := _ADAPTER.fullmatch(cell))}
+    if 2 * len(adapters) <= len(cells):
+        return cables
+
+    def end(device: str, port: str) -> tuple[str, str]:
+        if not (found := adapters.get(device)):
+            return _switch_name(device), port
+        return found[1], found[2] + f"/{port}" * (port not in ("", "1"))
+
+    return [Cable._make((*end(*c.ends[0]), *end(*c.ends[1]), *c[4:])) for c in cables]
+
+
+def containerlab_contents(text: str, mapping: Mapping) -> Contents:
+    """A link's labels and variables are its columns."""
+    if len(text) > MAX_LAB_BYTES:
+        raise refusal(f"a containerlab file may have {MAX_LAB_BYTES // 2**20} MiB; give CSV")
+    try:
+        lab = YAML(typ="base").load(text)["topology"]
+        nodes, links = list(lab.get("nodes") or ()), list(lab.get("links") or ())
+        edges = [*_lab_edges(links, set(nodes))]
+    except (YAMLError, RecursionError) as error:
+        why = "it is a template; render it first" if "{{" in text else " ".join(str(error).split())
+        raise refusal(f"it is not valid YAML for containerlab: {why[:200]}") from None
+    except (AttributeError, KeyError, TypeError, ValueError):
+        raise refusal(
+            "a containerlab file needs `nodes` and `links` under `topology`, and each link's "
+            "`endpoints` must be two, as in [leaf1:eth1, spine1:eth1]"
+        ) from None
+    contents = Contents([table_of_edges(edges, mapping)], nodes=[*map(str, nodes)])
+    if outer := len(links) - len(edges):
+        contents.notes.append(f"Left out, as links to the lab's own machine: {outer:,}.")
+    return contents
+
+
+def _lab_edges(links: list[Any], nodes: set[str]) -> Iterator[tuple[str, Edge]]:
+    for link in (link for link in links if "endpoint" not in link):
+        (a, a_port), (b, b_port) = (
+            end.split(":", 1) if isinstance(end, str) else (end["node"], end["interface"])
+            for end in link["endpoints"]
+        )
+        said = {**(link.get("labels") or {}), **(link.get("vars") or {})}
+        if not {a, b} & {"host", "mgmt-net", "macvlan"} - nodes:
+            cells = {key.strip(): each for key, each in said.items() if isinstance(each, str)}
+            yield "", (a.strip(), a_port.strip(), b.strip(), b_port.strip(), cells)

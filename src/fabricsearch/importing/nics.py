@@ -1,0 +1,131 @@
+"""Which GPU each of a host's ports serves."""
+
+import re
+from collections import Counter
+
+from fabricsearch.fabric.cable_list import GPU, NOTHING, some
+from fabricsearch.fabric.cable_rows import refusal, shown
+from fabricsearch.fabric.canonical import canonical_wiring
+from fabricsearch.fabric.compact import compact_of
+from fabricsearch.fabric.graph import Graph, graph_of_links
+from fabricsearch.importing.mapping import Mapping
+from fabricsearch.importing.names import family, groups, natural
+from fabricsearch.importing.ranks import Numbering, Plugs
+from fabricsearch.importing.reading import Reading
+
+_BUS_ADDRESS = re.compile(r"(?:pcie?[\W_]*)?((?:(?:[0-9a-f]{1,8}[:._-]){1,3}|0x)[0-9a-f]{1,2})")
+_QUESTION = (
+    "Which port or ports does each GPU have, in the GPUs' order? Write `none` for a GPU without. "
+    "Ports that are not listed, such as those for storage, are left out."
+)
+
+Nics = list[list[str]]
+"""For each GPU of a host, its ports."""
+
+
+def mapped_nics(hosts: Plugs, mapping: Mapping) -> Nics:
+    nics = mapping.gpu_ports()
+    for port, times in Counter(port for ports in nics for port in ports).items():
+        if times > 1 or not any(port in own for own in hosts.values()):
+            problem = "is there twice" if times > 1 else "is on no host"
+            raise refusal(f"the port {shown(port)} of the mapping's nics {problem}")
+    return nics
+
+
+def likely_nics(
+    hosts: Plugs, plugs: Plugs, size: int, columns: list[Numbering], reading: Reading
+) -> tuple[Nics, list[str]]:
+    """Also returns the ports whose order only `check_order` can show not to matter."""
+    ports = sorted({port for own in hosts.values() for port in own}, key=natural)
+    if "" in ports:
+        raise refusal(
+            "some of the hosts' cables have no port, so their GPU is not known. Give every host's "
+            "port, in a column that is called Port or is among a mapping's `columns`, or name "
+            "the GPUs by rank: gpu0, gpu1 and so on"
+        )
+    said = [int(gpu[1]) if (gpu := GPU.search(port)) else -1 for port in ports]
+    first = int(size in said)
+    if set(said) <= set(range(first, size + first)) and (first or 0 in said):
+        pairs = list(zip(ports, said, strict=True))
+        nics = [[port for port, gpu in pairs if gpu == first + at] for at in range(size)]
+        reading.settle("nics", _entries(nics))
+        return nics, []
+    nics = _paired(hosts, plugs, ports, size)
+    for column in columns:
+        if not column.host_order() and (gpus := column.gpus(size)):
+            by_port = {port: gpu for (_, port), gpu in gpus.items()}
+            if any(by_port[port] != gpu for (_, port), gpu in gpus.items()):
+                reading.ask(
+                    f"The column {shown(column.title)} may give each port's GPU, and differs "
+                    "between hosts. If so, name it as `gpu` under `columns`, and remove `nics`.",
+                    "skip_columns",
+                    [column.title],
+                )
+    is_one_each = len(ports) == size and reading.campaign
+    if is_one_each or (reading.campaign and _are_alike(hosts, len(ports), size)):
+        reading.settle("nics", _entries(nics))
+        return nics, [port for [port] in nics] if is_one_each else []
+    listed = some([*map(shown, ports)])
+    have = f"{size} GPUs and " * bool(reading.campaign)
+    reading.ask(
+        f"Hosts have {have}{len(ports)} ports ({listed}). {_QUESTION}", "nics", _entries(nics)
+    )
+    return nics, []
+
+
+def _are_alike(hosts: Plugs, ports: int, size: int) -> bool:
+    """Whether every pairing is the same, since all of a host's cables are."""
+    are_same = (len(own) == ports and len(set(own.values())) == 1 for own in hosts.values())
+    return not ports % size and all(are_same)
+
+
+def check_order(ports: list[str], graph: Graph, server_gpus: int, reading: Reading) -> None:
+    """Ask unless every order of a host's ports, of which each GPU has one, gives the same key.
+
+    Swapping the first two and rotating all generate every order.
+    """
+    size = len(ports)
+    a, b, gbps = (column.repeat(graph.links) for column in graph[2:5])
+    is_gpu, place = a < graph.gpus, a % size
+    orders = place, place ^ (place < 2), (place + 1) % size
+    graphs = (graph_of_links(graph.gpus, a + is_gpu * (each - place), b, gbps) for each in orders)
+    if size > 1 and len({canonical_wiring(compact_of(g, server_gpus)).key for g in graphs}) > 1:
+        doubt = "The order of a host's ports changes the wiring, and their names may not give it."
+        reading.ask(f"{doubt} {_QUESTION}", "nics", ports)
+
+
+def _entries(nics: Nics) -> list[str | tuple[str, ...]]:
+    return [ports[0] if len(ports) == 1 else tuple(ports) or NOTHING for ports in nics]
+
+
+def _paired(hosts: Plugs, plugs: Plugs, ports: list[str], size: int) -> Nics:
+    """Neighbouring ports for each GPU, or ports that are dealt round, whichever is likelier.
+
+    The fabric's ports are the many that have one speed and go to one kind of switch. A GPU's own
+    go to different leaves, or have the same last number, as `a3` and `b3` do, or go to leaves
+    that have different switches above them.
+    """
+    peers = {port: plug for own in hosts.values() for port, plug in own.items()}
+    usual = groups(ports, lambda port: (family(peers[port][0]), peers[port][1]))[0]
+    ports = ports if len(usual) % size else usual
+    if all(map(_bus_address, ports)):
+        ports = sorted(ports, key=_bus_address)
+    each = max(len(ports) // size, 1)
+    in_turn = [ports[gpu * each : (gpu + 1) * each] for gpu in range(size)]
+    dealt = [ports[gpu::size] for gpu in range(size)] if len(ports) == each * size else in_turn
+
+    def above(port: str) -> frozenset[str]:
+        return frozenset(peer for peer, _ in plugs[peers[port][0]].values() if peer not in hosts)
+
+    def evidence(nics: Nics) -> tuple[int, bool, int]:
+        leaves = sum(len({peers[port][0] for port in own}) for own in nics)
+        are_alike = all(len({str(natural(port)[-2:]) for port in own}) == 1 for own in nics)
+        return leaves, are_alike, sum(len(set(map(above, own))) for own in nics)
+
+    return max(in_turn, dealt, key=evidence)
+
+
+def _bus_address(port: str) -> list[int]:
+    """The numbers of a name such as `pci@0000:4b:00.0`, and none for any other."""
+    found = _BUS_ADDRESS.fullmatch(port)
+    return [int(each, 16) for each in re.split("[:._-]", found[1])] if found else []
