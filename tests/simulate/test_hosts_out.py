@@ -9,9 +9,11 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.reach import connectivity
+from fabricsearch.report.findings import stress_section
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.result import ALL_STAGES
 from fabricsearch.simulate.screen.placed import Placed
-from fabricsearch.simulate.stranded import may_strand, stranded
+from fabricsearch.simulate.stranded import stranded
 from validation.attack.trays import losses, patterns
 from validation.screen.cases import is_accepted, random_case
 
@@ -47,13 +49,14 @@ def scored(campaign, design, stage="screen"):
     return evaluator.score(evaluator.prepare(design), stage)
 
 
-def test_a_wiring_that_fits_one_placement_is_as_fast_only_if_no_host_is_out():
-    thin, full = (scored(racks(drained_share=0), design) for design in (THIN, FULL))
+@pytest.mark.parametrize("stage", ALL_STAGES)
+def test_a_wiring_that_fits_one_placement_is_as_fast_only_if_no_host_is_out(stage):
+    thin, full = (scored(racks(drained_share=0), design, stage) for design in (THIN, FULL))
     assert thin.step_time_s == pytest.approx(full.step_time_s, rel=0.001)
     assert thin.workloads["moe"].drained_s is None
-    assert scored(racks(hosts_out=0), THIN) == thin
-    assert scored(racks(), THIN).step_time_s > 1.2 * thin.step_time_s
-    assert scored(racks(), FULL).step_time_s == pytest.approx(full.step_time_s, rel=0.001)
+    assert scored(racks(hosts_out=0), THIN, stage) == thin
+    assert scored(racks(), THIN, stage).step_time_s > 1.2 * thin.step_time_s
+    assert scored(racks(), FULL, stage).step_time_s == pytest.approx(full.step_time_s, rel=0.001)
 
 
 def test_the_drained_step_is_near_what_a_renumbered_cable_list_gives():
@@ -75,6 +78,26 @@ def test_islands_are_refused_even_if_the_screens_draw_misses_the_job():
         Evaluator(racks(gpus=128)).prepare(ISLANDS)
 
 
+def test_stress_shows_hosts_out_of_use_even_where_they_have_no_weight():
+    def stress(design, **cluster):
+        evaluator = Evaluator(racks(**cluster))
+        return evaluator.stress(evaluator.prepare(design))
+
+    drained_s = stress(THIN, drained_share=0).drained_s
+    assert drained_s[0] == scored(racks(), THIN).workloads["moe"].drained_s
+    assert len(set(drained_s)) > 1
+    assert stress(THIN, hosts_out=0).drained_s == []
+    row = stress_section(stress(ISLANDS, drained_share=0)).table.rows[2]
+    assert (row[0], row[-1]) == ("Hosts out of use, 4 draws", "the job stops in 4")
+
+
+def test_the_ratio_is_in_the_result_and_the_limit_refuses_the_thin_wiring():
+    assert scored(racks(), THIN).oversubscription == 24
+    assert scored(racks({"max_oversubscription": 1}), FULL).oversubscription == 1
+    with pytest.raises(Unbuildable, match="oversubscribed 24:1"):
+        scored(racks({"max_oversubscription": 3}), THIN)
+
+
 def test_a_rail_for_each_gpu_of_a_tray_needs_no_spine():
     result = scored(racks(), Genome((Attached(200, 144, copies=2, stride=4),)))
     assert result.workloads["moe"].drained_s == result.workloads["moe"].packed_s
@@ -87,11 +110,11 @@ def test_a_drained_step_never_counts_as_faster_than_the_packed_one():
 
 def test_a_wiring_that_is_accepted_has_routes_under_later_draws():
     verdicts = []
-    for seed in range(2, 400, 4):
+    for seed in range(2, 160, 4):
         campaign, graph = random_case(seed, routed=False)
         where = graph, campaign.cluster, connectivity(graph, campaign).forwarding
-        if may_strand(*where):
-            verdicts.append(is_accepted(campaign, graph, where[2]))
-            later = (Placed(campaign).drawn("drained", draw) for draw in range(1, 9))
-            assert not verdicts[-1] or not any(stranded(*where, jobs) for jobs in later)
+        verdicts.append(is_accepted(campaign, graph, where[2]))
+        placed = Placed(campaign)
+        later = (job for draw in range(1, 9) for job in placed.drawn("drained", draw))
+        assert not (verdicts[-1] and stranded(*where, later))
     assert 3 <= np.sum(verdicts) <= len(verdicts) - 3

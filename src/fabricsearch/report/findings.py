@@ -194,6 +194,8 @@ def stress_section(stress: Stress) -> Section:
     if stress.scattered_s:
         case = text.count(len(stress.scattered_s), "scattered placement")
         rows.append(_stress_row(case, stress.scattered_s, packed_s))
+    if stress.drained_s:
+        rows.append(_draws_row("Hosts out of use", stress.drained_s, packed_s))
     rows += [_links_down_row("links", down, packed_s) for down in stress.links_down]
     rows += [_links_down_row("links between switches", d, packed_s) for d in stress.trunks_down]
     switched_s = stress.other_routing_step_time_s
@@ -210,9 +212,13 @@ def stress_section(stress: Stress) -> Section:
 
 
 def _links_down_row(links: str, down: LinksDown, packed_s: float) -> list[str]:
-    times_s = [time_s for time_s in down.step_times_s if time_s is not None]
-    case = f"{down.share:.0%} of {links} down, {text.count(len(down.step_times_s), 'draw')}"
-    if cut := len(down.step_times_s) - len(times_s):
+    return _draws_row(f"{down.share:.0%} of {links} down", down.step_times_s, packed_s)
+
+
+def _draws_row(what: str, draws_s: list[float | None], packed_s: float) -> list[str]:
+    times_s = [time_s for time_s in draws_s if time_s is not None]
+    case = f"{what}, {text.count(len(draws_s), 'draw')}"
+    if cut := len(draws_s) - len(times_s):
         return [case, text.MISSING, text.MISSING, f"the job stops in {cut}"]
     return _stress_row(case, times_s, packed_s)
 

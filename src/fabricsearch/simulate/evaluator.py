@@ -94,7 +94,7 @@ class Evaluator:
         return Explanation(workloads, needs, "final" if final else "screen")
 
     def stress(self, candidate: Candidate) -> Stress:
-        """Screen it under other scattered placements, the other routing, and with links down."""
+        """Screen it under other draws of placement, the other routing, and with links down."""
         other = self._with_other_routing
         ours, theirs = self.score(candidate, "screen"), other.score(candidate, "screen")
         return self._stress.of(candidate.wiring, ours, theirs, other.campaign.routing)

@@ -66,7 +66,7 @@ class WorkloadExplanation(Struct, frozen=True):
 
 
 class RoutingNeeds(Struct, frozen=True):
-    """What the scores assume of the routing, with every switch up and in either placement."""
+    """What the scores assume of the routing, with every switch up and in any placement."""
 
     scale_up_hops: bool
     """Some traffic between servers is relayed by another GPU of one of them."""
@@ -105,10 +105,12 @@ class Stress(Struct, frozen=True):
     resilience: float
     packed_s: float
     scattered_s: list[float]
-    """The placement that scores use, then others, but for any that has no route."""
+    """The screen's draw, then others, but for any that has no route."""
     other_routing: Routing
     other_routing_step_time_s: float
     other_routing_resilience: float
     links_down: list[LinksDown]
     trunks_down: list[LinksDown]
     """Of the links between switches alone, if there are any."""
+    drained_s: list[float | None] = []
+    """With hosts out of use: the screen's draw, then others. None if a job has no route."""

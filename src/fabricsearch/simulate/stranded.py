@@ -73,11 +73,6 @@ def check_routed(wiring: Compact, placed: Placed, forwarding: bool) -> None:
         )
 
 
-def may_strand(wiring: Compact | Graph, cluster: Cluster, forwarding: bool) -> bool:
-    """If not, every job has its routes in every placement."""
-    return _unjoined(wiring, cluster, forwarding) is not None
-
-
 def stranded(
     wiring: Compact | Graph, cluster: Cluster, forwarding: bool, jobs: Iterable[ScreenedJob]
 ) -> Stranded | None:

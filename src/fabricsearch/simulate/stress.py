@@ -1,10 +1,11 @@
 """Screen a wiring under conditions that the search did not see."""
 
 from collections.abc import Callable
-from functools import cached_property
+from functools import cache
 
 import numpy as np
 
+from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Routing
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.graph import Graph, gpu_rows
@@ -24,7 +25,7 @@ from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.survival import survives_dead_port
-from fabricsearch.simulate.workload.job import SCATTERED
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.traffic import placement
 
 _SHARES_DOWN = 0.01, 0.05
@@ -32,10 +33,11 @@ _DRAWS = 3
 
 
 class StressTest:
-    """Other scattered placements, and links down at random."""
+    """Other draws of the placements, and links down at random."""
 
     def __init__(self, placed: Placed) -> None:
         self._placed, self._campaign = placed, placed.campaign
+        self._draws = cache(self._drawn)
 
     def of(self, wiring: Wiring, ours: Result, theirs: Result, other: Routing) -> Stress:
         """The two are its screen results, under the campaign's routing and the `other`."""
@@ -60,15 +62,21 @@ class StressTest:
                 return None
             return self.step_s(damaged, forwarding)
 
+        def placed_s(kind: Placement) -> list[float | None]:
+            return [
+                None
+                if stranded(wiring.compact, cluster, forwarding, jobs)
+                else self.mean_s(whole, jobs)
+                for jobs in self._draws(kind)
+            ]
+
+        packed_s = self.mean_s(whole, packed)
         return Stress(
             step_time_s=ours.step_time_s,
             resilience=ours.resilience,
-            packed_s=self.mean_s(whole, packed),
-            scattered_s=[
-                self.mean_s(whole, jobs)
-                for jobs in self._placements
-                if not stranded(wiring.compact, cluster, forwarding, jobs)
-            ],
+            packed_s=packed_s,
+            scattered_s=list(filter(None, placed_s("scattered"))),
+            drained_s=[s and max(s, packed_s) for s in placed_s("drained") if cluster.hosts_out],
             other_routing=other,
             other_routing_step_time_s=theirs.step_time_s,
             other_routing_resilience=theirs.resilience,
@@ -105,6 +113,5 @@ class StressTest:
         left = after[after < before]
         return not len(left) or survives_dead_port(int(left.min()), campaign)
 
-    @cached_property
-    def _placements(self) -> list[list[ScreenedJob]]:
-        return [self._placed.drawn("scattered", SCATTERED + other) for other in range(1 + _DRAWS)]
+    def _drawn(self, kind: Placement) -> list[list[ScreenedJob]]:
+        return [self._placed.drawn(kind, SCREEN_DRAW + other) for other in range(1 + _DRAWS)]
