@@ -20,7 +20,7 @@ first gets port 0. `--nics` and `--server-port` follow the same numbers.
 Numbering a GPU's ports by peer alone would not be enough. The canonical order does not keep a plane's leaves together, so where
 the planes' leaves take different groups of GPUs, the lower leaf is in either plane. That alone crossed 30 of those 122.
 
-The fix is `fabric/planes.py`. It colours the planes so that those of one GPU differ, breadth first, and then the leaves likewise.
+The fix is `fabric/positions.py`. It colours the planes so that those of one GPU differ, breadth first, and then the leaves likewise.
 A GPU's ports go by speed and by those colours. The cost: GPUs' port numbers in an export may differ from those of 0.4.0's export
 of the same wiring. A GPU that lacks one of its cables still numbers the rest from 0.
 

@@ -28,14 +28,14 @@ PAIRED_FREELY = {"port_pairing": "best"}
 def collective_s(family, collective, gpus, radix, routing, gpus_per_server, seeds=1):
     """64 MB from each GPU in an all-to-all, or GPT-3's first layer in an all-reduce."""
     workload = {"model": {**GPT3, "layers": 1}, "global_batch": gpus, **UNTUNED}
+    cluster = PAIRED_FREELY | {"gpus_per_server": gpus_per_server}
     if collective == "all-to-all":
         model = {"layers": 1, "hidden": 8000, "seq_len": 4000, "experts": gpus, "top_k": 1}
         workload |= {"model": model, "parallel": {"ep": gpus}}
     else:
         workload["collective"] = collective
-    campaign = small_campaign(
-        gpus, workload, radix, routing, gpus_per_server=gpus_per_server, **PAIRED_FREELY
-    )
+        cluster["scale_up_gbps"] = 1_000_000  # Its part within servers would hide the fabric's.
+    campaign = small_campaign(gpus, workload, radix, routing, **cluster)
     case = Case(campaign, textbook(family, campaign).graph)
     if collective == "all-to-all":
         case.only("all_to_all")
