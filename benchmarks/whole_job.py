@@ -25,7 +25,7 @@ from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.remote import Client
 from fabricsearch.report.records import Status
 
-USES = "screen", "unsaved", "fine"
+USES = "screen", "unsaved", "fine", "final"
 _SHOWN_EVERY_S = 15
 _PATIENCE_S = 60
 
@@ -46,7 +46,7 @@ class Run(NamedTuple):
 
     def longest_silence_s(self) -> float:
         """Between two rises of its count, from its first result on."""
-        counts = [(at, sum(status.saved.values())) for at, status in self.seen]
+        counts = [(at, status.all_saved.total()) for at, status in self.seen]
         rises = [at for (_, before), (at, after) in pairwise(counts) if after > before]
         return round(max((b - a for a, b in pairwise(rises)), default=0), 1)
 
@@ -104,7 +104,7 @@ def figures(run: Run) -> dict[str, object]:
         "screened_s": {name: run.reached_s(count) for name, count in screens.items()},
         "finished_s": round(run.finished_s, 1),
         "longest_silence_s": run.longest_silence_s(),
-        "saved": status.saved,
+        "saved": status.all_saved,
         "core_seconds": {use: round(used) for use, used in status.core_seconds.items()},
         "duplicates": status.duplicates,
         "failed": status.failed,

@@ -7,6 +7,7 @@ alone. Of the report's code it takes only the time lost to failures, which is te
 """
 
 import argparse
+import dataclasses
 import math
 import re
 import sys
@@ -228,9 +229,10 @@ class Claims:
                     yield f"nothing is said to beat {ours.key}, and {rival.key} does"
 
 
-def false_claims(source, gpu_prices=(0, 3_000, 35_000)) -> Iterator[str]:
-    """At the campaign's own price and at others, and under filters from its own scores."""
-    asked, results = source.overview(), list(source.results("fine"))
+def false_claims(source, gpu_prices=(0, 3_000, 35_000), stage="fine") -> Iterator[str]:
+    """At the campaign's own price and at others, and under filters from one stage's own scores."""
+    asked = dataclasses.replace(source.overview(stage), verdicts=())
+    results = list(source.results(stage))
     wirings = wirings_of(results, asked.campaign)
     yield from Claims(asked, wirings, Filters()).false_verdicts()
     some = wirings[:: max(1, len(wirings) // 6)]
@@ -247,6 +249,7 @@ def false_claims(source, gpu_prices=(0, 3_000, 35_000)) -> Iterator[str]:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("folder", help="A finished run's folder, or an archive.")
-    found = list(false_claims(Saved(parser.parse_args().folder)))
+    source = Saved(parser.parse_args().folder)
+    found = [claim for stage in ("fine", "final") for claim in false_claims(source, stage=stage)]
     print("\n".join(found) or "Every claim holds.")
     sys.exit(bool(found))

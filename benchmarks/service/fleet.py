@@ -16,6 +16,7 @@ from fabricsearch.service.pool.events import Keyed, Scored
 from fabricsearch.service.worker.link import work
 
 SPREAD = 40
+FINES_A_FINAL = 10
 KEY_SHARE = 0.1
 LEAST_SIZE = 0.2
 """The smallest campaigns' tasks, as a share of those at 16,384 GPUs."""
@@ -42,6 +43,7 @@ class WaitingPool:
             None: KEY_SHARE * options.screen_s,
             "screen": (1 - KEY_SHARE) * options.screen_s,
             "fine": options.fine_s,
+            "final": FINES_A_FINAL * options.fine_s,
         }
         self._idle, self._steps, self._tasks = processes, deque(), {}
         self._random = Random()
@@ -93,7 +95,7 @@ class WaitingPool:
             task, held, stage = self._steps.popleft()
             if self._tasks.get(task) is held:
                 self._idle -= 1
-                size = min(held[1], HEAVY**0.5) if stage == "fine" else held[1]
+                size = min(held[1], HEAVY**0.5) if stage in ("fine", "final") else held[1]
                 seconds = size * screen_seconds(self._random, self._mean_s[stage])
                 self._loads[held[0]] += 1
                 seconds += self._load_s * (self._loads[held[0]] <= self.processes)

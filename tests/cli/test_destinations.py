@@ -101,9 +101,9 @@ def test_nothing_is_dropped_if_the_final_file_is_another_s(client, tmp_path, mon
 def test_an_archive_s_fronts_cover_all_of_its_results(client, tmp_path, monkeypatch):
     campaign, results = finished(client), Remote.results
 
-    def score_and_list(self):
+    def score_and_list(self, stage):
         self.score(vendor_cable_list(tmp_path / "vendor.csv"))
-        return results(self)
+        return results(self, stage)
 
     monkeypatch.setattr(Remote, "results", score_and_list)
     with pytest.raises(Failure, match="Archive it again"):

@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 
+from msgspec.structs import replace
+
 from fabricsearch.report.filters import Filters, Question
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.test_reuse import quote
@@ -77,8 +79,14 @@ async def test_one_teams_questions_leave_another_its_share(world):
         await world.finished(await world.submit(campaign_named(name, 300), "others"))
         return now() - began
 
-    asked, alone_s = await put_away(world, 1500), await seconds("alone")
-    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 50
+    def result(*arguments):
+        """The cheap ones draw most, so each power limit has challengers of its own."""
+        scored = usual(*arguments)
+        return replace(scored, watts=9 - scored.cost // 1000)
+
+    usual, world.physics.result = world.physics.result, result
+    asked, alone_s = await put_away(world, 500), await seconds("alone")
+    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 5
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]
     asking = asyncio.gather(*(users.settle(api_of(world), asked, each) for each in questions))
     await asyncio.sleep(1)
