@@ -133,7 +133,7 @@ def _worse(point: Point) -> Point:
 
 
 def questions(study: Study, count: int) -> list[Question]:
-    """Each has a price and up to two limits, which lie at the scores of some usable wiring."""
+    """Each has a price and up to two limits, taken from usable wirings, that some wiring passes."""
     draw, wirings = random.Random(count), usable(study.screened.wirings)
     asked = [Question(price) for price in PRICES]
     while len(asked) < count:
@@ -144,7 +144,9 @@ def questions(study: Study, count: int) -> list[Question]:
             "max_step_time_s": draw.choice(wirings).step_time_s,
         }
         chosen = draw.choices(list(limits), weights=[4, 2, 2, 1], k=draw.choice([1, 1, 2]))
-        asked.append(Question(draw.choice(PRICES), Filters(**{n: limits[n] for n in chosen})))
+        filters = Filters(**{name: limits[name] for name in chosen})
+        if any(map(filters.admits, wirings)):
+            asked.append(Question(draw.choice(PRICES), filters))
     return asked[:count]
 
 
