@@ -6,15 +6,17 @@ import numpy as np
 import pytest
 
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.fabric.reach import connectivity
+from fabricsearch.fabric.reach import Reach, connectivity
 from fabricsearch.report.findings import stress_section
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import ALL_STAGES
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import stranded
 from validation.attack.trays import losses, patterns
+from validation.fine.cases import small_campaign
 from validation.screen.cases import is_accepted, random_case
 
 LEAVES = Attached(200, 24, copies=2, stride=24)
@@ -103,6 +105,13 @@ def test_a_rail_for_each_gpu_of_a_tray_needs_no_spine():
     assert result.workloads["moe"].drained_s == result.workloads["moe"].packed_s
 
 
+@pytest.mark.parametrize("gpus", [48, 64])
+def test_rails_need_no_spine_if_a_tensor_group_fills_the_server_that_loses_a_host(gpus):
+    workload = {"model": "llama3-70b", "gpus": gpus, "parallel": {"tp": 8}, "global_batch": 64}
+    campaign = small_campaign(64, workload, gpus_per_host=4)
+    assert scored(campaign, Genome((Attached(400, 8, stride=8),)), "fine").outcome == "scored"
+
+
 def test_a_drained_step_never_counts_as_faster_than_the_packed_one():
     [score] = Placed(racks()).scores([2.0], [1.5, 1.0])
     assert (score.packed_s, score.scattered_s, score.drained_s) == (2.0, 1.5, 2.0)
@@ -110,9 +119,14 @@ def test_a_drained_step_never_counts_as_faster_than_the_packed_one():
 
 def test_a_wiring_that_is_accepted_has_routes_under_later_draws():
     verdicts = []
-    for seed in range(2, 160, 4):
+    for seed in range(2, 600, 4):
         campaign, graph = random_case(seed, routed=False)
         where = graph, campaign.cluster, connectivity(graph, campaign).forwarding
+        if (
+            Reach(compact_of(graph, campaign.cluster.gpus_per_server), where[2]).of_gpus.size.max()
+            == graph.gpus
+        ):
+            continue
         verdicts.append(is_accepted(campaign, graph, where[2]))
         placed = Placed(campaign)
         later = (job for draw in range(1, 9) for job in placed.drawn("drained", draw))

@@ -25,6 +25,7 @@ from fabricsearch.simulate.screen.load import Motif, Pattern
 from fabricsearch.simulate.screen.loads.circles import circles_of
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
+from fabricsearch.simulate.workload.drained import shift_unit
 
 _ROUTED: WeakKeyDictionary[ScreenedJob, set[int]] = WeakKeyDictionary()
 """Keys for the ways of touching islands under which a job has all its routes. Few ways recur."""
@@ -64,7 +65,8 @@ def check_routed(wiring: Compact, placed: Placed, forwarding: bool) -> None:
         return
     if found := _stranded_on(*islands, placed.packed + placed.moved):
         raise Unbuildable("connectivity", found.problem())
-    if any(job.loads for job in placed.drained) and (pair := _unlike_hosts(*islands, cluster)):
+    units = [shift_unit(job.workload, cluster) for job in placed.drained if job.loads]
+    if units and (pair := _unlike_hosts(*islands, min(units))):
         raise Unbuildable(
             "connectivity",
             f"no switches join gpu{pair[0]} and gpu{pair[1]}, which have the same place in their "
@@ -91,12 +93,12 @@ def _unjoined(
     return None if reach.of_gpus.size.max() == cluster.gpus else reach.gpu_islands()
 
 
-def _unlike_hosts(class_of: Int32s, touched: Int32s, cluster: Cluster) -> list[int]:
+def _unlike_hosts(class_of: Int32s, touched: Int32s, host: int) -> list[int]:
     """Two GPUs that have the same place in their hosts and share no island, or none.
 
     A ring that joins two such GPUs is one missing host away, whatever the screen's draw shows.
     """
-    size, host = cluster.gpus_per_server, cluster.gpus_per_host
+    size = touched.shape[1]
     by_host = _with_stand_ins(touched).reshape(-1, host, touched.shape[2])
     for place in np.flatnonzero((by_host != by_host[0]).any(axis=(0, 2))).tolist():
         rows, first = np.unique(by_host[:, place], axis=0, return_index=True)

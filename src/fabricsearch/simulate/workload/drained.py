@@ -41,6 +41,12 @@ def _drawn(hosts: int, count: int, draw: int) -> NDArray[np.intp]:
     return np.asarray(starts[:-1] + offsets, np.intp)
 
 
+def shift_unit(workload: Workload, cluster: Cluster) -> int:
+    """A host's GPUs, or a server's if the job can use no server that lacks a host."""
+    size, host = cluster.gpus_per_server, cluster.gpus_per_host
+    return host if size - host >= server_layout(workload, cluster).block else size
+
+
 def drained_placement(workload: Workload, cluster: Cluster, missing: NDArray[np.intp]) -> Gpus:
     """The GPU of each rank. The job keeps its size, and the groups that it kept in servers.
 
@@ -50,8 +56,9 @@ def drained_placement(workload: Workload, cluster: Cluster, missing: NDArray[np.
     """
     size, (used, block) = cluster.gpus_per_server, server_layout(workload, cluster)
     is_out = np.isin(np.arange(cluster.gpus) // cluster.gpus_per_host, missing).reshape(-1, size)
-    gpus = np.argsort(is_out, axis=1, kind="stable") + size * np.arange(len(is_out))[:, None]
     usable = np.minimum(used, (size - is_out.sum(axis=1)) // block * block)
+    is_out[usable == 0] = False  # A spare would replace such a server as it is.
+    gpus = np.argsort(is_out, axis=1, kind="stable") + size * np.arange(len(is_out))[:, None]
     if usable.sum() >= workload.gpus:
         ranked = gpus[np.arange(size) < usable[:, None]]
     else:
