@@ -11,8 +11,8 @@ the hints on unknown keys led to a fourth.
 | `mtp_layers: 1` | "did you mean moe_layers?", which drops 93% of the expert traffic | Not modelled | Refused as that |
 
 None of these changes costs time in a screen: they change only the bytes and seconds of a job, which
-are worked out once a campaign. None of the ten teams of the benchmark uses the DeepSeek preset in
-groups wider or narrower than eight servers, where the bytes move by 1%.
+are worked out once a campaign. None of the ten teams of the benchmark uses the DeepSeek preset, narrowed tokens or a
+rack's preset, so their picks do not move.
 
 ## A router's groups
 
