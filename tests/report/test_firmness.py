@@ -105,7 +105,7 @@ def test_the_pick_is_made_again_within_the_filters():
     results = screened(asked, [build.candidate.design for build in baselines(asked)])
     trials, section = tried(results, asked, Filters(min_resilience=0))
     case, step, best = section.table.rows[-1][:3]
-    assert (case, step.partition("), ")[2]) == (trials[-1].case, "fails a filter")
+    assert (case, step.partition("), ")[2]) == (trials[-1].case, "fails the filter on resilience")
     [design] = (result.design for result in results if result.key[:8] == best[:8])
     assert screened(trials[-1].varied, [design])[0].resilience > 0
 

@@ -56,6 +56,25 @@ def listed(page):
     return page.locator("#table tbody tr").evaluate_all("rows => rows.map(r => r.dataset.key)")
 
 
+def test_all_that_the_report_recommends_opens_whole(page, tmp_path):
+    evaluator = Evaluator(CAMPAIGN)
+    results = [evaluator.score(b.candidate, "screen") for b in baselines(CAMPAIGN)]
+    results = [msgspec.structs.replace(result, known_as=None) for result in results]
+    front = samples.front(front_of(results), stage="screen")
+    overview = Overview(CAMPAIGN, STATUS, front, [], every_result=results)
+    write_report(overview, tmp_path / "report.html")
+    page.goto((tmp_path / "report.html").as_uri())
+    questions = [Filters(max_cost=r.cost) for r in results] + [
+        Filters(max_watts=r.watts) for r in results
+    ]
+    recommended = {row.point.key for each in questions for row in pick_rows(overview, each)}
+    assert len(recommended) > 3
+    for key in {*recommended, *listed(page)}:
+        html = page.locator(f"#design-{key}").inner_html()
+        assert "Bill of materials" in html
+        assert "Worst failures" in html or key not in recommended
+
+
 def test_from_a_real_front_to_its_bill(page, tmp_path):
     evaluator = Evaluator(CAMPAIGN)
     results = [evaluator.score(b.candidate, "screen") for b in baselines(CAMPAIGN)]
@@ -328,8 +347,9 @@ def test_a_page_warns_of_a_better_buy_under_the_filters_as_the_terminal_does(pag
     (tmp_path / "other.html").write_text(report_html(overview, {}), encoding="utf-8")
     page.goto((tmp_path / "other.html").as_uri())
     page.get_by_label("Budget").fill("300")
-    nothing, hope, _ = pick_section(overview, Filters(300)).sentences
-    assert page.locator("#repick p").inner_text() == f"{nothing} {hope}"
+    nothing, hope, provisional = pick_section(overview, Filters(300)).sentences
+    provisional = provisional.replace("--max-cost 3.00e+2", "--max-cost=300")
+    assert page.locator("#repick p").all_inner_texts() == [f"{nothing} {hope}", provisional]
 
 
 def test_a_page_says_under_a_filter_that_its_pick_is_off_the_front(page, tmp_path):

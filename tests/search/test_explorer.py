@@ -209,9 +209,9 @@ def test_wirings_just_over_a_tight_limit_lead_to_one_that_keeps_it(seed):
 def test_a_search_says_what_keeps_wirings_out_before_it_ends():
     explorer = Explorer(small_campaign(), 100)
     for _ in range(100):
-        explorer.unbuildable(explorer.ask(), "max_cost")
+        explorer.unbuildable(explorer.ask(), "max_cost", problem="it costs too much")
     assert explorer.stopped_because is None
-    assert explorer.message.endswith("they broke: max_cost")
+    assert explorer.message.endswith("they broke: max_cost. Most often, it costs too much")
 
 
 def test_a_successor_breeds_on_from_the_log_and_repeats_nothing():

@@ -241,7 +241,8 @@ class Catalogue:
         raise Unbuildable(
             "cable_reach",
             f"a {gbps}G link is {steps / STEPS_PER_M:g} m long, "
-            "and no cable in hardware.cables reaches that far",
+            "and no cable in hardware.cables reaches that far "
+            f"(the longest is {max(at for _, at in self.cables[gbps]) / STEPS_PER_M:g} m)",
         )
 
     @cached_property

@@ -35,6 +35,7 @@ _DP_OVERLAP = Workload.model_fields["dp_overlap"].default
 
 Screens = list[Result | str]
 """Each wiring's result, or why it has none."""
+_FILTERED = {"cost": "cost", "step_time_s": "step", "resilience": "resilience", "watts": "power"}
 
 
 class Trial(NamedTuple):
@@ -153,7 +154,10 @@ def _row(ranking: Ranking, filters: Filters, saved: Result, best: Point | None) 
     if pick:
         change = text.change(pick.step_time_s, saved.step_time_s or 0)
         step = f"{text.seconds(pick.step_time_s)} ({change})"
-        step += "" if filters.admits(pick) else ", fails a filter"
+        broken = [
+            _FILTERED[b.field] for b in filters.bounds() if not b.keeps(getattr(pick, b.field))
+        ]
+        step += f", fails the filter on {text.listed(broken)}" if broken else ""
     if best is None:
         return [step, "none passes the filters", "", "", ""]
     if pick is best:

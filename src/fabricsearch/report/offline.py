@@ -26,14 +26,15 @@ from fabricsearch.report.study import sketch, study
 from fabricsearch.simulate.result import Result
 
 MOST_DESIGNS = 400
-SKETCHED_LINKS_A_WORKER = 500_000
-"""Sketching takes time in proportion to the links, so this bounds the wait to a few seconds."""
+STUDIED_LINKS_A_WORKER = 500_000
+"""A sketch takes time in proportion to the links, and a simulation about as much again."""
 
 
 class _Job(NamedTuple):
     campaign: Campaign
     result: Result
     simulated: bool
+    stressed: bool = False
 
 
 Spread = Callable[[Callable[[Callable[[], Any]], Any], Iterable[Callable[[], Any]]], Iterable[Any]]
@@ -79,23 +80,27 @@ def report_html(
 
 
 def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
-    """The finalists and the users' own wirings in full, and sketches of as many others as fit."""
-    campaign, members = overview.campaign, overview.front.members
-    studied = [finalist.result for finalist in shortlist(overview.ranking_for())]
-    studied += [point.result for point in points(overview.own_wirings())]
-    jobs = {result.key: _Job(campaign, result, simulated=True) for result in studied}
-    marked = points(overview.marked)
-    survivors_first = sorted(points(members), key=lambda point: not point.survives)
-    links_left = workers * SKETCHED_LINKS_A_WORKER
+    """The pick, the finalists and the users' own wirings in full, and as many others as fit.
+
+    Those that some filters would recommend come first, and are simulated too.
+    """
+    campaign, ranking = overview.campaign, overview.ranking
+    whole = [row.point.result for row in pick_rows(overview)]
+    whole += [finalist.result for finalist in shortlist(overview.ranking_for())]
+    whole += [point.result for point in points(overview.own_wirings())]
+    jobs = {result.key: _Job(campaign, result, simulated=True, stressed=True) for result in whole}
+    marked, members = points(overview.marked), points(overview.front.members)
+    contenders = {point.key for point in ranking.contenders()}
+    links_left = workers * STUDIED_LINKS_A_WORKER
     for point in [
-        *(row.point for row in pick_rows(overview)),
         *family_bests(marked),
-        *survivors_first,
+        *(point for point in ranking.order if point.key in contenders),
+        *sorted(members, key=lambda point: not point.survives),
         *marked,
     ]:
         if point.key not in jobs and len(jobs) < MOST_DESIGNS and links_left > 0:
-            links_left -= point.result.links or 0
-            jobs[point.key] = _Job(campaign, point.result, simulated=False)
+            jobs[point.key] = job = _Job(campaign, point.result, point.key in contenders)
+            links_left -= (point.result.links or 0) * (1 + job.simulated)
     return jobs
 
 
@@ -109,10 +114,10 @@ def _screens(trial: Trial) -> Screens:
 
 def _design_html(job: _Job) -> str:
     """One design's trouble is shown in its place. It must not cost a finished run its report."""
-    campaign, result, simulated = job
+    campaign, result, simulated, stressed = job
     try:
         campaign, design = as_saved(campaign, result)
-        dossier = study(campaign, design, stress=True) if simulated else sketch(campaign, design)
+        dossier = study(campaign, design, stressed) if simulated else sketch(campaign, design)
     except Exception as error:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
         return pages.render("sections.html", sections=[trouble])

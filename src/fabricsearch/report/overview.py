@@ -101,6 +101,7 @@ class Overview:
         return Contest(
             front=self.points(self.front.members),
             unfinished=unfinished,
+            searching=self.status.state != "done",
             elsewhere=self.points(result for key, result in others.items() if key not in here),
             counterparts={p.key: p for p in points([*self.screen_front, *self.other_marked])},
         )
@@ -128,9 +129,9 @@ class Overview:
             self._rankings[name] = deciding(self.ranking, self.ranking.of(finals), filters)
         return self._rankings[name]
 
-    def at_gpu_price(self, price: float) -> "Overview":
-        """As if the campaign had stated that price."""
-        if price == self.campaign.cluster.gpu_price:
+    def at_gpu_price(self, price: float | None) -> "Overview":
+        """As if the campaign had stated that price. With none, its own holds."""
+        if price is None or price == self.campaign.cluster.gpu_price:
             return self
         return replace(self, campaign=Question(price).campaign_of(self.campaign), gpu_price=price)
 

@@ -9,20 +9,23 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fabricsearch.report import findings, progress, text
+from fabricsearch.report.filters import Filters
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
 from fabricsearch.report.pick import (
     cautions,
     order_with_screened,
+    pick_rows,
     pick_section,
     risk,
     screened_note,
 )
 from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
+from fabricsearch.report.provisional import is_settled, provisional_note
 from fabricsearch.report.question import failed_keys
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import family_bests
-from fabricsearch.report.shortlist import ALIKE_COST, shortlist, tie_note, value_column
+from fabricsearch.report.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column
 from fabricsearch.search.match import MATCH
 
 STATIC = Path(__file__).with_name("static")
@@ -86,6 +89,10 @@ class FrontPage(Struct, frozen=True):
     alike_resilience: float
     usable_slowdown: float
     cautions: list[str]
+    settled: bool
+    """Whether the pick without filters is."""
+    provisional: str
+    """The warning for any other pick. OPTIONS stands for its filters on the command line."""
     running: bool
     done: bool
     archived: bool
@@ -96,6 +103,18 @@ class FrontPage(Struct, frozen=True):
     screened: list[Screened]
     """Best first."""
     parts: dict[str, str]
+
+
+class PageAnswer(Struct, frozen=True):
+    """What a page shows in place of its own pick and shortlist, at a price and within filters."""
+
+    key: str | None
+    pick: str
+    shortlist: str
+    marks: list[Mark]
+    """Of the wirings that those name."""
+    is_scorable: bool
+    """Whether it lacks scores that the service could work out now."""
 
 
 @cache
@@ -117,7 +136,6 @@ def templates() -> Environment:
 def front_page(overview: Overview) -> FrontPage:
     """What a campaign's page shows, apart from single designs."""
     ranking = overview.ranking
-    by_key = {point.key: point for point in overview.ranking_for().wirings}
     front = {member.key for member in overview.front.members}
     finalists = shortlist(overview.ranking_for())
     roles = {finalist.result.key: finalist.roles for finalist in finalists}
@@ -133,16 +151,10 @@ def front_page(overview: Overview) -> FrontPage:
     failed = failed_keys(overview.verdicts)
     for point in overview.points(r for r in overview.front.members if r.key in failed):
         marks.append(replace(_mark(point, ranking, True, False, []), ruled_out=True))
-    value_title, values = value_column(overview.ranking_for(), finalists)
-    cards = [
-        (point, f.roles, tie_note(point, [by_key[tie] for tie in f.ties]), value)
-        for f, value in zip(finalists, values, strict=True)
-        for point in [by_key[f.result.key]]
-    ]
     parts = {
         "heading": render("heading.html", overview=overview),
         "pick": render("section.html", section=pick_section(overview)),
-        "shortlist": render("shortlist.html", cards=cards, value_title=value_title),
+        "shortlist": _cards(overview.ranking_for(), finalists),
         "benchmarks": render("sections.html", sections=benchmark_sections(overview)),
         "evidence": render(
             "sections.html",
@@ -162,6 +174,8 @@ def front_page(overview: Overview) -> FrontPage:
         MATCH.resilience,
         USABLE_SLOWDOWN,
         cautions(overview),
+        is_settled(overview),
+        provisional_note(overview, " OPTIONS"),
         status.active,
         status.state == "done",
         status.archived,
@@ -171,6 +185,32 @@ def front_page(overview: Overview) -> FrontPage:
         list(_screened(overview, marks)),
         parts,
     )
+
+
+def page_answer(overview: Overview, filters: Filters) -> PageAnswer:
+    """For an overview that has the question's standing."""
+    ranking, rows = overview.ranking_for(filters), pick_rows(overview, filters)
+    finalists, standing = shortlist(ranking, filters), overview.standing
+    named = {row.point.key for row in rows} | {finalist.result.key for finalist in finalists}
+    plotted, front = overview.ranking, {member.key for member in overview.front.members}
+    return PageAnswer(
+        rows[0].point.key if rows else None,
+        render("section.html", section=pick_section(overview, filters)),
+        _cards(ranking, finalists),
+        [_mark(p, plotted, p.key in front, False, []) for p in plotted.wirings if p.key in named],
+        is_scorable=bool(standing and standing.left and not standing.problem),
+    )
+
+
+def _cards(ranking: Ranking, finalists: list[Finalist]) -> str:
+    by_key = {point.key: point for point in ranking.wirings}
+    value_title, values = value_column(ranking, finalists)
+    cards = [
+        (point, f.roles, tie_note(point, [by_key[tie] for tie in f.ties]), value)
+        for f, value in zip(finalists, values, strict=True)
+        for point in [by_key[f.result.key]]
+    ]
+    return render("shortlist.html", cards=cards, value_title=value_title)
 
 
 def _screened(overview: Overview, marks: list[Mark]) -> Iterator[Screened]:

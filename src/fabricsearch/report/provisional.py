@@ -36,6 +36,11 @@ def provisional_notes(overview: Overview, filters: Filters = UNFILTERED) -> list
     """A warning with the command that settles the pick, unless it is settled."""
     if overview.front.stage != "fine" or is_settled(overview, filters):
         return []
+    return [provisional_note(overview, Question(overview.gpu_price, filters).options())]
+
+
+def provisional_note(overview: Overview, options: str) -> str:
+    """That warning, for the question that has those options on the command line."""
     status, standing = overview.status, overview.standing
     why = "wirings that might beat it may lack precise scores"
     if standing and standing.left:
@@ -47,5 +52,5 @@ def provisional_notes(overview: Overview, filters: Filters = UNFILTERED) -> list
         first = "wait for the campaign to end, and then "
     elif standing and standing.problem:
         why += f", and cannot be had now ({standing.problem.rstrip('.')})"
-    command = f"fabricsearch shortlist {name}{Question(overview.gpu_price, filters).options()}"
-    return [f"The pick is provisional: {why}. To settle it, {first}run `{command}`."]
+    command = f"fabricsearch shortlist {name}{options}"
+    return f"The pick is provisional: {why}. To settle it, {first}run `{command}`."

@@ -16,6 +16,8 @@ class Contest(NamedTuple):
     front: list[Point]
     unfinished: bool = False
     """Whether it is a fine front that still waits for re-checks."""
+    searching: bool = False
+    """Whether the search may yet find better, at any stage."""
     elsewhere: Sequence[Point] = ()
     """Wirings that are known by the other stage's scores, cheapest first."""
     counterparts: Mapping[str, Point] = {}
@@ -149,7 +151,8 @@ def _unbeaten(point: Point, contest: Contest) -> str:
         )
     if contest.unfinished:
         return "No re-checked wiring beats it. That is not final until the search has finished."
-    return "Nothing found so far beats it on cost, step time and resilience at once."
+    verdict = "Nothing found so far beats it on cost, step time and resilience at once."
+    return verdict + " That is not final until the search has finished." * contest.searching
 
 
 def _beaten(point: Point, better: list[Point]) -> str:

@@ -64,6 +64,7 @@ class Explorer:
         self._handed_back: set[Design] = set()
         self._beaten: dict[Design, Beaten] = {}
         self._refusals: Counter[str] = Counter()
+        self._problems: dict[str, str] = {}
         self._fruitless = 0
         self._rivals = Rivals()
         self._rivals_due = 0
@@ -108,10 +109,10 @@ class Explorer:
             self._fruitless += 1
             self._note_known(task, key)
 
-    def unbuildable(self, task: Task, limit: str, excess: float = 0) -> None:
+    def unbuildable(self, task: Task, limit: str, excess: float = 0, problem: str = "") -> None:
         """The task's wiring breaks the named limit, is `beaten`, or is too much `effort` yet.
 
-        `excess` is the share by which it is over a limit on a total.
+        `excess` is the share by which it is over a limit on a total, and `problem` words it.
         """
         if task.stage in RECHECKS:
             self._rechecks.abandon(task)
@@ -129,6 +130,7 @@ class Explorer:
             ):
                 self.proposer.near_misses.add(task.design, excess)
             self._refusals[limit] += 1
+            self._problems.setdefault(limit, problem)
             self._fruitless += 1
             if limit == "beaten" and task.known_as:
                 self._beaten[task.design] = Beaten(task.known_as, task.design)
@@ -224,7 +226,9 @@ class Explorer:
             return None
         refusals = self._refusals or self.proposer.dead_ends
         limits = [limit for limit, _ in refusals.most_common() if limit != "ports"] or ["ports"]
-        return f"no wiring that the search has tried can be built; they broke: {', '.join(limits)}"
+        usual = f". Most often, {problem}" if (problem := self._problems.get(limits[0])) else ""
+        broken = ", ".join(limits)
+        return f"no wiring that the search has tried can be built; they broke: {broken}{usual}"
 
     def _unfinished(self) -> list[Task]:
         return [*self._screening.values(), *self._waiting, *self._late, *self._wanted]

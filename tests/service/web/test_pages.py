@@ -136,6 +136,7 @@ def assert_hidden_from(token, page, url):
             campaign,
             f"{campaign}/front.csv",
             f"{campaign}/firmness",
+            f"{campaign}/answer",
             design,
             f"{design}/export",
         ):

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
     from fabricsearch.campaign.model import Campaign
     from fabricsearch.report.overview import Overview
+    from fabricsearch.report.recommendation import BillOfMaterials, Recommendation
 
 Tell = Callable[[Standing], object]
 """Is told how the settling of a question goes."""
@@ -81,7 +82,25 @@ class Source(ABC):
         can_tell = stage == "fine" and not self.status().archived
         standing = self.settle(question, tell) if can_tell else None
         overview = dataclasses.replace(self.overview(stage), standing=standing)
-        return overview if question.gpu_price is None else overview.at_gpu_price(question.gpu_price)
+        return overview.at_gpu_price(question.gpu_price)
+
+    def pick(self, gpu_price: float | None = None, **filters: float | None) -> "Recommendation":
+        """The recommended wiring and the shortlist, as `shortlist` gives them.
+
+        The filters are those of `Filters`. What the pick lacks is scored first, where it can be.
+        """
+        from fabricsearch.report.recommendation import recommendation
+
+        question = Question.read(**Question(gpu_price, Filters(**filters)).typed())
+        return recommendation(self.answer(question), question.filters)
+
+    def bill(self, wiring: Result | str = "recommended") -> "BillOfMaterials":
+        """The bill of materials of a result, of a key's first digits, or of a shortlist's role."""
+        from fabricsearch.report.as_saved import saved_notes
+        from fabricsearch.report.recommendation import bill_of_materials
+
+        result = self.named(wiring if isinstance(wiring, str) else wiring.key)
+        return bill_of_materials(self.input(), result, saved_notes(result, self.proposals()))
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""
@@ -161,8 +180,7 @@ class Source(ABC):
         if set(name) <= set(string.hexdigits):
             result = self._find(name.lower())
         else:
-            overview = self.overview(stage)
-            overview = overview if gpu_price is None else overview.at_gpu_price(gpu_price)
+            overview = self.overview(stage).at_gpu_price(gpu_price)
             result = with_role(overview, name, filters or UNFILTERED)
         return replace(result, design=self.complete(result.design))
 

@@ -32,7 +32,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
     from fabricsearch.campaign.load import load_campaign
     from fabricsearch.cli.derived import cluster_line, workload_lines
-    from fabricsearch.fabric.baselines import families_that_fit
+    from fabricsearch.fabric.baselines import families_that_fit, named_baseline
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.simulate.textbook import unrouted_families
     from fabricsearch.simulate.workload.summary import summarize
@@ -46,6 +46,11 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
         print_json({"textbook": families, "workloads": summaries})
         return
     say(f"{file} is valid. Textbook designs that fit: {', '.join(families) or 'none'}.")
+    if not families and not unrouted:
+        try:
+            named_baseline("fat-tree", campaign)
+        except InputError as refusal:
+            say(f"A search may find nothing to build. For one, {refusal}.")
     for family, problem in unrouted.items():
         say(f"On plain {family}, {problem}. The search also tries its other builds.")
     say(cluster_line(campaign.cluster))

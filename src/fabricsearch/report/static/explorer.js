@@ -2,9 +2,12 @@
 
 /** A campaign's page: the filters, the plot, the table and the chosen designs, kept in step. */
 class Explorer {
-  /** `showFirmness(place, typed, pick)` is told whenever the page or the filters may have changed. */
-  constructor(root, loadDesign, showFirmness) {
-    this.showFirmness = showFirmness;
+  /**
+   * `showFirmness(place, typed, pick)` is told whenever the page or the filters may have changed.
+   * A page that has a service behind it has `Answers`.
+   */
+  constructor(root, loadDesign, showFirmness, answers = null) {
+    Object.assign(this, { showFirmness, answers });
     /** The marks of the open designs, as they were when they were opened. */
     this.opened = [];
     /** The keys that the user has asked to see. Until there are any, the pick is open. */
@@ -28,7 +31,8 @@ class Explorer {
     if (signal?.aborted) return;
     const restaged = this.page?.stage !== page.stage;
     this.page = page;
-    for (const [id, html] of Object.entries(page.parts)) fill(byId(id), html);
+    const { pick, shortlist, ...parts } = page.parts; // Those two depend on the question.
+    for (const [id, html] of Object.entries(parts)) fill(byId(id), html);
     if (restaged) this.recall();
     for (const mark of page.marks) this.seen.set(mark.key, mark);
     this.draw(restaged);
@@ -65,8 +69,11 @@ class Explorer {
     const { marks, columns, done } = this.page;
     const admits = this.filters.admission();
     const admitted = marks.filter(admits);
-    this.best = admitted[0]?.key;
-    this.recommend(admitted, admits);
+    const answer = this.ask();
+    const candidates = admitted.filter((mark) => !mark.ruled_out);
+    this.best = answer ? answer.key : candidates[0]?.key;
+    fill(byId("shortlist"), answer?.shortlist ?? this.page.parts.shortlist);
+    this.recommend(candidates, admits, answer);
     const pick = done && this.best ? [this.best] : [];
     const wanted = this.chosen.length ? this.chosen.filter((key) => this.seen.has(key)) : pick;
     if (restaged || String(wanted) !== String(this.picked)) this.open(wanted);
@@ -77,31 +84,48 @@ class Explorer {
       `${this.page.stage} scores. Switch the scores back to see it.`;
     const cards = [...byId("shortlist").querySelectorAll(".finalist")];
     for (const card of cards) {
-      const failed = this.filters.failedBy(this.seen.get(card.dataset.key));
+      const failed = answer ? [] : this.filters.failedBy(this.seen.get(card.dataset.key));
       card.classList.toggle("filtered", failed.length > 0);
       card.querySelector(".fails").textContent = failed.length ? `Fails: ${failed.join(", ")}` : "";
       card.classList.toggle("picked", this.picked.includes(card.dataset.key));
     }
     const members = (list) => list.filter((mark) => mark.on_front).length.toLocaleString("en");
     byId("shown").value = `${members(admitted)} of ${members(marks)} on the front pass the filters`;
-    this.designs.warnOfSuccessors(this.opened, marks, admitted[0]);
+    this.designs.warnOfSuccessors(this.opened, marks, this.seen.get(this.best));
     admitted.sort((a, b) => b.on_front - a.on_front || a.cost - b.cost);
     this.table.show(columns, admitted, this.picked);
     const finalists = cards.map((card) => card.dataset.key);
     this.plot.show(admitted, finalists, this.picked);
   }
 
-  /** Pick again among the admitted marks. */
-  recommend(admitted, admits) {
-    const { marks, screened } = this.page;
-    const filtered = admitted.length < marks.length || !screened.every(({ mark }) => admits(mark));
-    const rows = pickRows(admitted.filter((mark) => !mark.ruled_out), this.page);
+  /** The service's answer, if the page's own pick will not do and that has come. */
+  ask() {
+    if (!this.answers) return null;
+    const { typed, problem } = this.filters;
+    const { stage, running, done, settled } = this.page;
+    const isOther = running ? "gpu_price" in typed : Object.keys(typed).length > 0;
+    const isWanted = stage === "fine" && !problem && (isOther || (done && !settled));
+    const { answer, doing } = this.answers.to(isWanted ? typed : null, this.page);
+    const unpriced = stage !== "fine" && typed.gpu_price && "A GPU price needs fine scores.";
+    showProblem(byId("doing"), (doing || unpriced) && { message: doing || unpriced });
+    for (const mark of answer?.marks ?? []) {
+      if (!this.seen.has(mark.key)) this.seen.set(mark.key, mark);
+    }
+    return answer;
+  }
+
+  /** Show the service's answer. Without one, pick again among the candidates. */
+  recommend(candidates, admits, answer) {
+    const { marks, screened, parts } = this.page;
+    const isWhole = [...marks, ...screened.map(({ mark }) => mark)].every(admits);
+    const rows = pickRows(candidates, this.page);
     const place = byId("repick");
-    byId("pick").hidden = filtered;
-    place.hidden = !filtered;
-    const parts = filtered ? repicked(rows, admits, this.page, this.filters.problem) : [];
-    keepingFocus(place, () => place.replaceChildren(...parts));
-    byId("firmness").hidden = !rows.length;
-    if (rows.length) this.showFirmness(byId("firmness"), this.filters.typed, this.best);
+    fill(byId("pick"), answer?.pick ?? parts.pick);
+    place.hidden = Boolean(answer) || isWhole;
+    byId("pick").hidden = !place.hidden;
+    const shown = place.hidden ? [] : repicked(rows, admits, this.page, this.filters);
+    keepingFocus(place, () => place.replaceChildren(...shown));
+    byId("firmness").hidden = !this.best;
+    if (this.best) this.showFirmness(byId("firmness"), this.filters.typed, this.best);
   }
 }

@@ -2,7 +2,15 @@
 
 const POWERS_OF_TEN = { "": 0, k: 3, m: 6, b: 9, ms: -3 };
 
-/** The form of four bounds. Each field is named after what it bounds. */
+const PARAMETERS = {
+  cost: "max_cost",
+  step_time_s: "max_step_time_s",
+  resilience: "min_resilience",
+  watts: "max_watts",
+  gpu_price: "gpu_price",
+};
+
+/** The form of four bounds, each named after what it bounds, and perhaps of a GPU's price. */
 class Filters {
   constructor(form, onChange) {
     this.inputs = [...form.querySelectorAll("input")];
@@ -14,10 +22,17 @@ class Filters {
     });
   }
 
-  /** The filters that are set, as they were typed, by their fields' names. */
+  /** The fields that are set, as they were typed, by their names in the API. */
   get typed() {
     const set = this.inputs.filter((input) => input.value.trim());
-    return Object.fromEntries(set.map((input) => [input.name, input.value.trim()]));
+    return Object.fromEntries(set.map((input) => [PARAMETERS[input.name], input.value.trim()]));
+  }
+
+  /** The same for the command line. They have been read as numbers, so they need no quotes. */
+  get options() {
+    const option = ([name, text]) =>
+      `--${name.replace(/_s$/, "").replaceAll("_", "-")}=${text.replace(/[ $€£¥]/g, "")}`;
+    return Object.entries(this.typed).map(option).join(" ");
   }
 
   /** What keeps a filter from being read, if anything does. */
@@ -45,6 +60,7 @@ class Filters {
 function testOf(input) {
   const [field, bound] = [input.name, typedFigure(input)];
   if (!bound) return () => !input.value.trim();
+  if (field === "gpu_price") return () => true;
   const sign = field === "resilience" ? -1 : 1;
   return (mark) => {
     if (mark[field] === null) return false;

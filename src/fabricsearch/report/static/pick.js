@@ -33,11 +33,14 @@ function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
 }
 
 /** What stands in for the campaign's recommendation while the filters leave wirings out. */
-function repicked(rows, admits, page, problem) {
+function repicked(rows, admits, page, { problem, options }) {
   const screened = page.screened.find(({ mark }) => admits(mark));
+  const provisional = page.stage === "fine" && page.provisional.replace(/OPTIONS(?=`\.$)/, options);
   if (!rows.length) {
     const why = problem || `Nothing passes the filters. ${screened?.note ?? ""}`.trim();
-    return [element("h2", {}, "No recommendation"), element("p", { role: "alert" }, why)];
+    const notes = [why, !problem && provisional].filter(Boolean);
+    const line = (note, index) => element("p", index ? {} : { role: "alert" }, note);
+    return [element("h2", {}, "No recommendation"), ...notes.map(line)];
   }
   const [[, pick]] = rows;
   const [best] = page.marks;
@@ -72,6 +75,7 @@ function repicked(rows, admits, page, problem) {
       `Its step is ${slower} longer than that of ${fastest.cells[0]}.`,
     pick.risk,
     screened && !screened.ahead.some((place) => admits(page.marks[place])) && screened.note,
+    provisional,
     ...page.cautions,
   ].filter(Boolean);
   const table = element(

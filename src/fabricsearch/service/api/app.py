@@ -12,7 +12,13 @@ import msgspec
 from aiohttp import web
 
 from fabricsearch import __version__
-from fabricsearch.service.api import campaign_routes, import_routes, question_routes, token_routes
+from fabricsearch.service.api import (
+    campaign_routes,
+    import_routes,
+    pick_routes,
+    question_routes,
+    token_routes,
+)
 from fabricsearch.service.api.access import check_token, wait_for_the_check
 from fabricsearch.service.api.allowance import Allowance
 from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
@@ -67,9 +73,8 @@ async def serve_api(
         token_hash(worker_token): Grant("worker", "workers"),
     }
     metrics = Metrics(server.counters)
-    offload = Offload(
-        _OFFLOAD_PROCESSES, campaign_routes.__name__, question_routes.__name__, front_pages.__name__
-    )
+    warm = campaign_routes, question_routes, pick_routes, front_pages
+    offload = Offload(_OFFLOAD_PROCESSES, *(module.__name__ for module in warm))
     cluster = token_hash(f"the cluster of {worker_token}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     outermost = metrics.observe, json_errors, end_unwanted_reads
@@ -160,6 +165,7 @@ def _encoded_schema() -> bytes:
 OPERATIONS = [
     *campaign_routes.OPERATIONS,
     *question_routes.OPERATIONS,
+    *pick_routes.OPERATIONS,
     *import_routes.OPERATIONS,
     *token_routes.OPERATIONS,
     Operation("GET", "/healthz", health, Health),

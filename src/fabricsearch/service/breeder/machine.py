@@ -212,7 +212,7 @@ class Breeder:
 
     def _refused(self, task: Leased, limit: str, problem: str, excess: float = 0) -> None:
         if isinstance(task, Task):
-            self._explorer.unbuildable(task, limit, excess)
+            self._explorer.unbuildable(task, limit, excess, problem)
         elif self._backlog:
             self._backlog.refused(task, problem)
 

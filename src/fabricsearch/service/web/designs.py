@@ -10,25 +10,27 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 from aiohttp import hdrs, web
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved, saved_notes
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
-from fabricsearch.report.filters import Filters, figure
+from fabricsearch.report.filters import Question
 from fabricsearch.report.firmness import Screens, Trial, firmness_section, screen, trials
 from fabricsearch.report.point import KEY_DIGITS
+from fabricsearch.report.recommendation import BillOfMaterials, bill_of_materials
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.patience import has_left, while_wanted
 from fabricsearch.service.api.proposals import proposals_of
-from fabricsearch.service.api.shapes import StageQuery
+from fabricsearch.service.api.question_routes import question_in
+from fabricsearch.service.api.shapes import QuestionQuery, StageQuery
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 
 T = TypeVar("T")
 
@@ -49,13 +51,8 @@ class _ExportQuery(StageQuery, frozen=True):
     gpu_type: GpuType | None = None
 
 
-class _FirmnessQuery(StageQuery, frozen=True):
-    """The filters as they were typed."""
-
-    cost: str = ""
-    step_time_s: str = ""
-    resilience: str = ""
-    watts: str = ""
+class _FirmnessQuery(QuestionQuery, frozen=True):
+    stage: Stage = "fine"
 
 
 class Designs:
@@ -91,19 +88,17 @@ class Designs:
         """Each case waits for its own turn, and is kept if the caller hangs up after it."""
         call = Call(request)
         await call.campaigns.header(call.team, call.id)
-        stage, *typed = astuple(call.query(_FirmnessQuery))
-        bounds = zip(typed, (False, True, True, False), strict=True)
-        filters = Filters(*(figure(each, small) if each else None for each, small in bounds))
-        team = call.grant.team
-        sources = await read_sources(call.backend, self._logs, call.id, stage)
-        tried = await self._offload.run_for(team, _trials, sources, filters)
+        query, team = call.query(_FirmnessQuery), call.grant.team
+        question = question_in(query)
+        sources = await read_sources(call.backend, self._logs, call.id, query.stage)
+        tried = await self._offload.run_for(team, _trials, sources, question)
         screens = []
         async with self._whole(call, tried[0].results if tried else []) as results:
             for trial in tried:
                 name = call.id, trial.case, *(result.key for result in results)
                 work = partial(_screen, trial._replace(results=results))
                 screens.append(await self._once(call, name, work))
-        html = await self._offload.run_for(team, _firmness, sources, filters, tried, screens)
+        html = await self._offload.run_for(team, _firmness, sources, question, tried, screens)
         return web.Response(text=html, content_type="text/html")
 
     async def export(self, request: web.Request) -> web.Response:
@@ -118,6 +113,14 @@ class Designs:
         answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data)
         answer.headers["Export-Notes"] = json.dumps([note[:_LONGEST_NOTE] for note in notes])
         return answer
+
+    async def bill(self, call: Call) -> BillOfMaterials:
+        """A key has one bill at every stage."""
+        result = await _result(call, *ALL_STAGES)
+        notes = saved_notes(result, await proposals_of(call.backend, call.team, call.id))
+        async with self._whole(call, [result]) as [whole]:
+            work = partial(bill_of_materials, await call.campaign(), whole, notes)
+            return await while_wanted(call.request, self._offload.run_for(call.grant.team, work))
 
     @contextlib.asynccontextmanager
     async def _whole(self, call: Call, results: Sequence[Result]) -> AsyncIterator[list[Result]]:
@@ -139,12 +142,17 @@ class Designs:
         return cast(T, self._kept[name])
 
 
-async def _result(call: Call, stage: Stage) -> Result:
+DESIGNS = web.AppKey("designs", Designs)
+
+
+async def _result(call: Call, *stages: Stage) -> Result:
+    """That of the first of those stages which has one."""
     key = call.request.match_info["key"]
-    saved = await call.campaigns.lookup(call.team, call.id, stage, key)
-    if saved is None:
-        raise web.HTTPNotFound(text=f"The campaign has no {stage} result with the key {key}.")
-    return msgspec.json.decode(saved, type=Result)
+    for stage in stages:
+        if saved := await call.campaigns.lookup(call.team, call.id, stage, key):
+            return msgspec.json.decode(saved, type=Result)
+    kind = "result" if stages[1:] else f"{stages[0]} result"
+    raise web.HTTPNotFound(text=f"The campaign has no {kind} with the key {key}.")
 
 
 async def _with_its_list(call: Call, result: Result) -> Result:
@@ -163,8 +171,8 @@ def _study(campaign: Campaign, result: Result) -> str:
     return pages.render("design.html", dossier=dossier, offline=False)
 
 
-def _trials(sources: Sources, filters: Filters) -> list[Trial]:
-    return trials(sources.overview(), filters)
+def _trials(sources: Sources, question: Question) -> list[Trial]:
+    return trials(sources.overview().at_gpu_price(question.gpu_price), question.filters)
 
 
 def _screen(trial: Trial) -> Screens:
@@ -174,9 +182,10 @@ def _screen(trial: Trial) -> Screens:
 
 
 def _firmness(
-    sources: Sources, filters: Filters, tried: list[Trial], screens: list[Screens]
+    sources: Sources, question: Question, tried: list[Trial], screens: list[Screens]
 ) -> str:
-    section = firmness_section(sources.overview(), filters, tried, screens)
+    overview = sources.overview().at_gpu_price(question.gpu_price)
+    section = firmness_section(overview, question.filters, tried, screens)
     return pages.render("section.html", section=section)
 
 

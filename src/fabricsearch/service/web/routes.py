@@ -14,21 +14,17 @@ from fabricsearch.report.records import Front
 from fabricsearch.service.api.call import BACKEND, Call, reply
 from fabricsearch.service.api.relay import RELAY
 from fabricsearch.service.api.shapes import StageQuery
-from fabricsearch.service.web.designs import Designs, download
+from fabricsearch.service.web.designs import DESIGNS, Designs, download
 from fabricsearch.service.web.front_pages import FrontPages, in_proportion
-from fabricsearch.service.web.sources import WholeLogs
+from fabricsearch.service.web.picks import page_answer
+from fabricsearch.service.web.sources import LOGS, WholeLogs
 
 _STATIC = Path(__file__).with_name("static")
 _ASSETS = {path.name: path for path in pages.ASSETS} | {
     name: _STATIC / name
     for name in (
-        "app.css",
-        "api.js",
-        "campaigns.js",
-        "proposal.js",
-        "campaign.js",
-        "tokens.js",
-        "app.js",
+        *("app.css", "api.js", "campaigns.js", "proposal.js", "question.js", "campaign.js"),
+        *("tokens.js", "app.js"),
     )
 }
 _POLICY = (
@@ -47,14 +43,15 @@ class _Listed(msgspec.Struct, frozen=True):
 
 def add_pages(app: web.Application) -> None:
     """Add the pages' routes to the API's application."""
-    logs = WholeLogs(app[BACKEND])
-    designs = Designs(logs)
+    logs = app[LOGS] = WholeLogs(app[BACKEND])
+    designs = app[DESIGNS] = Designs(logs)
     campaign = "/ui/campaigns/{id}"
     app.router.add_get("/", _index)
     app.router.add_get("/static/{name}", _asset)
     app.router.add_get("/ui/campaigns", _listing)
     app.router.add_get(campaign, FrontPages(app[BACKEND], logs).answer)
     app.router.add_get(campaign + "/front.csv", _front_csv)
+    app.router.add_get(campaign + "/answer", page_answer)
     app.router.add_get(campaign + "/firmness", designs.firmness)
     app.router.add_get(campaign + "/designs/{key}", designs.page)
     app.router.add_get(campaign + "/designs/{key}/export", designs.export)

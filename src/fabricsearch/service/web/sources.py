@@ -4,6 +4,7 @@ from collections import OrderedDict
 from typing import NamedTuple
 
 import msgspec
+from aiohttp import web
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.overview import Overview, needs_screen_front, other_stage, weighs_all
@@ -61,6 +62,9 @@ class WholeLogs:
             if len(self._kept) > _CAMPAIGNS_KEPT:
                 self._kept.popitem(last=False)
         return lines
+
+
+LOGS = web.AppKey("logs", WholeLogs)
 
 
 async def read_sources(

@@ -38,7 +38,9 @@ function campaignView(root, signal, id) {
   const stage = byId("stage");
   const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.page.stage}`;
   const study = (key) => patiently(design(key), signal, () => !explorer.picked.includes(key));
-  const explorer = new Explorer(root, study, firmnessPanel(ui, signal, () => explorer.page));
+  const firmness = firmnessPanel(ui, signal, () => explorer.page);
+  const answers = new Answers(api, ui, signal, () => explorer.draw());
+  const explorer = new Explorer(root, study, firmness, answers);
 
   // Until the user picks a stage, the service shows fine scores as soon as there are any.
   const query = new URLSearchParams(remembered().query);

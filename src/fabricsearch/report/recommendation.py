@@ -1,0 +1,87 @@
+"""A question's pick and a wiring's bill, as records for programs."""
+
+from decimal import Decimal
+
+from msgspec import Struct
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.installation import Kind, install
+from fabricsearch.report.as_saved import as_saved
+from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.overview import Overview
+from fabricsearch.report.pick import pick_rows, pick_section
+from fabricsearch.report.provisional import is_settled
+from fabricsearch.report.shortlist import Finalist, shortlist
+from fabricsearch.simulate.result import Result
+
+
+class Choice(Struct, frozen=True):
+    """The pick, or a wiring to hold it against."""
+
+    why: str
+    result: Result
+    training_cost: float | None
+    """The price of the GPUs and the fabric, times the step time with what failures lose."""
+
+
+class Recommendation(Struct, frozen=True):
+    """The answer to a question: a GPU price and filters."""
+
+    pick: Result | None
+    """None if nothing passes the filters."""
+    settled: bool
+    """If not, the pick is provisional: a wiring that lacks precise scores may beat it."""
+    gpu_price: float | None
+    """Without one, the pick is the knee."""
+    choices: list[Choice]
+    """The pick, the best buys for less and for more, and the best textbook design."""
+    shortlist: list[Finalist]
+    notes: list[str]
+    """Why it is the pick, and what to know before ordering it."""
+
+
+class BillLine(Struct, frozen=True):
+    """One part. A cable that is priced by the metre has a line for each length."""
+
+    kind: Kind
+    name: str
+    quantity: Decimal
+    unit_price: Decimal
+    total: Decimal
+    length_m: int | float | None
+
+
+class BillOfMaterials(Struct, frozen=True):
+    """What to order for a saved wiring. Its amounts are exact, and its totals add up to `cost`."""
+
+    key: str
+    cost: Decimal
+    lines: list[BillLine]
+    notes: list[str]
+
+
+def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recommendation:
+    """What `shortlist` and the pages show for the same question."""
+    ranking, rows = overview.ranking_for(filters), pick_rows(overview, filters)
+    price = ranking.gpu_price
+    return Recommendation(
+        pick=rows[0].point.result if rows else None,
+        settled=is_settled(overview, filters),
+        gpu_price=price,
+        choices=[
+            Choice(why, each.result, None if price is None else ranking.training_cost(each, price))
+            for why, each in rows
+        ],
+        shortlist=shortlist(ranking, filters),
+        notes=list(pick_section(overview, filters).sentences),
+    )
+
+
+def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> BillOfMaterials:
+    """The lines of `export --format bom`, for a result with its whole design."""
+    quote, design = as_saved(campaign, result)
+    lines = [BillLine(*line) for line in install(assemble(design, quote), quote).lines]
+    return BillOfMaterials(
+        result.key, sum((each.total for each in lines), Decimal(0)), lines, notes
+    )

@@ -1,0 +1,30 @@
+"""Operations that give what to buy: the pick, and a wiring's bill of materials."""
+
+from aiohttp import web
+
+from fabricsearch.report.recommendation import BillOfMaterials, Recommendation, recommendation
+from fabricsearch.service.api.call import Call, reply
+from fabricsearch.service.api.operations import Operation
+from fabricsearch.service.api.shapes import QuestionQuery
+from fabricsearch.service.web.designs import DESIGNS
+from fabricsearch.service.web.picks import answer
+
+
+async def pick(call: Call) -> web.Response:
+    """The recommended wiring at a GPU price and within filters, and the shortlist.
+
+    This scores nothing. Unless it is `settled`, POST the same query to `question` and ask again.
+    """
+    return await answer(call, recommendation)
+
+
+async def bill(call: Call) -> web.Response:
+    """The bill of materials of a saved wiring."""
+    return reply(await call.request.app[DESIGNS].bill(call))
+
+
+_ONE = "/v1/campaigns/{id}"
+OPERATIONS = [
+    Operation("GET", f"{_ONE}/pick", pick, Recommendation, QuestionQuery),
+    Operation("GET", f"{_ONE}/results/{{key}}/bill", bill, BillOfMaterials),
+]

@@ -1,0 +1,42 @@
+"""The pick at a GPU price and within filters, for programs and for a page."""
+
+import dataclasses
+from collections.abc import Callable
+
+import msgspec
+from aiohttp import web
+
+from fabricsearch.report import pages
+from fabricsearch.report.filters import Filters, Question
+from fabricsearch.report.overview import Overview
+from fabricsearch.report.records import Standing
+from fabricsearch.service.api.call import Call, reply
+from fabricsearch.service.api.patience import while_wanted
+from fabricsearch.service.api.question_routes import QUESTIONS, question_in
+from fabricsearch.service.api.shapes import QuestionQuery
+from fabricsearch.service.web.sources import LOGS, Sources, read_sources
+
+View = Callable[[Overview, Filters], object]
+
+
+async def answer(call: Call, view: View) -> web.Response:
+    """A view of the saved results' answer to the call's question. This scores nothing."""
+    question, app = question_in(call.query(QuestionQuery)), call.request.app
+
+    async def work() -> bytes:
+        # First, so that `settled` vouches for the results that are read.
+        standing = await app[QUESTIONS].standing(call.team, call.id, question)
+        sources = await read_sources(call.backend, app[LOGS], call.id, "fine")
+        arguments = view, sources, question, None if sources.status.archived else standing
+        return await call.backend.offload.run_for(call.grant.team, _encoded, *arguments)
+
+    return reply(await while_wanted(call.request, work()))
+
+
+async def page_answer(request: web.Request) -> web.Response:
+    return await answer(Call(request), pages.page_answer)
+
+
+def _encoded(view: View, sources: Sources, question: Question, standing: Standing | None) -> bytes:
+    overview = dataclasses.replace(sources.overview(), standing=standing)
+    return msgspec.json.encode(view(overview.at_gpu_price(question.gpu_price), question.filters))

@@ -1,0 +1,134 @@
+"""The pick and the bill are the same from the API, the Python client, a command and a page."""
+
+import csv
+import json
+from decimal import Decimal
+
+import httpx
+import msgspec
+import pytest
+from playwright.sync_api import expect
+
+from fabricsearch.client import InputError, Saved
+from fabricsearch.report.recommendation import BillOfMaterials, Recommendation
+from tests.cli.support import command as command
+from tests.report import samples
+from tests.report.browser import needs_chromium
+from tests.service.web.test_verdicts import browser as browser
+from tests.service.web.test_verdicts import cable_list
+from tests.service.web.test_verdicts import page as page
+from tests.service.web.test_verdicts import service as service
+
+
+def searched(service):
+    campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=150)))
+    campaign.wait()
+    return campaign
+
+
+@pytest.fixture(scope="module")
+def campaign(service):
+    return searched(service)
+
+
+def get(service, campaign, path, token=None, **query):
+    headers = {"Authorization": f"Bearer {token or service.admin_token}"}
+    url = f"{service.url}/v1/campaigns/{campaign.id}/{path}"
+    return httpx.get(url, params=query, headers=headers, timeout=300, verify=False)
+
+
+def unsettled_budget(service, campaign):
+    """One that leaves wirings whose final scores the campaign has not needed."""
+    for cost in sorted(member.cost for member in campaign.front().members):
+        if not get(service, campaign, "question", max_cost=f"{cost:e}").json()["settled"]:
+            return int(cost) + 1
+    raise AssertionError("every budget is settled")
+
+
+def test_every_interface_gives_one_pick(service, campaign, command, monkeypatch):
+    question = {"gpu_price": 20_000, "max_cost": unsettled_budget(service, campaign)}
+    before = campaign.status().all_saved
+    provisional = get(service, campaign, "pick", **question).json()
+    assert not provisional["settled"] and "provisional" in " ".join(provisional["notes"])
+    assert campaign.status().all_saved == before
+
+    answer = campaign.pick(**question)
+    assert answer.settled and answer.pick.stage == "final" and answer.gpu_price == 20_000
+    assert answer.pick.cost <= question["max_cost"]
+    costs = [choice.training_cost for choice in answer.choices]
+    assert answer.choices[0].result == answer.pick and costs[0] == min(costs)
+    served = get(service, campaign, "pick", **question).content
+    assert msgspec.json.decode(served, type=Recommendation) == answer
+
+    monkeypatch.setenv("FABRICSEARCH_SERVERS", service.url)
+    monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
+    options = "--gpu-price", 20_000, "--max-cost", question["max_cost"], "--json"
+    listed = json.loads(command("shortlist", campaign.id, *options).out)
+    assert listed == json.loads(served)["shortlist"]
+
+
+def test_a_question_with_no_answer_or_no_sense_says_so(service, campaign):
+    assert campaign.pick(max_cost=1).pick is None
+    assert get(service, campaign, "pick", max_cost="1").json()["pick"] is None
+    assert get(service, campaign, "pick", max_cost="lots").status_code == 422
+    assert get(service, campaign, f"results/{'0' * 32}/bill").status_code == 404
+    with pytest.raises(InputError):
+        campaign.pick(gpu_price=-1)
+    stranger = service.client.create_token("strangers").secret
+    for path in "pick", f"results/{campaign.pick().pick.key}/bill":
+        assert get(service, campaign, path, stranger).status_code == 404
+
+
+def test_every_interface_gives_one_bill(service, campaign, command, monkeypatch, tmp_path):
+    monkeypatch.setenv("FABRICSEARCH_SERVERS", service.url)
+    monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
+    own = campaign.score({"kind": "cables", "csv": cable_list(8, 2)}, "fine")
+    assert campaign.bill() == campaign.bill(campaign.pick().pick)
+    for result in campaign.pick().pick, own:
+        bill = campaign.bill(result)
+        assert bill.key == result.key and bill.cost == Decimal(str(result.cost))
+        served = get(service, campaign, f"results/{result.key}/bill").content
+        assert msgspec.json.decode(served, type=BillOfMaterials) == bill
+        command("export", campaign.id, result.key, "--format", "bom", "--out", tmp_path / "bom.csv")
+        rows = csv.DictReader((tmp_path / "bom.csv").read_text().splitlines())
+        exported = [(row["name"], Decimal(row["quantity"]), Decimal(row["total"])) for row in rows]
+        assert exported == [(line.name, line.quantity, line.total) for line in bill.lines]
+
+
+@needs_chromium
+def test_a_page_settles_a_question_and_an_archive_calls_it_provisional(service, page, tmp_path):
+    campaign = searched(service)
+    budget = unsettled_budget(service, campaign)
+    page.goto(f"{service.url}/#/campaigns/{campaign.id}")
+    expect(page.locator("#pick h2")).to_contain_text(campaign.pick().pick.key[:8])
+    page.evaluate(
+        """() => {
+        window.said = [];
+        const doing = document.getElementById("doing");
+        new MutationObserver(() => said.push(doing.textContent)).observe(doing, {childList: true});
+    }"""
+    )
+    page.get_by_label("GPU price").fill("20k")
+    page.get_by_label("Budget").fill(str(budget))
+    expect(page.locator("#pick")).to_contain_text("It is settled")
+    expect(page.locator("#doing")).to_be_hidden()
+    assert any(page.evaluate("said"))
+    answer = get(service, campaign, "pick", gpu_price=20_000, max_cost=budget).json()
+    key = answer["pick"]["key"]
+    assert answer["settled"] and "20,000 a GPU" in page.locator("#pick").inner_text()
+    assert f"within the filters: {key[:8]}" in page.locator("#pick h2").inner_text()
+    expect(page.locator(".design")).to_have_attribute("data-key", key)
+    cards = page.locator(".finalist").evaluate_all("cards => cards.map(c => c.dataset.key)")
+    assert cards == [finalist["result"]["key"] for finalist in answer["shortlist"]]
+
+    page.get_by_label("GPU price").fill("20.000")
+    expect(page.locator("#doing")).to_contain_text("20000")
+    page.get_by_label("GPU price").fill("")
+    page.get_by_label("Budget").fill("")
+    expect(page.locator("#pick h2")).to_contain_text(f"Recommended: {campaign.pick().pick.key[:8]}")
+
+    campaign.archive(tmp_path / "a.zip")
+    assert Saved(tmp_path / "a.zip").pick(gpu_price=20_000, max_cost=budget).settled
+    page.get_by_label("Budget").fill(str(budget))
+    expect(page.locator("#pick")).to_contain_text("provisional")
+    assert not campaign.pick(max_cost=budget).settled
