@@ -9,10 +9,11 @@ import pytest
 from fabricsearch.service.node.etcd_files.bolt import HISTORY, Tree, newest_meta, tree_in
 from fabricsearch.service.node.etcd_files.etcd_log import field, segments, store_file
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
-from fabricsearch.store.base import Guard, Span, Transaction, prefix
+from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, prefix
 from tests.store.etcd_cluster import EtcdCluster, patiently
 
 NEVER = [Guard(b"absent", b"present")]
+ALARM, REFUSED = "the no-space alarm is raised", "a write is refused"
 
 
 def puts(*keys, value=b"same", guards=()):
@@ -23,20 +24,27 @@ def deletes(span):
     return Transaction(deletes=[span])
 
 
-async def unnoted(tmp_path, *transactions):
+async def unnoted(tmp_path, *transactions, last_noted=()):
     """The folder of a stopped member that has no note of these, and its store's bytes."""
     etcd = EtcdCluster(tmp_path / "cluster", tls=False)
     [member], folder = etcd.members, etcd.folder / "n1/etcd"
 
     async def save_and_stop(stretch):
-        async with etcd.store() as store:
+        async with etcd.store() as store, etcd.remote() as remote:
             for each in stretch:
-                await patiently(partial(store.commit, each))
+                if each is ALARM:
+                    status = await patiently(partial(remote.status, member.address))
+                    await remote.raise_alarm(member.address, status.header.member_id)
+                elif each is REFUSED:
+                    with pytest.raises(StoreFull):
+                        await store.commit(puts(b"not/0"))
+                else:
+                    await patiently(partial(store.commit, each))
         etcd.processes[0].terminate()
         etcd.processes[0].wait()
 
     try:
-        await save_and_stop([puts(b"old/0", b"old/1", b"old/2")])
+        await save_and_stop([puts(b"old/0", b"old/1", b"old/2"), *last_noted])
         LoneKeys(folder).note_new()
         etcd.processes = [etcd.start(member)]
         await save_and_stop(transactions)
@@ -145,3 +153,14 @@ async def test_without_its_notes_or_its_log_it_starts_only_on_trust(tmp_path, lo
         assert "cannot check its last keys" in LoneKeys(folder).mend(is_lone=True)
     assert LoneKeys(folder).mend(is_lone=True, is_trusted=True) is None
     assert LoneKeys(folder).mend(is_lone=True) is None
+
+
+@pytest.mark.parametrize("stood", [False, True])
+async def test_writes_that_a_full_store_refused_are_left_out(tmp_path, stood):
+    """The log looks the same whether its alarm is the first, or had stood already."""
+    folder, sound = await unnoted(
+        tmp_path,
+        *(REFUSED if stood else puts(b"new/0"), ALARM, REFUSED, deletes(Span(b"old/1"))),
+        last_noted=[ALARM, deletes(Span(b"old/0"))] * stood,
+    )
+    assert keys_in(mended(folder, sound, {b"old/1": b"old/3"})) == keys_in(sound)
