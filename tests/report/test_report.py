@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.report import offline
 from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
@@ -56,23 +57,20 @@ def listed(page):
     return page.locator("#table tbody tr").evaluate_all("rows => rows.map(r => r.dataset.key)")
 
 
-def test_all_that_the_report_recommends_opens_whole(page, tmp_path):
-    evaluator = Evaluator(CAMPAIGN)
-    results = [evaluator.score(b.candidate, "screen") for b in baselines(CAMPAIGN)]
-    results = [msgspec.structs.replace(result, known_as=None) for result in results]
-    front = samples.front(front_of(results), stage="screen")
-    overview = Overview(CAMPAIGN, STATUS, front, [], every_result=results)
-    write_report(overview, tmp_path / "report.html")
-    page.goto((tmp_path / "report.html").as_uri())
-    questions = [Filters(max_cost=r.cost) for r in results] + [
-        Filters(max_watts=r.watts) for r in results
+def test_every_row_has_a_bill_and_all_that_a_filter_recommends_is_simulated():
+    draw = random.Random(3)
+    results = [
+        samples.result(n, draw.uniform(50, 500), draw.uniform(1, 2), 0.9, watts=draw.random())
+        for n in range(1, 200)
     ]
-    recommended = {row.point.key for each in questions for row in pick_rows(overview, each)}
-    assert len(recommended) > 3
-    for key in {*recommended, *listed(page)}:
-        html = page.locator(f"#design-{key}").inner_html()
-        assert "Bill of materials" in html
-        assert "Worst failures" in html or key not in recommended
+    overview = Overview(
+        CAMPAIGN, STATUS, samples.front(front_of(results)), [], every_result=results
+    )
+    jobs, marks = offline._jobs(overview, 1), front_page(overview).marks
+    assert {mark.key for mark in marks} == jobs.keys()
+    questions = (Filters(a.cost, max_watts=b.watts) for a in marks for b in marks)
+    picks = {rows[0].point.key for each in questions if (rows := pick_rows(overview, each))}
+    assert len(picks) > 12 and all(jobs[key].simulated for key in picks)
 
 
 def test_from_a_real_front_to_its_bill(page, tmp_path):
