@@ -61,7 +61,7 @@ def main():
         private = enter_private_network()
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         folder.mkdir(parents=True)
-        record = Record(folder / "record.jsonl")
+        record = Record(folder / "record.jsonl", bool(options.upgrade_from))
         if options.quota_mib:
             record.add({"op": "small_quota", "t0": 0, "t1": 0})
         with record.file:

@@ -18,7 +18,10 @@ UNKNOWN = (0, 503, FULL)
 
 
 class Record:
-    def __init__(self, path):
+    def __init__(self, path, spans_an_upgrade=False):
+        """A later release may add fields. So across an upgrade, only the earlier one's count."""
+        self.spans_an_upgrade, self.first = spans_an_upgrade, None
+        self.inputs = {}
         self.file, self.began, self.variants, self.count = (
             path.open("w", buffering=1),
             time.monotonic(),
@@ -33,7 +36,16 @@ class Record:
         self.file.write(json.dumps(line) + "\n")
         return line
 
+    def comparable_input(self, campaign, got):
+        first = self.inputs.setdefault(campaign, got)
+        return with_fields_of(first, got) if self.spans_an_upgrade else got
+
     def number(self, result):
+        if self.spans_an_upgrade:
+            self.first = self.first or result
+            scores = next(iter(self.first["workloads"].values()))
+            shape = self.first | {"workloads": dict.fromkeys(result["workloads"], scores)}
+            result = with_fields_of(shape | {"design": None}, result)
         variants = self.variants.setdefault(
             (result["key"], result["stage"], result["position"]), []
         )
@@ -44,6 +56,15 @@ class Record:
         variants.append((self.count, result))
         self.add({"op": "result", "n": self.count, "result": result})
         return self.count
+
+
+def with_fields_of(earlier, later):
+    """The later answer, less the fields that the earlier one lacks."""
+    if isinstance(earlier, dict) and isinstance(later, dict):
+        return {name: with_fields_of(earlier[name], later[name]) for name in earlier.keys() & later}
+    if isinstance(earlier, list) and isinstance(later, list) and len(earlier) == len(later):
+        return list(map(with_fields_of, earlier, later))
+    return later
 
 
 def read(path):

@@ -30,6 +30,8 @@ class History:
             self.ops[line["op"]].append(line)
         self.requests = [line for line in self.lines if "status" in line]
         self.checked, self.broken, self.campaigns = Counter(), defaultdict(list), {}
+        upgrades = (line["t1"] for line in self.ops["fault"] if line["name"] == "upgrade")
+        self.upgraded_at = max(upgrades, default=-math.inf)
         self.rot_at = min(
             (line["t0"] for line in self.ops["fault"] if line["name"].startswith("rot")),
             default=math.inf,

@@ -106,7 +106,7 @@ def fronts(history, c):
             history.expect(
                 "fresh_reads", upto >= known, "a stale front", line, upto=upto, known=known
             )
-        if "held" in line:
+        if "held" in line and line.get("held_since", FUTURE) > history.upgraded_at:
             history.expect(
                 "following", upto != line["held"], "no 304, though nothing had been saved", line
             )

@@ -175,6 +175,7 @@ class Clients:
             line["got"] = [mark["key"] for mark in got["marks"] if mark["on_front"]]
             line["stage"] = got["stage"]
         elif op == "input":
+            got = self.record.comparable_input(line["campaign"], got)
             line["got"] = hashlib.sha256(json.dumps(got, sort_keys=True).encode()).hexdigest()
             line["name"] = got["name"]
         elif op == "token_create":

@@ -6,6 +6,7 @@ import os
 import subprocess
 
 from validation.history.record import STAGES
+from validation.history.rig.programs import command_of
 
 
 async def use_commands(clients):
@@ -23,7 +24,7 @@ async def _run(clients, c, *words):
     began = clients.record.now()
     done = await asyncio.to_thread(
         subprocess.run,
-        ["fabricsearch", *words, c.id],
+        [*command_of(clients.cluster.release), *words, c.id],
         capture_output=True,
         text=True,
         env=os.environ | clients.cluster.client_environment() | own,

@@ -149,7 +149,7 @@ async def read(clients, c):
 
 
 async def front(clients, c, stage, how, **options):
-    held, etag = c.fronts.get(stage, (0, None))
+    held, etag, since = c.fronts.get(stage, (0, None, 0))
     past = (
         max(0, clients.dice.choice(c.seen)["position"] - clients.dice.choice([0, 0, 1]))
         if c.seen
@@ -165,12 +165,12 @@ async def front(clients, c, stage, how, **options):
     }[how]
     query = "".join(f"&{name}={value}" for name, value in facts.items())
     if how == "etag" and etag:
-        facts, options["headers"] = {"held": held}, {"If-None-Match": etag}
+        facts, options["headers"] = {"held": held, "held_since": since}, {"If-None-Match": etag}
     line = await clients.about(
         c, "front", "GET", f"/front?stage={stage}{query}", stage=stage, **facts, **options
     )
     if "got" in line and "upto" not in facts:
-        c.fronts[stage] = line["got"]["upto"], line.get("etag")
+        c.fronts[stage] = line["got"]["upto"], line.get("etag"), line["t0"]
 
 
 async def evaluate(clients, c):
