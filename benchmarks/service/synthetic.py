@@ -9,10 +9,13 @@ import msgspec
 
 from benchmarks.service.cluster import EXAMPLES
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.needs import Band, Needs
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.simulate.result import SIMULATOR, Result, WorkloadScore
 
 NOISE_S = 2.5
+_REACHES = 1, 4, 6, 10, 20, 40, 60, 100, 200
+"""In half metres."""
 
 
 def key_of(design):
@@ -27,6 +30,18 @@ def _scores(random):
         resilience,
         int(9e7 - 6e7 * thrift),
     )
+
+
+def _needs(random):
+    def devices(*ports):
+        return tuple((((400, each),), random.randrange(1, 16_384)) for each in ports)
+
+    def band(shortest, longest):
+        cables = random.randrange(1, 16_384)
+        return Band(400, shortest, longest, cables, random.randrange(cables * (longest - shortest)))
+
+    bands = map(band, _REACHES, _REACHES[1:])
+    return msgspec.msgpack.encode(Needs(3, devices(1), devices(64, 48, 32, 16), tuple(bands)))
 
 
 def result_for(key, stage, design):
@@ -52,7 +67,9 @@ def result_for(key, stage, design):
         links=random.randrange(100_000),
         watts=random.randrange(2_000_000),
         design=design,
-        needs=random.randbytes(56) + bytes(range(100)),
+        lifelines=(0, 0),
+        copper_links=random.randrange(16_384),
+        needs=_needs(random),
     )
 
 

@@ -13,3 +13,5 @@ Fix: a server that has workers and gives no sample of them is of 0.4.0, and is n
 Cost: until that node is upgraded, a worker that cannot reach it holds that partition's tasks for 10 s each, as in 0.4.0.
 
 Test: `test_the_most_servers_that_share_a_worker_are_owners` in `tests/service/core/test_unfit_owners.py`.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

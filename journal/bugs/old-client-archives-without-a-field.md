@@ -14,3 +14,5 @@ Cause: the client decodes each result and encodes it again, which leaves out wha
 Fix: results [have no new field](old-server-saves-without-a-field.md). So the refusal has gone, and old clients archive new campaigns.
 
 Test: `tests/fixtures/test_older_readers.py`. `validation/old_client_archives.py`, which needs 0.4.0's command, showed it and passes.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

@@ -14,3 +14,5 @@ A node of 0.3.0 may still answer 500 for a campaign that was submitted to an upg
 Test: `tests/service/web/test_old_nodes.py`.
 
 Cost: During an upgrade, a node of 0.3.0 follows the log of a campaign whose page it shows.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

@@ -15,3 +15,5 @@ counts are a band of no cables. Keeping new results from old servers would have 
 Test: `tests/fixtures/test_older_readers.py`. `validation/saving_in_an_upgrade.py`, which needs 0.4.0's command, showed it and passes.
 
 Cost: `needs` is unpacked and packed once more for each score, and twice more for each reused result.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

@@ -19,3 +19,5 @@ Wrong guess: That the old breeder wrote something that was taken for the mark of
 Test: `tests/service/core/test_names_in_an_upgrade.py`. `validation/names_in_an_upgrade.py`, which needs 0.4.0's command, showed it on three nodes and passes.
 
 Cost: During an upgrade, the answer to `submit --from` waits for one commit for each 126 names.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

@@ -22,3 +22,5 @@ node still waits. The made-up snapshot was run on etcd 3.4.23 only.
 Since 0.6.0 [one release runs at a time](../closing-the-last-losses.md#one-release-among-nodes), so that fix and its tests are gone.
 
 Test: `tests/service/node/test_versions.py`.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

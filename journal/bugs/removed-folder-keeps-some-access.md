@@ -1,16 +1,14 @@
-# A removed node's folder still holds the first tokens
+# A removed node's folder still held the first tokens
 
-Kind: security. Status: open.
+Kind: security. Status: fixed.
 
-Found by the author of [the withdrawal of keys](node-key-never-withdrawn.md). Every node's folder holds the plan, with the first admin and worker tokens. They work until the operator revokes them.
-A removal cannot do that by itself, since clients and workers use those very tokens. Leaving them out of the folder needs a format that 0.4.0 cannot read, and would not help a cluster that exists.
+Found by the author of [the withdrawal of keys](node-key-never-withdrawn.md). Every node's folder held the plan, with the first admin and worker tokens. They worked until the operator revoked them.
+A removal cannot do that by itself, since clients and workers use those very tokens.
 
-The key itself still works in these cases:
+Fix: a node's folder and its servers get [only the tokens' hashes](../trusting-workers.md). An older folder is rewritten as its node starts.
+Its disk or a copy may still hold the tokens, so removing such a node names the two to revoke.
 
-- On a connection to etcd that was open before the removal, until that member restarts. etcd looks at the list only in a handshake.
-- At a node that was away, until it serves again, and at one that still runs 0.4.0.
-- If the node last ran 0.4.0, and the operator's folder no longer has that certificate. Its serial number is then on no record.
+The node's key still works on a connection to etcd that was open before the removal, until that member restarts, and at a node that was away, until it serves again.
+`docs/operations.md` says so, and what to do about a folder that has leaked.
 
-Only the first of those has a fix left: restarting the members in turn after each removal. It has not been tried, and gains little while the same folder holds an admin token.
-
-The test is `test_a_nodes_folder_holds_no_token_that_outlasts_its_removal` in `tests/cli/test_node_keys.py`, expected to fail.
+Tests: `tests/cli/test_node_keys.py`.

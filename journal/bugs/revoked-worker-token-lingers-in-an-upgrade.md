@@ -13,3 +13,5 @@ where 0.4.0 promises 10 s for its revocations.
 Test: `tests/service/api/test_revoking.py`, and `validation/revoking_in_an_upgrade.py` with the old release.
 
 Cost: During an upgrade, one read of the store for each connection of such a worker.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

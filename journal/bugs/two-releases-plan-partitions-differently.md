@@ -12,3 +12,5 @@ Fix: While a server of 0.4.0 has a worker, all servers plan by its rule, and lea
 Cost: Until the upgrade ends, workers that reach different servers can hold a campaign up, as under 0.4.0.
 
 Test: `tests/service/core/test_unfit_owners.py`.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

@@ -14,3 +14,5 @@ Fix: homes and mirrors are chosen among the servers of the same release. That re
 Test: `tests/service/core/test_upgrade.py`, and `python -m validation.relaying_in_an_upgrade` on real nodes.
 
 Cost: during an upgrade, an upgraded server follows the log of an old campaign that it is asked about. A node that has yet to be upgraded still answers as its release does.
+
+Since 0.6.0 [one release runs at a time](../one-release-at-a-time.md), so what served only two releases at once is gone, with its tests and scripts.

@@ -28,7 +28,7 @@ def check_whole(folder):
     plan = Plan.load(folder)
     assert {path.name for path in folder.glob("n[0-9]*")} == plan.nodes.keys()
     for name in plan.nodes:
-        assert NodeBundle.load(folder / name).plan == plan
+        assert NodeBundle.load(folder / name) == NodeBundle.of(name, plan)
         assert (folder / name / "ca.pem").read_bytes() == (folder / "ca.pem").read_bytes()
 
 

@@ -51,11 +51,14 @@ class Needs(NamedTuple):
 _NEEDS = msgspec.msgpack.Decoder(Needs)
 
 
-def unpacked(needs: bytes) -> Needs:
-    """Raises msgspec.DecodeError if these are not a result's `needs`."""
-    return _NEEDS.decode(needs)
+def unpacked(needs: bytes) -> Needs | None:
+    """None if a result has none, or if they cannot be read: up to 0.5.0 they were not checked."""
+    try:
+        return _NEEDS.decode(needs)
+    except msgspec.DecodeError:
+        return None
 
 
 def gpus_without_cable(needs: bytes) -> int:
     """How many GPUs have no link, by a result's packed `needs`. Only a cable list can have any."""
-    return dict(unpacked(needs).gpus).get((), 0) if needs else 0
+    return dict(summary.gpus).get((), 0) if (summary := unpacked(needs)) else 0

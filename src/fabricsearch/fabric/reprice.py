@@ -30,9 +30,8 @@ class Repricer:
 
         Raises Unbuildable where `assemble` would.
         """
-        if not (needs and self._needs_tell):
+        if not (self._needs_tell and (summary := unpacked(needs))):
             return None
-        summary = unpacked(needs)
         # The summary does not say which of the old protocols it was made for.
         olds, bills = summary.protocols(self._old_catalogue), []
         for new in summary.protocols(self._catalogue):

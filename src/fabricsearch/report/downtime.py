@@ -91,11 +91,11 @@ def _mean(campaign: Campaign, share_of: Callable[[Workload], float]) -> float:
 
 
 def _links(result: Result, campaign: Campaign) -> _Links:
-    if not result.needs:  # Then all are taken to be optical, and as few as could survive.
+    needs = unpacked(result.needs)
+    if not needs:  # Then all are taken to be optical, and as few as could survive.
         gpus = campaign.cluster.gpus
         only, to_gpus = (gpus, gpus) if result.gpus_cut_off else (0, 2 * gpus)
         return _Links(gpus, only, to_gpus, max(to_gpus, result.links or 0), 0)
-    needs = unpacked(result.needs)
     gpus_by_ports = [(sum(count for _, count in ports), gpus) for ports, gpus in needs.gpus]
     quote = _Quote(campaign.hardware.cables, campaign.hardware.price_per_watt, campaign)
     copper = result.copper_links

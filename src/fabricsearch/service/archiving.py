@@ -4,7 +4,7 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
-from fabricsearch.service.log.records import Control, decode, stand_in
+from fabricsearch.service.log.records import Control, Progress, decode, stand_in
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.prefix import Place, position_of
 from fabricsearch.service.reader.restores import check_same
@@ -24,6 +24,11 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
     if control.state == "running":
         raise Conflict(f"campaign {campaign} is still running: cancel it or let it finish")
     if not control.repacked:
+        if view.notes and (damage := decode(view.notes[0], Progress).damage):
+            raise Conflict(
+                f"campaign {campaign} could not be repacked ({damage}): keep a copy of its results,"
+                " and delete it"
+            )
         if context.room.refuses_writes:
             raise _no_room(campaign)
         context.queue.to_archive.add(campaign)

@@ -56,7 +56,7 @@ class UserEvaluations:
         if is_outdated(header.simulators):
             raise Conflict(refusal(campaign, header.simulators))
         tries = Tries()
-        while worker := self._choose(able := await self._able(), tries):
+        while worker := self._choose(able := await self._able(header.team), tries):
             if not tries.count:
                 await note_asked(self._context.store, campaign, header, task.stage, task.design)
             report, _ = await self._try(worker, campaign, header, task)
@@ -98,7 +98,7 @@ class UserEvaluations:
         suspects.add(campaign, task, tries.problem)
         self._on_trial.add(suspects)
         while not list(suspects.convict(lambda _: True)):
-            able = [each.worker for each in await self._able()]
+            able = [each.worker for each in await self._able(header.team)]
             now = self._context.clock.now()
             for each in able:
                 suspects.heard(each, now)
@@ -115,15 +115,15 @@ class UserEvaluations:
                 await asyncio.sleep(RENEW_S / 2)
         return None
 
-    async def _able(self) -> list[Hello]:
+    async def _able(self, team: str) -> list[Hello]:
         workers, clock = self._context.workers, self._context.clock
         self._context.room.check()
         began = clock.now()
-        while not workers.connections:
+        while not (able := workers.serving(team)):
             if clock.now() > began + TERM_S:
-                raise NoWorker(workers.problem(clock.now()))
+                raise NoWorker(workers.problem(team, clock.now()))
             await asyncio.sleep(0.1)
-        return [connection.hello for connection in workers.connections.values()]
+        return able
 
     def _choose(self, able: list[Hello], tries: Tries) -> str | None:
         chosen = set(tries.next_workers(each.worker for each in able))

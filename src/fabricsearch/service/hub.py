@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from itertools import takewhile
 
@@ -22,6 +22,7 @@ from fabricsearch.service.log.blobs import read_part
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import decode
 from fabricsearch.service.ownership.manager import OwnershipManager
+from fabricsearch.service.reader.view import read_header
 from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.service.wire.channel import Channel
 from fabricsearch.service.wire.outbox import Outbox
@@ -33,6 +34,7 @@ from fabricsearch.service.wire.protocol import (
     CablePart,
     Children,
     Claim,
+    Closed,
     Hello,
     Hold,
     Need,
@@ -45,6 +47,7 @@ from fabricsearch.service.wire.protocol import (
     Text,
     ToBreeder,
     ToPartition,
+    ToServer,
     ToWorker,
     WorkerFrame,
 )
@@ -55,7 +58,10 @@ log = logging.getLogger(__name__)
 
 IS_TRUSTED = web.RequestKey[Callable[[float], bool]]("is trusted")
 """Whether the worker's token is known to have been valid then. If not, it cannot save or read."""
+ONLY_TEAMS = web.RequestKey[tuple[str, ...]]("only teams")
+"""Those to which the worker's token is limited, if it is."""
 MOST_HELD = 256
+_MOST_TEAMS_KNOWN = 4096
 _HELD_S = 0.05
 
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
@@ -76,6 +82,9 @@ class Hub:
         self.turnstile = Turnstile()
         self.refusals = RationedLog(log, "workers that were refused")
         self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
+        self._teams: dict[str, str] = {}
+        """By campaign."""
+        self._lookups: set[asyncio.Task[None]] = set()
         self._kills: dict[str, int] = {}
         self._refused: dict[tuple[str, str], float] = {}
 
@@ -85,12 +94,13 @@ class Hub:
         await socket.prepare(request)
         if request.transport:
             is_trusted = request.get(IS_TRUSTED, lambda _: True)
-            await _Conversation(self, self._context, request.transport, is_trusted).run()
+            teams = request.get(ONLY_TEAMS, ())
+            await _Conversation(self, self._context, request.transport, is_trusted, teams).run()
         return socket
 
     @contextlib.contextmanager
     def connected(
-        self, hello: Hello, send: Callable[[list[ToWorker]], None]
+        self, hello: Hello, send: Callable[[list[ToWorker]], None], only_teams: Collection[str] = ()
     ) -> Iterator[Connection]:
         """Raises ValidationError for a worker of another release."""
         if (hello.release, hello.version) != (__version__, VERSION):
@@ -101,8 +111,10 @@ class Hub:
             self._context.workers.refused(why, self._context.clock.now())
             raise msgspec.ValidationError(why)
         connections = self._context.workers.connections
-        connection = connections[hello.worker] = Connection(hello, Outbox(send))
-        connection.outbox.put(self._ownership.routes)
+        if teams := frozenset(only_teams):  # So that it cannot take another worker's name.
+            hello = msgspec.structs.replace(hello, worker=f"{sorted(teams)}/{hello.worker}")
+        connection = connections[hello.worker] = Connection(hello, Outbox(send), teams)
+        connection.send_routes(self._ownership.routes)
         self._context.counters.workers_connected += 1
         try:
             yield connection
@@ -123,7 +135,8 @@ class Hub:
             self._stumbled(worker)
         by_partition: dict[int, list[ToPartition]] = defaultdict(list)
         by_campaign: dict[str, list[ToBreeder]] = defaultdict(list)
-        for message in frame.messages:
+        messages = self._allowed(connection, frame) if connection.only_teams else frame.messages
+        for message in messages:
             if isinstance(message, _ABOUT_KEYS):
                 number = layout.partition_of(message.campaign, message.key, partitions)
                 by_partition[number].append(message)
@@ -143,6 +156,39 @@ class Hub:
         for campaign, about_leases in by_campaign.items():
             if breeder := self._ownership.campaigns.shells.get(campaign):
                 breeder.receive(worker, about_leases)
+
+    def _allowed(self, connection: Connection, frame: ServerFrame) -> Iterator[ToServer]:
+        """For a worker that is limited to some teams. To it, other campaigns do not exist."""
+        unknown: dict[str, list[ToServer]] = defaultdict(list)
+        for message in frame.messages:
+            if isinstance(message, Relay):
+                yield message
+            elif message.campaign not in self._teams:
+                unknown[message.campaign].append(message)
+            elif connection.serves(self._teams[message.campaign]):
+                yield message
+            else:
+                _say_it_is_gone(connection, message)
+        for campaign, messages in unknown.items():
+            looking = self._look_up(connection, campaign, ServerFrame(frame.cluster, messages))
+            self._lookups.add(task := asyncio.create_task(looking))
+            task.add_done_callback(self._lookups.discard)
+
+    async def _look_up(self, connection: Connection, campaign: str, frame: ServerFrame) -> None:
+        """Find the campaign's team, which never changes, and then take the frame again."""
+        try:
+            team = (await read_header(self._context.store, campaign)).team
+        except (NotFound, Damaged):
+            for message in frame.messages:
+                _say_it_is_gone(connection, message)
+        except Unavailable:
+            pass
+        else:
+            if len(self._teams) >= _MOST_TEAMS_KNOWN:
+                del self._teams[next(iter(self._teams))]
+            self._teams[campaign] = team
+            if self._context.workers.connections.get(connection.hello.worker) is connection:
+                self.receive(connection, frame)
 
     def _need(self, worker: str, need: Need) -> None:
         if need not in self._fetches:
@@ -211,7 +257,9 @@ class _Conversation:
         context: Context,
         transport: asyncio.Transport,
         is_trusted: Callable[[float], bool],
+        only_teams: Collection[str] = (),
     ) -> None:
+        self._only_teams = only_teams
         self._hub = hub
         self._is_trusted = is_trusted
         self._cluster = context.settings.cluster
@@ -231,7 +279,8 @@ class _Conversation:
 
     def _take(self, data: bytes) -> None:
         if self._connection is None:
-            greeting = self._hub.connected(msgspec.json.decode(data, type=Hello), self._send)
+            hello = msgspec.json.decode(data, type=Hello)
+            greeting = self._hub.connected(hello, self._send, self._only_teams)
             self._connection = self._leaving.enter_context(greeting)
             return
         frame = _FRAME.decode(unpacked(data))
@@ -271,6 +320,13 @@ class _Conversation:
 
     def _send(self, messages: list[ToWorker]) -> None:
         self._channel.send(packed(WorkerFrame(self._cluster, messages)))
+
+
+def _say_it_is_gone(connection: Connection, message: ToServer) -> None:
+    if isinstance(message, Claim | Submit):
+        connection.outbox.put(Closed(message.attempt))
+    elif isinstance(message, Need):
+        connection.outbox.put(Text(message.campaign, message.sha256, None))
 
 
 def _subject_of(message: Submit | Need | Ask) -> object:

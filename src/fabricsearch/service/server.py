@@ -43,8 +43,7 @@ async def serve_until_told(
         async with serve_api(
             server,
             store,
-            admin_token=config.admin_token,
-            worker_token=config.worker_token,
+            first_tokens=config.first_tokens,
             listener=listener,
             tls=tls,
         ):

@@ -19,7 +19,8 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.api import allowance, campaign_routes, patience
 from fabricsearch.service.api.middleware import Connection
 from fabricsearch.service.api.offload import Offload, Within
-from fabricsearch.service.api.tokens import Grant, Tokens, new_secret
+from fabricsearch.service.api.tokens import Grant, Tokens
+from fabricsearch.service.common.credentials import new_secret
 from fabricsearch.service.system import callers
 from fabricsearch.service.system.json_logs import JsonFormatter
 from fabricsearch.service.system.limits import Limits

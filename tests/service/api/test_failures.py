@@ -18,6 +18,7 @@ from fabricsearch.service.api import patience
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.assembly import Server
+from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.store.base import Unavailable
@@ -60,7 +61,7 @@ async def serving(store, campaigns, home=None, mirror=None):
     server = Server(campaigns, hub, Counters(), homes)
     listener = socket.create_server(("127.0.0.1", 0))
     async with serve_api(
-        server, store, admin_token="a", worker_token="w", listener=listener, tls=None
+        server, store, first_tokens=FirstTokens.of("a", "w"), listener=listener, tls=None
     ):
         yield f"http://127.0.0.1:{listener.getsockname()[1]}"
 

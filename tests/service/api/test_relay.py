@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import Server
+from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.settings import Counters
 from tests.service.api.test_failures import as_admin, hold_open, serving
 from tests.service.api.test_failures import store as store
@@ -22,7 +23,7 @@ async def test_another_cluster_at_a_known_address_is_not_believed(store):
     homes = SimpleNamespace(home_of=lambda _: None, is_alive=lambda _: True)
     old = Server(marking("old"), SimpleNamespace(serve=hold_open), Counters(), homes)
     async with (
-        serve_api(old, store, admin_token="a", worker_token="old", listener=listener, tls=None),
+        serve_api(old, store, first_tokens=FirstTokens.of("a", "old"), listener=listener, tls=None),
         serving(store, marking("home")) as home,
     ):
         foreign = f"http://127.0.0.1:{listener.getsockname()[1]}"

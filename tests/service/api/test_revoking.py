@@ -153,3 +153,23 @@ async def test_results_are_taken_though_every_look_at_the_token_ends_too_late(co
     send([*MESSAGES[1:], Submit(*CLAIM, 2, b"{}")])
     await eventually(lambda: taken[1:])
     assert taken == MESSAGES
+
+
+async def test_a_workers_token_keeps_its_limit_to_teams_as_far_as_the_hub(store, monkeypatch):
+    limits = asyncio.Queue()
+
+    async def serve(request, hold_open=test_failures.hold_open):
+        limits.put_nowait(request[hub.ONLY_TEAMS])
+        return await hold_open(request)
+
+    monkeypatch.setattr(test_failures, "hold_open", serve)
+    async with serving(store, None) as url, as_admin(url) as session:
+        wanted = {"team": "pool", "role": "worker", "only_teams": [" red", "blue", "red"]}
+        token = await (await session.post("/v1/tokens", json=wanted)).json()
+        *_, listed = await (await session.get("/v1/tokens")).json()
+        assert listed["only_teams"] == token["only_teams"] == ["blue", "red"]
+        for secret, teams in (token["secret"], ("blue", "red")), ("w", ()):
+            async with session.ws_connect("/internal/worker", headers=bearer(secret)):
+                assert await limits.get() == teams
+        for mistake in {"role": "team"}, {"only_teams": [" "]}:
+            assert (await session.post("/v1/tokens", json=wanted | mistake)).status == 422

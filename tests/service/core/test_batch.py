@@ -1,6 +1,7 @@
 """A repacked batch gives back the very bytes that went in."""
 
 from random import Random
+from unittest import mock
 
 import pytest
 
@@ -29,7 +30,8 @@ def saved(random):
         needs=random.randbytes(random.randrange(40)),
         **(failure if random.random() < 0.2 else scores),
     )
-    return row_and_line(result, random.getrandbits(64))
+    with mock.patch("fabricsearch.service.log.batch.check_result"):  # As 0.5.0 saved them.
+        return row_and_line(result, random.getrandbits(64))
 
 
 async def stored(rows, lines):

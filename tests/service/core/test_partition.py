@@ -1,5 +1,6 @@
 """Races in a partition, as plain lists of events."""
 
+import base64
 from random import Random
 
 import msgspec
@@ -32,7 +33,7 @@ def control(state="running"):
 
 
 def submit(attempt, key=KEY, **changes):
-    scores = {"step_time_s": 2.0, "resilience": 0.5, "cost": 7, "design": CableList()} | changes
+    scores = {"step_time_s": 2.0, "resilience": 0.5, "cost": 7, "design": CableList("a")} | changes
     result = Result(key=key, stage="screen", simulator=SIMULATOR["screen"], **scores)
     return Submit("c", "screen", key, attempt, msgspec.Raw(msgspec.json.encode(result)))
 
@@ -142,7 +143,8 @@ def test_a_malformed_submission_is_refused(message):
 def test_a_backlog_leaves_in_commits_that_the_store_accepts():
     bench = Bench()
     for attempt in range(40):
-        bench.send(submit(attempt, f"{attempt:032x}", needs=Random(attempt).randbytes(150_000)))
+        design = CableList(base64.b64encode(Random(attempt).randbytes(150_000)).decode())
+        bench.send(submit(attempt, f"{attempt:032x}", design=design))
     while transaction := bench.partition.begin_commit():
         assert sum(len(value) for _, value in transaction.puts) < MAX_COMMIT_BYTES
         bench.partition.committed(2)

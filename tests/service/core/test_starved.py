@@ -10,6 +10,7 @@ import pytest
 from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.assembly import running
 from fabricsearch.service.common.contact import Contact
+from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.common.timing import Clock
 from fabricsearch.service.node.peers import leadership, presence
@@ -41,7 +42,9 @@ async def test_a_health_check_does_not_wait_behind_other_reads(store, monkeypatc
     settings = Settings(cluster="c", name="one", url=url, partitions=1)
     async with (
         running(store, settings, SimpleNamespace()) as server,
-        serve_api(server, store, admin_token="a", worker_token="w", listener=listener, tls=None),
+        serve_api(
+            server, store, first_tokens=FirstTokens.of("a", "w"), listener=listener, tls=None
+        ),
         aiohttp.ClientSession(url, timeout=aiohttp.ClientTimeout(60)) as session,
     ):
         assert (await session.get("/healthz")).status == 200

@@ -9,13 +9,18 @@ import pytest
 
 from fabricsearch import __version__
 from fabricsearch.fabric.design import CableList
+from fabricsearch.service.common.errors import NoWorker
 from fabricsearch.service.log.layout import BREEDERS
 from fabricsearch.service.wire.protocol import (
     VERSION,
+    Ask,
     Closed,
     Hello,
     Need,
+    Relay,
+    Relayed,
     Report,
+    Routes,
     ServerFrame,
     Stored,
     Submit,
@@ -30,12 +35,12 @@ from tests.service.simulation.world import campaign_named
 
 
 @contextlib.contextmanager
-def idle_worker(world):
+def idle_worker(world, only_teams=(), name="idle"):
     """Gives a function that sends a message, and all that has been heard."""
     process, heard = world.servers["server-0"], []
-    hello = Hello(version=VERSION, worker="idle", evaluators=0, release=__version__)
+    hello = Hello(version=VERSION, worker=name, evaluators=0, release=__version__)
     hub = process.server.hub
-    with hub.connected(hello, heard.extend) as connection:
+    with hub.connected(hello, heard.extend, only_teams) as connection:
         yield (
             lambda message: hub.receive(connection, ServerFrame(process.cluster, [message])),
             heard,
@@ -131,10 +136,57 @@ async def test_it_cannot_answer_for_another_workers_evaluation(world):
     assert own["design"]["csv"] == "mine"
 
 
-@pytest.mark.xfail(strict=True, reason="a running campaign's results need no lease")
 @simulated(servers=1)
-async def test_it_saves_nothing_in_a_running_campaign_that_gave_it_no_task(world):
-    campaign = await world.submit(campaign_named("running", 10**6))
-    await world.until(lambda: world.store.results[campaign])
-    invented = world.store.results[campaign][0] | {"key": "f" * 32}
-    assert Stored not in await answers_to(world, campaign, invented)
+async def test_one_that_is_limited_to_a_team_neither_reads_nor_saves_in_another_teams(world):
+    ours = await world.submit(campaign_named("ours", 10**6), "red")
+    theirs = await world.submit(campaign_named("theirs", 10**6), "blue")
+    await world.until(lambda: world.store.results[ours] and world.store.results[theirs])
+
+    async def heard_about(campaign):
+        invented = world.store.results[theirs][0] | {"key": "f" * 32}
+        body = msgspec.Raw(msgspec.json.encode(invented))
+        with idle_worker(world, ["red", "green"]) as (send, heard):
+            for _ in range(4):
+                send(Need(campaign))
+                send(Ask(campaign, 1, 5, 0))
+                send(Submit(campaign, "screen", "f" * 32, 99, body))
+                await asyncio.sleep(1)
+        routed = {name for each in heard if isinstance(each, Routes) for name in each.campaigns}
+        assert routed == {ours}
+        return {(type(m), getattr(m, "text", "") is None) for m in heard if type(m) is not Routes}
+
+    gone = {(Text, True), (Closed, False)}
+    assert await heard_about(theirs) == await heard_about("0" * 12) == gone
+    assert await heard_about(ours) == {(Text, False), (Tasks, False), (Stored, False)}
+    assert all(result["key"] != "f" * 32 for result in world.store.results[theirs])
+
+
+@simulated(servers=1, workers=0)
+async def test_notes_pass_only_between_workers_of_the_same_teams_whatever_their_names(world):
+    with (
+        idle_worker(world, (), "a") as (send_as_any, any_team),
+        idle_worker(world, ["red"], "a") as (send, _),
+        idle_worker(world, ["red"], "b") as (_, red),
+        idle_worker(world, ["blue"], "b") as (_, blue),
+    ):
+        names = list(world.servers["server-0"].server.hub._context.workers.connections)
+        send(Relay(names, 10, msgspec.Raw(b'"red"')))
+        send_as_any(Relay(names, 10, msgspec.Raw(b'"any"')))
+        await asyncio.sleep(1)
+    heard = [{bytes(m.note) for m in each if type(m) is Relayed} for each in (any_team, red, blue)]
+    assert len(names) == 4 and heard == [{b'"any"'}, {b'"red"'}, set()]
+
+
+@simulated(workers=0)
+async def test_each_team_is_served_by_its_own_workers_and_told_if_it_has_none(world):
+    world.start_worker(only_teams=["red"])
+    red = await world.submit(campaign_named("red", 30), "red")
+    blue = await world.submit(campaign_named("blue", 30), "blue")
+    assert (await world.finished(red)).spent == 30
+    assert await api_of(world).evaluate(None, red, CableList("mine"), "screen")
+    assert "serves this team" in (await world.status(blue)).message
+    with pytest.raises(NoWorker, match="serves this team"):
+        await api_of(world).evaluate(None, blue, CableList("theirs"), "screen")
+    assert not world.store.results[blue]
+    world.start_worker(only_teams=["blue"])
+    assert (await world.finished(blue)).spent == 30

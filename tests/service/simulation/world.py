@@ -137,12 +137,12 @@ class World:
         process.task = self.group.create_task(self._serve(name, process))
         return process
 
-    def start_worker(self, evaluators=2, release=__version__):
+    def start_worker(self, evaluators=2, release=__version__, only_teams=()):
         pool = Pool(self.physics, self.random, evaluators, lambda event: agent.evaluated(event))
         agent = Agent(pool, ["server-0", "server-1"], self.random.getrandbits(62))
         hello = Hello(VERSION, f"worker-{next(self._runs)}", evaluators, release)
         process = Process(pool.awake)
-        process.pool, process.cannot_reach = pool, set()
+        process.pool, process.cannot_reach, process.only_teams = pool, set(), only_teams
 
         async def work():
             async with asyncio.TaskGroup() as group:
@@ -235,7 +235,7 @@ class World:
         upward, downward = asyncio.Queue(), asyncio.Queue()
         with (
             contextlib.suppress(msgspec.ValidationError if hello.release != __version__ else ()),
-            hub.connected(hello, downward.put_nowait) as connection,
+            hub.connected(hello, downward.put_nowait, worker.only_teams) as connection,
             agent.connected(url, upward.put_nowait),
         ):
 

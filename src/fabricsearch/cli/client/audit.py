@@ -31,6 +31,8 @@ class Audit(Struct, frozen=True):
     ok: bool
     stages: dict[Stage, StageAudit]
     problems: list[str]
+    rescored: int = 0
+    """How many results were scored again."""
 
 
 def audit(source: Source) -> Audit:

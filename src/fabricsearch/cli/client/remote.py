@@ -20,7 +20,7 @@ from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.client.transport import Broken, Request, Transport
-from fabricsearch.cli.errors import ServiceError
+from fabricsearch.cli.errors import Failure, ServiceError
 from fabricsearch.fabric.design import Design
 from fabricsearch.report.filters import Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
@@ -112,9 +112,12 @@ class Client:
         samples = (s for family in text_string_to_metric_families(text) for s in family.samples)
         return {sample.name: sample.value for sample in samples if not sample.labels}
 
-    def create_token(self, team: str, role: Role = "team", note: str = "") -> Token:
+    def create_token(
+        self, team: str, role: Role = "team", note: str = "", only_teams: Iterable[str] = ()
+    ) -> Token:
         """A new token, with its secret. Needs an admin token, as the next two do."""
-        request = Request("POST", "/v1/tokens", {}, _encode(NewToken(team, role, note)), _once())
+        wanted = NewToken(team, role, note, tuple(only_teams))
+        request = Request("POST", "/v1/tokens", {}, _encode(wanted), _once())
         return _decode(self._transport.send(request), type=Token)
 
     def tokens(self) -> list[Token]:
@@ -312,12 +315,19 @@ def _whole_positions(chunks: Iterable[bytes]) -> Iterator[tuple[list[Result], st
                 yield together, cursor
                 together = []
             if not together:
-                cursor = _STREAMED.decode(line).cursor
+                cursor = _cursor_in(line)
             together.append(result)
     if rest:
         raise Broken("the results ended in the middle of a line")
     if together:
         yield together, cursor
+
+
+def _cursor_in(line: bytes) -> str:
+    try:
+        return _STREAMED.decode(line).cursor
+    except msgspec.ValidationError:
+        raise Failure("The service runs an older release than this client. Upgrade it.") from None
 
 
 def _read_campaign(path: Path) -> bytes:

@@ -44,6 +44,8 @@ INPUT = "campaign.json"
 STATUS = "status.json"
 STORE = "store.sqlite"
 RESULTS = "results.jsonl"
+FORMAT, _OWN_FORMAT = "format.json", 2
+"""Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 MARKED = "marked.json"
 PROPOSALS = "proposals.json"
 FRONTS: dict[Stage, str] = {stage: f"front-{stage}.json" for stage in ALL_STAGES}
@@ -76,6 +78,10 @@ class Saved(Source):
             raise InputError(f"{path} is neither the folder of a run nor an archive.") from None
         except FileNotFoundError as error:
             raise InputError(f"{path}: {error.strerror}") from None
+        if (self._root / FORMAT).is_file() and self._decode(
+            FORMAT, self._read(FORMAT), int
+        ) > _OWN_FORMAT:
+            raise InputError(f"{path} was written by a later release. Upgrade to read it.")
 
     def input(self) -> "Campaign":
         from pydantic import ValidationError
@@ -228,7 +234,7 @@ class Saved(Source):
 
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[IO[bytes]]:
-        file, is_record = self._root / name, name not in (INPUT, STATUS)
+        file, is_record = self._root / name, name not in (FORMAT, INPUT, STATUS)
         if is_record:
             self._check_whole(strictly=self._as_one)
         if not file.is_file():
@@ -275,6 +281,8 @@ class Saved(Source):
 
 def write_records(source: Source, create: Create) -> int:
     """Write all but the status, and return the last position that was written."""
+    with create(FORMAT) as file:
+        file.write(pretty_json(_OWN_FORMAT))
     with create(INPUT) as file:
         file.write(campaign_json(source.input().model_dump(mode="json")))
     for stage, name in FRONTS.items():

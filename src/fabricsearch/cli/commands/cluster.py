@@ -138,16 +138,20 @@ def add(data: Data, host: NewHost = None) -> None:
 def remove(data: Data, name: Name) -> None:
     """Take a node out of the cluster for good."""
     with _admin(data) as admin:
+        before = admin.plan
         admin.remove(name)
     say(f"Removed {name}. Its folders can be deleted.")
+    _name_tokens_left_on(name, before)
 
 
 @cluster.command()
 def replace(data: Data, name: Name, host: NewHost = None) -> None:
     """Remove a node, and write the folder of one to take its place."""
     with _admin(data) as admin:
-        new_name = admin.replace(name, _new_address(admin.plan, host))
+        before = admin.plan
+        new_name = admin.replace(name, _new_address(before, host))
     _say_how_to_start(data, admin.plan, new_name)
+    _name_tokens_left_on(name, before)
 
 
 @cluster.command()
@@ -294,3 +298,16 @@ def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None
 
 def _quoted(path: Path) -> str:
     return shlex.quote(str(path))
+
+
+def _name_tokens_left_on(name: str, plan: "Plan") -> None:
+    from fabricsearch.service.common.credentials import ID_DIGITS
+
+    if name in plan.nodes_given_tokens:
+        first = plan.first_tokens
+        note(
+            f"An earlier release wrote the first admin and worker tokens into {name}'s folder, so"
+            " its disk or a copy may still hold them. If `fabricsearch token list` still shows"
+            f" {first.admin[:ID_DIGITS]} or {first.worker[:ID_DIGITS]}, create others in their"
+            " place and revoke those."
+        )

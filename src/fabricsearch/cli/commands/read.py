@@ -196,14 +196,25 @@ def report(
 
 
 @app.command()
-def audit(source: SourceArgument, json: JsonOption = False) -> None:
+def audit(
+    source: SourceArgument,
+    rescore: Annotated[
+        bool,
+        typer.Option("--rescore", help="Also score the fronts and the pick again on this machine."),
+    ] = False,
+    json: JsonOption = False,
+) -> None:
     """Recompute a campaign's fronts from its saved results.
 
-    Exits with status 1 if a front is not exact or a key is saved twice.
+    Exits with status 1 if a front is not exact, a key is saved twice or a score differs.
     """
     from fabricsearch.cli.client.audit import audit as run_audit
 
-    found = run_audit(open_source(source))
+    found = run_audit(campaign := open_source(source))
+    if rescore:
+        from fabricsearch.cli.local.rescore import with_rescoring
+
+        found = with_rescoring(found, campaign)
     if json:
         print_json(found)
     else:
@@ -214,5 +225,7 @@ def audit(source: SourceArgument, json: JsonOption = False) -> None:
                 f" {'exact' if figures.front_exact else 'WRONG'}."
                 f" Keys saved twice: {figures.keys_saved_twice:,}."
             )
+        if rescore and found.ok:
+            say(f"All {found.rescored:,} results that were scored again are the same to the bit.")
     if found.problems:
         raise Failure("\n".join(found.problems))

@@ -19,12 +19,16 @@ def create(
         Literal["team", "admin", "worker", "monitor"], typer.Option(help="What it may do.")
     ] = "team",
     remark: Annotated[str, typer.Option("--note", help="Who or what it is for.")] = "",
+    only_team: Annotated[
+        list[str] | None,
+        typer.Option(metavar="TEAM", help="A worker then serves no other team. May be repeated."),
+    ] = None,
     json: JsonOption = False,
 ) -> None:
     """Create a token, and print its secret this once."""
     from fabricsearch.cli.client.remote import Client
 
-    token = Client().create_token(team, role, remark)
+    token = Client().create_token(team, role, remark, only_team or ())
     if json:
         print_json(token)
     else:
@@ -43,7 +47,8 @@ def list_tokens(json: JsonOption = False) -> None:
         return
     for token in tokens:
         created = f"{datetime.fromtimestamp(token.created_at):%Y-%m-%d}" if token.created_at else ""
-        say(f"{token.id}  {created:10}  {token.role:7}  {token.team}  {token.note}".rstrip())
+        limit = f" (only for {', '.join(token.only_teams)})" if token.only_teams else ""
+        say(f"{token.id}  {created:10}  {token.role:7}  {token.team}{limit}  {token.note}".rstrip())
 
 
 @app.command()

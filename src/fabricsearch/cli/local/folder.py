@@ -16,6 +16,7 @@ from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.saved import (
+    FORMAT,
     FRONTS,
     INPUT,
     LOGS,
@@ -37,7 +38,7 @@ from fabricsearch.store.sqlite import SqliteStore
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
 LOG = "service.log"
-_WRITTEN = (INPUT, STATUS, *LOGS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
+_WRITTEN = (FORMAT, INPUT, STATUS, *LOGS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
 _LOCK = ".lock"
 _BUDGET = "search.evaluations"
 

@@ -70,7 +70,7 @@ def run_in(
     with locked(folder):
         stored = check_nothing_lost(folder) if (folder / STORE).exists() else None
         if stored and (folder / STATUS).exists() and is_older(stored.header.simulators, SIMULATOR):
-            _close_outdated(folder, workers)
+            _close_outdated(folder, stored.header.simulators, workers)
         claim(folder, campaign, earlier)
         with (
             LiveProgress() as progress,
@@ -229,16 +229,15 @@ def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:
         ) from None
 
 
-def _close_outdated(folder: Path, cores: int) -> None:
+def _close_outdated(folder: Path, simulators: Simulators, cores: int) -> None:
     """Refuse to search on, but first write the files of a run that was interrupted."""
-    prepare_to_write(folder)
-    status = Saved(folder).status()
-    with local_service(folder / STORE, folder / LOG, workers=0) as service:
-        old = service.client.campaign(status.id)
-        if status.active:
+    if (status := Saved(folder).status()).active:  # Otherwise its own release can still extend it.
+        prepare_to_write(folder)
+        with local_service(folder / STORE, folder / LOG, workers=0) as service:
+            old = service.client.campaign(status.id)
             service.persist(lambda: old.wait(patience_s=_PATIENCE_S))
             _write_files(old, folder, cores)
-        _check_simulators(_simulators_of(old), folder)
+    _check_simulators(simulators, folder)
 
 
 def _simulators_of(campaign: Remote) -> Simulators:

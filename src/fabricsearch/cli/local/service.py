@@ -16,8 +16,8 @@ import msgspec
 from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import Failure, Unreachable
 from fabricsearch.cli.local.folder import check_store
-from fabricsearch.service.api.tokens import new_secret
 from fabricsearch.service.common.config import EmbeddedConfig, WorkerConfig
+from fabricsearch.service.common.credentials import FirstTokens, new_secret
 from fabricsearch.service.system.lifetime import die_with, end_within, module_command
 from fabricsearch.store.base import StoreFull
 
@@ -111,8 +111,7 @@ def local_service(store: Path, log: Path, workers: int) -> Iterator[LocalService
         store=str(store),
         listener=listener.fileno(),
         url=service.url,
-        admin_token=service.admin_token,
-        worker_token=service.worker_token,
+        first_tokens=FirstTokens.of(service.admin_token, service.worker_token),
     )
     agent = WorkerConfig(
         servers=(service.url,), token=service.worker_token, ca=None, evaluators=workers

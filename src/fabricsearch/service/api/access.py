@@ -11,7 +11,7 @@ from fabricsearch.service.api.middleware import route_of
 from fabricsearch.service.api.patience import has_left
 from fabricsearch.service.api.tokens import RECHECK_S, Valid
 from fabricsearch.service.common.caller import CALLER
-from fabricsearch.service.hub import IS_TRUSTED
+from fabricsearch.service.hub import IS_TRUSTED, ONLY_TEAMS
 from fabricsearch.service.log.token_records import Role
 from fabricsearch.store.base import Unavailable
 
@@ -127,6 +127,7 @@ async def _work(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.transport:
             request.transport.abort()
 
+    request[ONLY_TEAMS] = request[GRANT].only_teams
     request[IS_TRUSTED] = lambda at_s: bool((valid := last_seen()) and valid.covers(at_s))
     watching = asyncio.create_task(hang_up_once_revoked())
     try:

@@ -32,10 +32,11 @@ from fabricsearch.service.api.patience import end_unwanted_reads
 from fabricsearch.service.api.relay import RELAY, Relay
 from fabricsearch.service.api.sending import ANSWERS, deliver
 from fabricsearch.service.api.shapes import Health
-from fabricsearch.service.api.tokens import Grant, Tokens, token_hash
+from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.contact import Contact
+from fabricsearch.service.common.credentials import FirstTokens, token_hash
 from fabricsearch.service.questions import Questions
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
@@ -62,20 +63,19 @@ async def serve_api(
     server: Server,
     store: Store,
     *,
-    admin_token: str,
-    worker_token: str,
+    first_tokens: FirstTokens,
     listener: socket.socket,
     tls: Tls | None,
 ) -> AsyncIterator[None]:
     """Answer clients, browsers and workers on a bound socket."""
     first = {
-        token_hash(admin_token): Grant("admin", ADMIN_TEAM),
-        token_hash(worker_token): Grant("worker", "workers"),
+        first_tokens.admin: Grant("admin", ADMIN_TEAM),
+        first_tokens.worker: Grant("worker", "workers"),
     }
     metrics = Metrics(server.counters)
     warm = campaign_routes, question_routes, pick_routes, front_pages
     offload = Offload(_OFFLOAD_PROCESSES, *(module.__name__ for module in warm))
-    cluster = token_hash(f"the cluster of {worker_token}")  # No other has this token.
+    cluster = token_hash(f"the cluster of {first_tokens.worker}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     outermost = metrics.observe, json_errors, end_unwanted_reads
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])

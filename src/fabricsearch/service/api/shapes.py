@@ -99,6 +99,9 @@ class NewToken(_Input, frozen=True):
     team: Label
     role: Role = "team"
     note: Annotated[str, Meta(max_length=1000)] = ""
+    only_teams: Annotated[
+        tuple[Label, ...], Meta(max_length=100, description="A worker then serves no other team.")
+    ] = ()
 
 
 class Health(Struct, frozen=True):

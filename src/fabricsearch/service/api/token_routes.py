@@ -27,8 +27,12 @@ async def create_token(call: Call) -> web.Response:
     wanted = await call.body(NewToken)
     if not (team := wanted.team.strip()):
         raise InputError("The team's name is blank.")
+    only_teams = tuple(sorted({each.strip() for each in wanted.only_teams}))
+    if only_teams and (wanted.role != "worker" or "" in only_teams):
+        raise InputError("Only a worker's token can be limited to teams, and none may be blank.")
+    grant = Grant(wanted.role, team, only_teams)
     seed = call.idempotency_key and f"{secret_of(call.request)} {call.idempotency_key}"
-    return reply(await call.backend.tokens.create(Grant(wanted.role, team), wanted.note, seed))
+    return reply(await call.backend.tokens.create(grant, wanted.note, seed))
 
 
 async def revoke_token(call: Call) -> web.Response:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
+from fabricsearch.service.common.credentials import ID_DIGITS, new_secret, token_hash
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
@@ -33,10 +34,9 @@ from fabricsearch.store.base import (
 RECHECK_S = 0.5
 TRUSTED_S = 3.0
 """How long a worker may save and read on one look at its token. Revoking one waits as long."""
-_ID_DIGITS = 16
 
 
-class Grant(Struct, frozen=True):
+class Grant(Struct, frozen=True, omit_defaults=True):
     """What a token allows.
 
     A team reaches its own campaigns. An admin reaches all campaigns and manages tokens. A worker
@@ -45,16 +45,8 @@ class Grant(Struct, frozen=True):
 
     role: Role
     team: str
-
-
-def new_secret() -> str:
-    """A fresh token of 256 random bits."""
-    return "fs_" + secrets.token_urlsafe(32)
-
-
-def token_hash(secret: str) -> str:
-    """What is stored in a token's place. Tokens are too long to guess, so a fast hash will do."""
-    return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
+    only_teams: tuple[str, ...] = ()
+    """If a worker's token has any, it reaches only the campaigns of these teams."""
 
 
 class Valid(NamedTuple):
@@ -165,7 +157,7 @@ class Tokens:
     async def _look_up(self, digests: list[str]) -> list[Valid | None]:
         asked_at_s = time.monotonic()
         keys = [
-            _unrevoked(digest).key if digest in self._first else layout.token(digest[:_ID_DIGITS])
+            _unrevoked(digest).key if digest in self._first else layout.token(digest[:ID_DIGITS])
             for digest in digests
         ]
         spans = (await self._store.read(*map(Span, keys))).spans
@@ -183,7 +175,7 @@ class Tokens:
         with contextlib.suppress(Damaged):
             for stored in map(token_in, found):
                 if secrets.compare_digest(stored.hash, digest):
-                    return Grant(stored.token.role, stored.token.team)
+                    return Grant(stored.token.role, stored.token.team, stored.token.only_teams)
         return None
 
     async def _created_before(self, record: Entry, seed: str, asked: bytes) -> Token:
@@ -191,7 +183,7 @@ class Tokens:
         if asked != asked_then:
             raise Conflict("this Idempotency-Key was used for a different token")
         secret = _derived(seed, salt)
-        token_id = token_hash(secret)[:_ID_DIGITS]
+        token_id = token_hash(secret)[:ID_DIGITS]
         [found] = (await self._store.read(Span(layout.token(token_id)))).spans
         if not found:
             raise Conflict(f"this Idempotency-Key created token {token_id}, which has been revoked")
@@ -199,12 +191,12 @@ class Tokens:
 
 
 def _unrevoked(digest: str) -> Guard:
-    return Guard(layout.named(layout.WITHDRAWN, digest[:_ID_DIGITS]), None)
+    return Guard(layout.named(layout.WITHDRAWN, digest[:ID_DIGITS]), None)
 
 
 def _token(digest: str, grant: Grant, note: str, created_at: float) -> Token:
-    token_id = digest[:_ID_DIGITS]
-    return Token(id=token_id, role=grant.role, team=grant.team, note=note, created_at=created_at)
+    rights = msgspec.structs.asdict(grant)
+    return Token(id=digest[:ID_DIGITS], note=note, created_at=created_at, **rights)
 
 
 def _derived(seed: str, salt: str) -> str:

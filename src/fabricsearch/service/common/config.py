@@ -5,6 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
+from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.store.etcd_member import EtcdConfig
 from fabricsearch.store.tls import Tls
 
@@ -25,9 +26,7 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """Where clients, workers and other servers reach it."""
     tls: Tls | None
     etcd: EtcdConfig
-    admin_token: str
-    """Belongs to the first team, and manages the other teams' tokens."""
-    worker_token: str
+    first_tokens: FirstTokens
     partitions: int
     until_key: bytes = b""
     """The key of a jump that a full store has yet to take. It ends this server's answers."""
@@ -41,8 +40,7 @@ class EmbeddedConfig(msgspec.Struct, frozen=True, kw_only=True):
     listener: int
     """The descriptor of an inherited socket that listens at `url`."""
     url: str
-    admin_token: str
-    worker_token: str
+    first_tokens: FirstTokens
 
 
 class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,5 +54,5 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def from_stdin(kind: type[Config]) -> Config:
-    """A child process's configuration. It arrives on a pipe, since it holds tokens."""
+    """A child process's configuration. It arrives on a pipe, since a worker's holds its token."""
     return msgspec.json.decode(sys.stdin.buffer.read(), type=kind)

@@ -5,6 +5,9 @@ from collections.abc import Iterator
 
 from fabricsearch.store.base import Unavailable
 
+TRANSIENT = OSError, EOFError, MemoryError, Unavailable
+"""Errors of a machine or of the store, which another try may not meet."""
+
 
 class NotFound(Exception):
     """There is no such thing, or it belongs to another team."""

@@ -5,8 +5,10 @@ from collections import Counter
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fabricsearch.service.wire.outbox import Outbox
-from fabricsearch.service.wire.protocol import Hello, Relay, Relayed, ToWorker
+from fabricsearch.service.wire.protocol import Hello, Relay, Relayed, Routes, ToWorker
 
 _REFUSAL_SHOWN_S = 10
 """A worker that was refused tries again well within this time."""
@@ -15,6 +17,17 @@ _REFUSAL_SHOWN_S = 10
 class Connection(NamedTuple):
     hello: Hello
     outbox: Outbox[ToWorker]
+    only_teams: frozenset[str] = frozenset()
+    """If its token names any, it reaches only their campaigns."""
+
+    def serves(self, team: str) -> bool:
+        return not self.only_teams or team in self.only_teams
+
+    def send_routes(self, routes: Routes) -> None:
+        if self.only_teams:
+            own = {name: each for name, each in routes.campaigns.items() if self.serves(each.team)}
+            routes = replace(routes, campaigns=own)
+        self.outbox.put(routes)
 
 
 class Workers:
@@ -33,18 +46,26 @@ class Workers:
             connection.outbox.put(message)
 
     def relay(self, sender: str, relay: Relay) -> None:
-        others = []
+        """Notes hold a campaign's wirings, so they pass only between workers of the same teams."""
+        teams, others = self.connections[sender].only_teams, []
         if relay.others > 0:
-            others = [worker for worker in self.connections if worker != sender]
+            alike = (name for name, each in self.connections.items() if each.only_teams == teams)
+            others = [worker for worker in alike if worker != sender]
             others = self._random.sample(others, min(relay.others, len(others)))
         for worker in (*relay.to, *others):
-            self.send(worker, Relayed(sender, relay.note))
+            if (connection := self.connections.get(worker)) and connection.only_teams == teams:
+                connection.outbox.put(Relayed(sender, relay.note))
+
+    def serving(self, team: str) -> list[Hello]:
+        return [each.hello for each in self.connections.values() if each.serves(team)]
 
     def refused(self, why: str, now: float) -> None:
         self._refusal, self._refused_at = why, now
 
-    def problem(self, now: float) -> str | None:
-        """Why campaigns get less than all the workers."""
+    def problem(self, team: str, now: float) -> str | None:
+        """Why a team's campaigns get less than all the workers."""
         if now < self._refused_at + _REFUSAL_SHOWN_S:
             return f"a worker is refused: {self._refusal}"
-        return None if self.connections else "waiting for a worker to connect"
+        if any(each.serves(team) for each in self.connections.values()):
+            return None
+        return "waiting for a worker to connect" + " that serves this team" * bool(self.connections)

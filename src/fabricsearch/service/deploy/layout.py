@@ -12,12 +12,11 @@ from pathlib import Path
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.api.tokens import new_secret
+from fabricsearch.service.common.credentials import new_secret
 from fabricsearch.service.deploy import certificates
 from fabricsearch.service.node.host import children
 from fabricsearch.service.node.host.bundle import (
     DATA,
-    NODE_FORMAT,
     SEED,
     NodeBundle,
     Plan,
@@ -75,6 +74,7 @@ def create(
         names_used=len(nodes),
         admin_token=new_secret(),
         worker_token=new_secret(),
+        given_tokens=(),
         jumps=jumps,
         seed_sha256=sha256_of(snapshot) if snapshot else hashlib.sha256().hexdigest(),
         **vars(settings),
@@ -123,6 +123,7 @@ def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
     _check_addresses([*plan.nodes.values(), address], plan.servers, plan.servers_use_tls)
     name = f"n{plan.names_used + 1}"
     nodes = plan.nodes | {name: address}
+    plan = msgspec.structs.replace(plan, given_tokens=plan.nodes_given_tokens)
     return msgspec.structs.replace(plan, nodes=nodes, names_used=plan.names_used + 1), name
 
 
@@ -201,7 +202,7 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
         certificates.issue(folder, home, name, sorted({plan.nodes[name].host, "127.0.0.1"}))
         shutil.copy(folder / "ca.pem", home)
     whole = msgspec.structs.replace(plan, nodes=plan.known_nodes, replaced={})
-    NodeBundle(format=NODE_FORMAT, name=name, plan=whole).save(home)
+    NodeBundle.of(name, whole).save(home)
 
 
 def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:

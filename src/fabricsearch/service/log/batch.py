@@ -20,7 +20,8 @@ from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.fields import compress, lines_of, split
 from fabricsearch.service.log.records import encode
-from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, Result, Stage
+from fabricsearch.service.log.validation import check_result
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 
 MAX_RESULT_BYTES = 256 * 1024
 SOURCES = get_args(Result.__annotations__["source"])
@@ -43,7 +44,6 @@ ROW_FIELDS = struct.Struct("<B16sqQdddQB?")
 Rows = NDArray[np.void]
 
 _MANY_ROWS = 64
-_KEY = re.compile("[0-9a-f]{32}")
 _FORMAT_1 = re.compile(rb'{"key":"\w+","stage":"\w+","simulator":"(screen|fine)-[1-4]"')
 _RESULT = msgspec.json.Decoder(Result)
 _encode = msgspec.json.Encoder().encode
@@ -166,10 +166,6 @@ def design_column(design: Design) -> int:
     return int.from_bytes(design_hash(design)[4:8])
 
 
-def is_key(text: str) -> bool:
-    return _KEY.fullmatch(text) is not None
-
-
 def identity(stage: Stage, key: str) -> bytes:
     """The first bytes of a row, which no other row of its campaign has."""
     return bytes((ALL_STAGES.index(stage),)) + bytes.fromhex(key)
@@ -177,7 +173,7 @@ def identity(stage: Stage, key: str) -> bytes:
 
 def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
     """A result as it is stored. Raises ValueError for one that must not be."""
-    _check(result)
+    check_result(result)
     line = _encode(msgspec.structs.replace(result, position=0) if result.position else result)
     if len(line) > MAX_RESULT_BYTES:
         raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
@@ -193,18 +189,3 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
         result.source == "user" or result.known_as is not None or result.is_verdict,
     )
     return row, line
-
-
-def _check(result: Result) -> None:
-    if not is_key(result.key):
-        raise ValueError("its key is not 32 hexadecimal digits")
-    if result.simulator != SIMULATOR[result.stage]:
-        raise ValueError(f"this service runs simulator {SIMULATOR[result.stage]}")
-    step_time_s, resilience, cost = result.step_time_s, result.resilience, result.cost
-    if result.outcome == "failed":
-        if not result.reason or (step_time_s, resilience, cost) != (None, None, None):
-            raise ValueError("a failed result has a reason and no scores")
-    elif step_time_s is None or resilience is None or cost is None:
-        raise ValueError("a score is missing, infinite or not a number")
-    elif not (0 < step_time_s < math.inf and -1 <= resilience <= 1 and 0 <= cost < 2**53):
-        raise ValueError(f"scores are out of range: {step_time_s=}, {resilience=}, {cost=}")

@@ -22,6 +22,7 @@ class Token(Struct, frozen=True, kw_only=True, omit_defaults=True):
     team: str
     note: str
     created_at: float
+    only_teams: tuple[str, ...] = ()
     secret: str | None = None
 
 

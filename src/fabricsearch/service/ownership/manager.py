@@ -10,7 +10,7 @@ from fabricsearch import __version__
 from fabricsearch.service.breeder.shell import BreederShell
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.common.errors import TRANSIENT, Damaged
 from fabricsearch.service.common.timing import wait
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
@@ -69,7 +69,7 @@ class OwnershipManager:
         self._views = views
         self._liveness = Liveness()
         self._reach = Reach()
-        self._failures = Failures()
+        self._failures, self._errors = Failures(), Failures()
         self._watched_s = self._watched_at = 0.0
         self._has_beaten = False
         self._beats = itertools.count(1)
@@ -220,13 +220,20 @@ class OwnershipManager:
         rounds = max(_ROUTES_AGAIN_ROUNDS, len(routes.servers))
         turn = next(self._rounds) % rounds
         for connection in connections if is_news else connections[turn::rounds]:
-            connection.outbox.put(routes)
+            connection.send_routes(routes)
 
     async def _failed(self, campaign: str, held: GuardedAssignment, error: Exception) -> None:
-        if isinstance(error, Damaged):
-            await note_damage(self._context.store, campaign, error, held.guard)
-        else:
-            self._failures.note(campaign, self._context.clock.now())
+        """A failure of the machine passes the campaign on. Any other would recur anywhere."""
+        now = self._context.clock.now()
+        if isinstance(error, TRANSIENT):
+            self._failures.note(campaign, now)
+            return
+        if not isinstance(error, Damaged):
+            self._errors.note(campaign, now)
+            if campaign not in self._errors.unfit_for(now):
+                return
+            error = Damaged(f"its owner fails at it again and again, with {error!r:.300}")
+        await note_damage(self._context.store, campaign, error, held.guard)
 
     def _partition_shell(self, number: int, held: GuardedAssignment) -> PartitionShell:
         return PartitionShell(self._context, number, held.assignment.epoch)

@@ -9,9 +9,10 @@ from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.asked import asked_key
-from fabricsearch.service.log.batch import identity, is_key, row_and_line
+from fabricsearch.service.log.batch import identity, row_and_line
 from fabricsearch.service.log.lane import Landed
 from fabricsearch.service.log.records import Head, encode
+from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.partition.state import (
     CampaignState,
     ControlGuard,

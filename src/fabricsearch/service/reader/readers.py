@@ -15,11 +15,11 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.batch import is_key
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
+from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.reader.edition import Edition
 from fabricsearch.service.reader.index import Wanted, find_in_store
 from fabricsearch.service.reader.prefix import Place, Prefix, position_of, with_cursor
@@ -313,7 +313,10 @@ class Readers:
         problems = [progress.message]
         if running:
             stall = context.room.problem or context.queue.problem(campaign)
-            problems = [stall or context.workers.problem(context.clock.now()), progress.message]
+            problems = [
+                stall or context.workers.problem(header.team, context.clock.now()),
+                progress.message,
+            ]
             problems.append(progress.meanwhile)
         elif progress.damage:
             problems = [f"its stored data is damaged: {progress.damage}"]

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
-from fabricsearch.service.common.errors import Damaged, NotFound
+from fabricsearch.service.common.errors import TRANSIENT, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor, Page
@@ -21,6 +22,8 @@ from fabricsearch.service.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.simulate.result import ALL_STAGES, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store
+
+log = logging.getLogger(__name__)
 
 _PLAIN_VIEWS = 64
 _INDEXED_VIEWS = 16
@@ -105,8 +108,12 @@ class View:
         """One that can outlive the log. The campaign has ended."""
         await self.nothing_newer()
         for stage in ALL_STAGES:
-            with contextlib.suppress(Damaged, NotFound):  # Its fronts are worth keeping alone.
+            try:
                 await self.contenders(stage)
+            except TRANSIENT:
+                raise
+            except Exception as error:  # Its fronts are worth keeping alone.
+                log.warning("campaign %s keeps no contenders: %r", self.campaign, error)
         return await self.write_summary(guards)
 
     async def write_summary(self, guards: Sequence[Guard]) -> Draft | None:

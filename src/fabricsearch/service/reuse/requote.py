@@ -77,7 +77,9 @@ class Requote:
     def _host_is_no_matter(self, result: Result) -> bool:
         """A faster NIC may come with a faster host link, which matters only if it was full."""
         old_gbps, new_gbps = self._old.cluster.host_gbps, self._new.cluster.host_gbps
-        return old_gbps == new_gbps or all(
+        if old_gbps == new_gbps or not (needs := unpacked(result.needs)):
+            return old_gbps == new_gbps
+        return all(
             sum(gbps * count for gbps, count in ports) <= min(old_gbps, new_gbps)
-            for ports, _ in unpacked(result.needs).gpus
+            for ports, _ in needs.gpus
         )

@@ -6,6 +6,7 @@ Any message may be lost, late or repeated: whoever needs an answer asks again.
 from typing import Literal
 
 from msgspec import Raw, Struct
+from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.mating import Couple
@@ -20,6 +21,8 @@ USER_LEASE = "user-"
 """How the lease of a user's own evaluation begins."""
 CLOSED = "closed"
 """The `limit` in the report of a user's task whose campaign takes no more results."""
+_MOST_PROBLEM, _MOST_LIMIT = 16_000, 40
+"""In characters."""
 
 Simulators = dict[Stage, str]
 Setback = Literal["crash", "memory", "interrupted", "cut off"]
@@ -73,6 +76,14 @@ class Report(_Message, frozen=True, omit_defaults=True):
     """This worker could not score it, for that `problem`. Another may."""
     excess: float = 0
     """The share by which it is over that `limit`, if that is on a total."""
+
+    def __post_init__(self) -> None:
+        """A breeder keeps these in its notes, which must fit in a commit and be valid JSON."""
+        if not 0 <= self.cpu_s < 2**32:
+            raise ValueError("`cpu_s` is out of range")
+        if len(self.problem) > _MOST_PROBLEM or len(self.limit) > _MOST_LIMIT:
+            force_setattr(self, "problem", self.problem[:_MOST_PROBLEM])
+            force_setattr(self, "limit", self.limit[:_MOST_LIMIT])
 
 
 class Children(_Message, frozen=True):

@@ -11,6 +11,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.config import WorkerConfig
+from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.node.policy.address import ETCD, Address, Member, server_offsets
 from fabricsearch.service.system.files import pretty_json, write_private
 from fabricsearch.store.etcd_member import EtcdConfig
@@ -75,6 +76,10 @@ class Plan(_File, frozen=True, kw_only=True):
     quota_mib: int
     admin_token: str
     worker_token: str
+    """Both are empty in a node's plan, which has `token_hashes` instead."""
+    token_hashes: FirstTokens | None = None
+    given_tokens: tuple[str, ...] | None = None
+    """The nodes whose folders were written with the tokens, up to 0.5.0. None stands for all."""
     jumps: tuple[Jump, ...] = ()
     """One for each restore that led to this cluster."""
     seed_sha256: str = ""
@@ -85,6 +90,14 @@ class Plan(_File, frozen=True, kw_only=True):
     @property
     def known_nodes(self) -> dict[str, Address]:
         return self.nodes | self.replaced
+
+    @property
+    def first_tokens(self) -> FirstTokens:
+        return self.token_hashes or FirstTokens.of(self.admin_token, self.worker_token)
+
+    @property
+    def nodes_given_tokens(self) -> tuple[str, ...]:
+        return tuple(self.known_nodes) if self.given_tokens is None else self.given_tokens
 
     def is_seed(self, seed: Path) -> bool:
         """Any other would give its node another store than the others'."""
@@ -139,12 +152,20 @@ class NodeBundle(_File, frozen=True, kw_only=True):
     plan: Plan
 
     @classmethod
+    def of(cls, name: str, plan: Plan) -> Self:
+        """It has only the tokens' hashes, so that a stolen or discarded disk gives none away."""
+        hashes = plan.first_tokens
+        plan = msgspec.structs.replace(plan, admin_token="", worker_token="", token_hashes=hashes)
+        return cls(format=NODE_FORMAT, name=name, plan=plan)
+
+    @classmethod
     def upgrade(cls, folder: Path) -> None:
         """Rewrite an older release's file in today's format. A full disk puts that off."""
         with contextlib.suppress(OSError):
-            fields = msgspec.json.decode((folder / cls.FILE).read_bytes())
-            if fields.get("format") != NODE_FORMAT or "checksum" not in fields:
-                msgspec.structs.replace(cls.load(folder), format=NODE_FORMAT).save(folder)
+            stored = cls.load(folder)
+            is_sealed = "checksum" in msgspec.json.decode((folder / cls.FILE).read_bytes())
+            if (current := cls.of(stored.name, stored.plan)) != stored or not is_sealed:
+                current.save(folder)
 
 
 class WorkerBundle(_File, frozen=True, kw_only=True):

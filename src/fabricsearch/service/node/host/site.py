@@ -85,8 +85,7 @@ class Site:
                 url=self.address.url(offset, plan.servers_use_tls),
                 tls=self.tls if plan.servers_use_tls else None,
                 etcd=etcd,
-                admin_token=plan.admin_token,
-                worker_token=plan.worker_token,
+                first_tokens=plan.first_tokens,
                 partitions=plan.partitions,
                 until_key=numbering.until_key,
             )

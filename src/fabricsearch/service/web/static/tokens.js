@@ -17,10 +17,11 @@ function tokensView(root, signal) {
     if (listing === listed) return;
     listed = listing;
     byId("tokens").replaceChildren(
-      ...tokens.map(({ id, team, role, note, created_at }) => {
+      ...tokens.map(({ id, team, role, note, created_at, only_teams }) => {
         const revoke = element("button", { dataset: { revoke: id } }, "Revoke");
         const created = created_at ? localTime(created_at) : "";
-        return tableRow(element("code", {}, id), team, role, note, created, revoke);
+        const rights = only_teams ? `${role}, only for ${only_teams.join(", ")}` : role;
+        return tableRow(element("code", {}, id), team, rights, note, created, revoke);
       }),
     );
   }
@@ -32,7 +33,9 @@ function tokensView(root, signal) {
   }
 
   onSubmit(form, async () => {
-    const created = await callJson("v1/tokens", { json: Object.fromEntries(new FormData(form)) });
+    const json = Object.fromEntries(new FormData(form));
+    json.only_teams = json.only_teams.split("\n").filter((team) => team.trim());
+    const created = await callJson("v1/tokens", { json });
     lastCreated = { id: created.id, turn: lastAsked };
     showSecret(created.secret);
     await refresh();

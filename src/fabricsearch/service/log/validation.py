@@ -1,0 +1,97 @@
+"""Check every field of a result before it is saved. Whatever reads the log may then rely on it."""
+
+import re
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from fabricsearch.campaign.model import MAX_WORKLOADS
+from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.needs import Band
+from fabricsearch.fabric.shape import check_genome
+from fabricsearch.simulate.result import SIMULATOR, Result
+
+_KEY, _SHA256 = re.compile("[0-9a-f]{32}"), re.compile("[0-9a-f]{64}")
+_MOST = 2**53 - 1
+"""Every whole number up to this is a float, and no product of a few overflows."""
+_Count = Annotated[int, Meta(ge=0, le=_MOST)]
+_Amount = Annotated[float, Meta(ge=0, le=_MOST)]
+_Positive = Annotated[float, Meta(ge=1 / _MOST, le=_MOST)]
+_Devices = list[tuple[list[tuple[_Count, _Count]], _Count]]
+_Band = Annotated[list[_Count], Meta(min_length=len(Band._fields), max_length=len(Band._fields))]
+_NEEDS = msgspec.msgpack.Decoder(tuple[_Count, _Devices, _Devices, list[_Band]])
+
+
+class _Times(Struct):
+    packed_s: _Positive
+    scattered_s: _Positive | None
+    failure_s: _Positive | None
+    drained_s: _Positive | None
+
+
+class _Ranges(Struct):
+    """`Result` has no bounds of its own, since what older releases saved must still be read."""
+
+    position: _Count
+    step_time_s: _Positive | None
+    step_time_error_s: _Amount | None
+    resilience: Annotated[float, Meta(ge=-1, le=1)] | None
+    cost: _Amount | None
+    failure_slowdown: _Positive | None
+    failure_error: _Amount | None
+    gpus_cut_off: _Count | None
+    lifelines: tuple[_Count, _Count] | None
+    workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS)]
+    switches: _Count | None
+    links: _Count | None
+    copper_links: _Count | None
+    oversubscription: _Amount | None
+    watts: _Amount | None
+    known_as: Annotated[str, Meta(max_length=200)] | None
+
+
+def is_key(text: str) -> bool:
+    return _KEY.fullmatch(text) is not None
+
+
+def check_result(result: Result) -> None:
+    """Raise ValueError for one that must not be saved."""
+    if not is_key(result.key):
+        raise ValueError("its key is not 32 hexadecimal digits")
+    if result.simulator != SIMULATOR[result.stage]:
+        raise ValueError(f"this service runs simulator {SIMULATOR[result.stage]}")
+    scores = result.step_time_s, result.resilience, result.cost
+    if result.outcome == "failed":
+        if not result.reason or scores != (None, None, None):
+            raise ValueError("a failed result has a reason and no scores")
+    elif None in scores:
+        raise ValueError("a score is missing, infinite or not a number")
+    try:
+        msgspec.convert(result, _Ranges, from_attributes=True)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"a number is out of range: {error}") from None
+    if result.needs:
+        _check_needs(result)
+    _check_design(result.design)
+
+
+def _check_needs(result: Result) -> None:
+    if result.copper_links is None:
+        raise ValueError("it has `needs`, but no `copper_links`")
+    try:
+        _NEEDS.decode(result.needs)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"its `needs` cannot be read: {error}") from None
+
+
+def _check_design(design: Design) -> None:
+    if isinstance(design, CableList):
+        if not (design.csv or _SHA256.fullmatch(design.sha256)):
+            raise ValueError("its cable list has neither a text nor a SHA-256")
+        return
+    try:
+        check_genome(design, gpus=1)
+    except Unbuildable as error:
+        raise ValueError(str(error)) from None

@@ -1,0 +1,60 @@
+"""`audit --rescore` finds a score that a worker made up."""
+
+import json
+import shutil
+
+import pytest
+
+from fabricsearch.cli.client.saved import Saved
+from tests.cli.support import service_in, small
+from tests.fixtures.make import HERE
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    """The folder of a new quote, which has reused results, new ones and a user's own."""
+    folder = tmp_path_factory.mktemp("rescore")
+    with service_in(folder) as service:
+        first = service.client.submit(small(30))
+        first.wait()
+        first.score("fat-tree", "fine")
+        requote = small(10)
+        requote["hardware"]["cables"][1]["max_m"] = 2
+        second = service.client.submit(requote, reuse=first.id)
+        second.wait()
+        second.archive(folder / "a.zip")
+    shutil.unpack_archive(folder / "a.zip", folder / "files")
+    return folder / "files"
+
+
+def test_honest_results_are_the_same_to_the_bit(command, honest):
+    found, saved = command("audit", honest, "--rescore", "--json").json, Saved(honest)
+    assert found["ok"] and "reused" in {result.source for result in saved.front().members}
+    assert found["rescored"] >= sum(each["front_size"] for each in found["stages"].values())
+    assert "same to the bit" in command("audit", honest, "--rescore").out
+
+
+@pytest.mark.parametrize(
+    ("stage", "field"), [("screen", "watts"), ("fine", "failure_error"), ("final", "copper_links")]
+)
+def test_a_lie_that_the_plain_audit_accepts_is_found(command, honest, tmp_path, stage, field):
+    saved = Saved(honest)
+    liar = saved.named("recommended") if stage == "final" else saved.front(stage).members[0]
+
+    def lying(record):
+        if (record.get("key"), record.get("stage")) == (liar.key, stage):
+            record[field] = (record[field] or 0) + 1
+        return record
+
+    shutil.copytree(honest, folder := tmp_path / "files")
+    for path in folder.glob("*.json*"):
+        texts = path.read_text().splitlines() if path.suffix == ".jsonl" else [path.read_text()]
+        path.write_text("".join(json.dumps(json.loads(x, object_hook=lying)) + "\n" for x in texts))
+    assert command("audit", folder).status == 0
+    found = command("audit", folder, "--rescore")
+    assert found.status == 1 and f"{stage} result {liar.key} differs in {field}" in found.err
+
+
+def test_another_release_s_scores_are_not_judged(command):
+    refusal = command("audit", HERE / "archives/0.5.0.zip", "--rescore")
+    assert refusal.status == 2 and "Only the release that scored it" in refusal.err
