@@ -25,7 +25,12 @@ class Detail(NamedTuple):
 
 LIGHT, FULL = 0.14, 1.0
 """The efforts of the fine and of the final stage. They scale the work of pacing and of replays."""
-CLOSELY = Detail(EACH, 0.6, 0.02, 1e6), Detail(POOLS, 0.6, 0.05, 5e7), Detail(POOLS, 0.9, 0.05, 5e7)
+CLOSELY = (
+    Detail(EACH, 0.6, 0.02, 1e6),
+    Detail(POOLS, 0.6, 0.05, 1e7),
+    Detail(POOLS, 0.9, 0.05, 1e7),
+    Detail(POOLS, 0.999, 0.05, 5e7),
+)
 """These come first at full effort, except for a scattered all-to-all, where they seldom fit."""
 FOLLOWED = (
     Detail(EACH, 0.6, 0.02, 1e6),
