@@ -1,4 +1,4 @@
-"""Hold the two stages against each other, and the saved errors against fresh hash seeds.
+"""Hold the stages against each other, and the saved errors against draws that no stage uses.
 
 Reads a folder that `fabricsearch run CAMPAIGN --out FOLDER` wrote, and scores its re-checked
 wirings again with today's code. Exposed communication is the step time less that with no fabric.
@@ -8,7 +8,6 @@ import argparse
 import random
 import time
 from concurrent.futures import ProcessPoolExecutor
-from copy import copy
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -19,9 +18,10 @@ import numpy as np
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import RECHECKS, Result
 from fabricsearch.simulate.scores import over_workloads
 from fabricsearch.simulate.workload.job import place_job
+from validation.fine.afresh import score_afresh
 from validation.fine.cases import rechecked
 
 LEAST_CORRELATION = 0.95
@@ -30,8 +30,8 @@ LEAST_CORRELATION = 0.95
 class Scored(NamedTuple):
     screen: Result
     fine: Result
+    final: Result
     fresh: Result
-    """The fine result under the seeds of another key."""
     fine_cpu_s: float
 
 
@@ -43,12 +43,11 @@ def _evaluator(path):
 def score(path, design):
     evaluator = _evaluator(path)
     candidate = evaluator.prepare(design)
-    renamed = candidate._replace(wiring=copy(candidate.wiring))
-    renamed.wiring.key = candidate.wiring.key[::-1]
-    screen, fresh = evaluator.score(candidate, "screen"), evaluator.score(renamed, "fine")
+    screen, final = (evaluator.score(candidate, stage) for stage in ("screen", "final"))
+    fresh = score_afresh(evaluator, candidate)
     start_s = time.process_time()
     fine = evaluator.score(candidate, "fine")
-    return Scored(screen, fine, fresh, time.process_time() - start_s)
+    return Scored(screen, fine, final, fresh, time.process_time() - start_s)
 
 
 def rank_correlation(a, b):
@@ -75,17 +74,15 @@ def report_stages(campaign, scored):
     return correlation >= LEAST_CORRELATION
 
 
-def report_seeds(title, scored):
-    """A move is in units of the standard error of the difference, so it should be near N(0, 1)."""
-    moves_s = np.array([s.fresh.step_time_s - s.fine.step_time_s for s in scored])
-    errors_s = np.array(
-        [np.hypot(s.fine.step_time_error_s, s.fresh.step_time_error_s) for s in scored]
-    )
+def report_draws(title, pairs):
+    """Of saved and fresh results. A move is in standard errors, so it should be near N(0, 1)."""
+    moves_s = np.array([fresh.step_time_s - saved.step_time_s for saved, fresh in pairs])
+    errors_s = np.array([np.hypot(*(one.step_time_error_s for one in pair)) for pair in pairs])
     moved = np.abs(moves_s) > 1e-9
     if moved.any():
         moves = moves_s[moved] / errors_s[moved]
         print(
-            f"{title}: {moved.sum()} of {len(scored)} move, {(moves > 0).mean():.0%} of them up; "
+            f"{title}: {moved.sum()} of {len(pairs)} move, {(moves > 0).mean():.0%} of them up; "
             f"mean {moves.mean():+.2f} errors, root mean square {np.sqrt((moves**2).mean()):.2f}, "
             f"largest {np.abs(moves).max():.1f}"
         )
@@ -95,7 +92,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("campaign", type=Path)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--most", type=int, default=200, help="wirings to draw")
+    parser.add_argument("--most", type=int, default=60, help="wirings to draw")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--save", type=Path, help="write every result here, as JSON")
     options = parser.parse_args()
@@ -109,11 +106,13 @@ def main():
     print(
         f"{len(scored)} wirings; fine stage {np.mean(cpu_s):.2f} s each, at most {max(cpu_s):.1f} s"
     )
-    errors = np.array([s.fine.step_time_error_s / s.fine.step_time_s for s in scored])
-    print(f"saved error: {(errors <= 0.001).mean():.0%} within 0.1%, at most {errors.max():.2%}")
-    on_front = {result.key for result in front_of([s.fine for s in scored])}
-    report_seeds("fresh seeds, all", scored)
-    report_seeds("fresh seeds, their front", [s for s in scored if s.fine.key in on_front])
+    for stage in RECHECKS:
+        pairs = [(getattr(s, stage), s.fresh) for s in scored]
+        errors = np.array([saved.step_time_error_s / saved.step_time_s for saved, _ in pairs])
+        print(f"{stage} saved error: median {np.median(errors):.2%}, at most {errors.max():.2%}")
+        on_front = {result.key for result in front_of([saved for saved, _ in pairs])}
+        report_draws("  fresh draws, all", pairs)
+        report_draws("  fresh draws, their front", [p for p in pairs if p[0].key in on_front])
     raise SystemExit(not report_stages(load_campaign(options.campaign), scored))
 
 
