@@ -95,7 +95,7 @@ class FineStage:
         return max(self.weights[job], least)
 
     def routing_s(self, job: PlacedJob) -> float:
-        """The counted work of placing and routing it."""
+        """The counted work of placing and routing it that no wiring changes."""
         workload = self.campaign.workloads[job.workload]
         return workload.gpus * (_ROUTING_S + _MESSAGE_S * workload.parallel.ep)
 
@@ -150,14 +150,15 @@ class Recheck:
         if routed.stranded and part.node == NONE and stage.campaign.cluster.nic_failover == "port":
             return Outcome(math.inf, math.inf)
         seed, effort = self._first_seed(part), part.replay or LIGHT
+        work_s = stage.routing_s(job) + routed.work_s
         if not part.aim:
             trial = Trial(lengths, routed, seed, effort)
             paced_s = trial.paced_s()
-            return Outcome(paced_s, paced_s, work_s=stage.routing_s(job) + trial.work_s)
+            return Outcome(paced_s, paced_s, work_s=work_s + trial.work_s)
         run = self._marked(lambda: Run(lengths, routed, seed, part.weight, effort))
         if part.replay:
             self._marked(run.replay_first)
-        found, work_s = run.refine(part.aim), stage.routing_s(job) + run.work_s
+        found, work_s = run.refine(part.aim), work_s + run.work_s
         return Outcome(found.mean_s, run.paced().mean_s, found.error, run.short_cut_error(), work_s)
 
     def _first_seed(self, part: Part) -> int:

@@ -37,6 +37,7 @@ from fabricsearch.simulate.workload.job import Job
 
 _KEPT_ENTRIES = 3_000_000
 """Bundles and sprayed loads. Batches past so many are routed again whenever they are needed."""
+_BUNDLE_S = 1.5e-7
 
 
 class Loads(NamedTuple):
@@ -89,10 +90,13 @@ class RoutedJob:
         self._kept: list[RoutedBatch] = []
         self.stranded = False
         """See `Kinds`."""
+        self.work_s = 0.0
+        """Counted, of its bundles of hashed flows."""
         link_keys, entries = np.zeros(len(fabric.bytes_per_s), np.uint64), 0
         on_servers, longest, flows, sprayed = [], [], [], []
         for routed in map(self._route, transfers.batches):
             self.stranded |= routed.kinds.stranded
+            self.work_s += _BUNDLE_S * len(routed.hashed.flows)
             on_servers.append(routed.on_servers)
             longest.append(routed.longest)
             flows.append(routed.hashed.totals)
