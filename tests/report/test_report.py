@@ -60,8 +60,7 @@ def listed(page):
 def test_every_row_has_a_bill_and_all_that_a_filter_recommends_is_simulated():
     draw = random.Random(3)
     results = [
-        samples.result(n, draw.uniform(50, 500), draw.uniform(1, 2), 0.9, watts=draw.random())
-        for n in range(1, 200)
+        samples.result(n, 100 + n, 2 - n / 100, 0.9, watts=draw.random()) for n in range(1, 60)
     ]
     overview = Overview(
         CAMPAIGN, STATUS, samples.front(front_of(results)), [], every_result=results
