@@ -6,6 +6,8 @@ import contextlib
 import subprocess
 from functools import partial
 
+from msgspec.structs import replace
+
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.service.node.host import etcd_command
@@ -26,9 +28,12 @@ class EtcdCluster:
         self.plan = plan = layout.create(
             folder, free_addresses(members, 1), layout.Settings(servers=1, **settings)
         )
-        self.config = plan.etcd_config(folder)
+        self.config = self.config_for()
         self.members = founders(plan.cluster, plan.nodes, plan.tls)
         self.processes = [self.start(member) for member in self.members]
+
+    def config_for(self, *addresses):
+        return replace(self.plan.etcd_config(self.folder, addresses), marks=None)
 
     def start(self, member, *flags):
         home = self.folder / member.name
@@ -45,7 +50,7 @@ class EtcdCluster:
     async def store(self, *members):
         """It calls those members, or else all."""
         addresses = [member.address for member in members]
-        store = EtcdStore(self.plan.etcd_config(self.folder, addresses) if members else self.config)
+        store = EtcdStore(self.config_for(*addresses) if members else self.config)
         try:
             await patiently(lambda: store.read(Span(b"any")))
             yield store

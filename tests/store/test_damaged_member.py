@@ -56,7 +56,7 @@ class Stocked(EtcdCluster):
     def through(self, *numbers):
         """A new store, which knows of no damage and asks them in this order."""
         addresses = [self.members[number - 1].address for number in numbers]
-        store = EtcdStore(self.plan.etcd_config(self.folder, addresses), is_whole)
+        store = EtcdStore(self.config_for(*addresses), is_whole)
         return _closing(store)
 
 

@@ -1,4 +1,8 @@
-"""The store over an etcd cluster. Where it has several voters, every answer rests on two."""
+"""The store over an etcd cluster.
+
+Where it has several voters, every answer rests on two copies. None is given before a majority of
+the nodes' marks cover it.
+"""
 
 import asyncio
 import contextlib
@@ -27,6 +31,7 @@ from fabricsearch.store.etcd_copies import Copy, IsWhole, Page, Pages, Verdict, 
 from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_lone import check_keys
+from fabricsearch.store.etcd_marks import Marks, Overtaken, Point
 from fabricsearch.store.etcd_member import EtcdConfig, out_of_space
 from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
 from fabricsearch.store.etcd_witnesses import Witnesses, drop
@@ -60,7 +65,7 @@ class _Parted(Unavailable):
 
 
 class _FirstPages(NamedTuple):
-    revision: int
+    point: Point
     pages: Pages
 
 
@@ -105,6 +110,7 @@ class EtcdStore:
         members = Members(config.cluster_id, config.tls, config.last_term)
         self._failover = Failover(members, config.endpoints, config.follows_voters)
         self._witnesses = Witnesses(members, self._failover, is_whole)
+        self._marks = config.marks and Marks(config, self._failover, self._witnesses)
         self._doubts: dict[int, asyncio.Task[None]] = {}
         self._jumped = partial(jumped, config.jumps)
         self._loop = asyncio.get_running_loop()
@@ -113,18 +119,16 @@ class EtcdStore:
 
     async def read(self, *spans: Span) -> Snapshot:
         check_spans(spans)
-        read = _Read(spans, self._loop.time(), INSISTS.get(), self._loop.create_future())
-        self._waiting.append(read)
-        if self._spare_readers() > 0:
-            self._readers.add(asyncio.create_task(self._read_waiting()))
-        return await self._whole(spans, await read.answer)
+        with contextlib.suppress(Overtaken):
+            return await self._whole(spans, await self._in_turn(spans))
+        return await self._whole(spans, await self._in_turn(spans))
 
     async def glance(self, *spans: Span) -> Snapshot:
         check_spans(spans)
         first = _limited(spans, FIRST_PAGE_ENTRIES)
         reply = await self._failover.glance(reading(first, 0, serializable=True))
         if reply is not None:
-            with contextlib.suppress(_Parted):
+            with contextlib.suppress(_Parted, Overtaken):
                 return await self._whole(spans, await self._confirm(Copy.of(reply), first))
         return await self.read(*spans)
 
@@ -135,8 +139,11 @@ class EtcdStore:
         request = {"compare": list(map(_compare, transaction.guards)), "success": deletes + puts}
         reply = await self._failover.call("Txn", request | THROUGH_THE_LOG, repeatable=False)
         member, revision = reply.header.member_id, reply.header.revision
+        point = await self._to_be_marked(reply.header.raft_term, revision)
         await self._confirm_outcome(member, revision, _Outcome(transaction, reply.succeeded))
         self._failover.confirm(revision)
+        if self._marks:
+            await self._marks.wait_for(point)
         return self._jumped(revision) if reply.succeeded else None
 
     async def usage(self) -> Usage:
@@ -150,8 +157,23 @@ class EtcdStore:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        if self._marks:
+            await self._marks.close()
         await self._witnesses.close()
         await self._failover.close()
+
+    async def _to_be_marked(self, term: int, revision: int) -> Point:
+        """The marks move while a second copy is read."""
+        if self._marks:
+            await self._marks.ask_for(Point(term, revision))
+        return Point(term, revision)
+
+    def _in_turn(self, spans: Sequence[Span]) -> asyncio.Future[_FirstPages]:
+        read = _Read(spans, self._loop.time(), INSISTS.get(), self._loop.create_future())
+        self._waiting.append(read)
+        if self._spare_readers() > 0:
+            self._readers.add(asyncio.create_task(self._read_waiting()))
+        return read.answer
 
     def _spare_readers(self) -> int:
         self._readers = {reader for reader in self._readers if not reader.done()}
@@ -165,14 +187,14 @@ class EtcdStore:
         while self._spare_readers() >= 0 and (reads := self._next_reads()):
             spans = [span for read in reads for span in read.spans]
             try:
-                revision, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES), 0)
+                point, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES), 0)
             except Exception as error:
                 _fail(reads, error)
                 self._refuse_overdue()
                 continue
             pages = iter(found)
             for read in reads:
-                own = _FirstPages(revision, tuple(islice(pages, len(read.spans))))
+                own = _FirstPages(point, tuple(islice(pages, len(read.spans))))
                 if not read.answer.done():
                     read.answer.set_result(own)
             for _ in range(TURNS_TO_ASK_AGAIN if self._is_busy() else 0):
@@ -240,6 +262,7 @@ class EtcdStore:
         self, first: Copy, spans: Sequence[Span], second: Copy | None = None
     ) -> _FirstPages:
         """The pages at its revision. A second copy of that revision may be at hand."""
+        point = await self._to_be_marked(first.term, first.revision)
         if not second or second.member == first.member:
             second = await self._witnesses.second(first.member, spans, first.revision)
         if not second:
@@ -251,7 +274,7 @@ class EtcdStore:
         if pages is None:
             raise _Parted("a node's store differs from the others': try again")
         self._failover.confirm(first.revision)
-        return _FirstPages(first.revision, pages)
+        return _FirstPages(point, pages)
 
     async def _confirm_outcome(self, member: int, revision: int, outcome: _Outcome) -> None:
         """Raise Unavailable unless another member decided the commit alike, at that revision."""
@@ -281,9 +304,11 @@ class EtcdStore:
         await asyncio.sleep(_DOUBT_AGAIN_S)
 
     async def _whole(self, spans: Sequence[Span], first: _FirstPages) -> Snapshot:
-        pages = zip(spans, first.pages, strict=True)
-        entries = [await self._read_on(span, page, first.revision) for span, page in pages]
-        return Snapshot(self._jumped(first.revision), entries)
+        if self._marks:
+            await self._marks.wait_for(first.point)
+        revision, pages = first.point.revision, zip(spans, first.pages, strict=True)
+        entries = [await self._read_on(span, page, revision) for span, page in pages]
+        return Snapshot(self._jumped(revision), entries)
 
     async def _read_on(self, span: Span, page: Page, revision: int) -> list[Entry]:
         """All of a span, given its first page. Later pages are sized to hold about `PAGE_BYTES`."""

@@ -37,6 +37,8 @@ class Copy(NamedTuple):
     revision: int
     pages: Pages | None
     """None if it has applied all that was committed, and still has no such revision."""
+    term: int = 0
+    """That of the last entry that the member had applied."""
 
     @classmethod
     def of(cls, reply: Message, revision: int = 0) -> "Copy":
@@ -48,7 +50,8 @@ class Copy(NamedTuple):
             )
             for page in (outcome.response_range for outcome in reply.responses)
         )
-        return cls(reply.header.member_id, revision or reply.header.revision, pages)
+        header = reply.header
+        return cls(header.member_id, revision or header.revision, pages, header.raft_term)
 
 
 class Verdict(NamedTuple):

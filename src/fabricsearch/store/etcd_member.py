@@ -19,6 +19,13 @@ NEEDS_LEADER = "hasleader"
 _REFUSED_UNTRIED = ("no leader", "not supported for learner", "too many requests")
 
 
+class MarksAt(msgspec.Struct, frozen=True):
+    """Where a member's node tells of its mark, given the member's client URL."""
+
+    port_offset: int
+    path: str
+
+
 class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True):
     """How to reach one etcd cluster."""
 
@@ -31,6 +38,8 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True):
     folder: str
     """A folder on the disk that the nearest member writes to."""
     tls: Tls | None = None
+    marks: MarksAt | None = None
+    """None for members that no supervisor keeps."""
     jumps: tuple[Jump, ...] = ()
     last_term: int = 0
     """If set, the last Raft term for which those are all the jumps. A later one ends all calls."""

@@ -28,7 +28,8 @@ _MESSAGES = {
     "TxnRequest": "Compare[] compare=1, Operation[] success=2, Operation[] failure=3",
     "TxnResponse": "Header header=1, bool succeeded=2, Outcome[] responses=3",
     "StatusRequest": "",
-    "StatusResponse": "Header header=1, string[] errors=8, int64 db_size_in_use=9",
+    "StatusResponse": "Header header=1, uint64 leader=4, uint64 raft_index=5, uint64 raft_term=6,"
+    " uint64 raft_applied_index=7, string[] errors=8, int64 db_size_in_use=9",
     "Member": "uint64 id=1, string[] client_urls=4, bool is_learner=5",
     "MemberListRequest": "",
     "MemberListResponse": "Header header=1, Member[] members=2",

@@ -62,6 +62,10 @@ class Witnesses:
                 await asyncio.wait([listing])
         return [voter for voter in self._voters if voter.id != member]
 
+    def list_soon(self) -> None:
+        """The list of the voters may be why a call gets nowhere."""
+        self._listed_at = min(self._listed_at, self._loop.time() - LIST_S + 4 * PAUSE_S)
+
     async def second(self, member: int, spans: Sequence[Span], revision: int) -> Copy | None:
         """Another voter's copy, at that revision or else the newest. None if there is no other."""
         give_up_at = self._loop.time() + PATIENCE_S
@@ -74,7 +78,7 @@ class Witnesses:
                 if self._loop.time() > give_up_at:
                     why = f"no majority of the nodes answered (none confirmed an answer: {error})"
                     raise Unavailable(why) from error
-                self._listed_at = min(self._listed_at, self._loop.time() - LIST_S + 4 * PAUSE_S)
+                self.list_soon()
                 await asyncio.sleep(PAUSE_S)
         return None
 

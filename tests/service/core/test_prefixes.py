@@ -2,6 +2,8 @@
 
 import copy
 import json
+from datetime import UTC, datetime
+from itertools import permutations
 from random import Random
 
 import msgspec
@@ -15,6 +17,7 @@ from fabricsearch.service.reader.prefix import Prefix, place_in
 from fabricsearch.service.reader.view import View, read_header
 from fabricsearch.simulate.result import SIMULATOR, Result
 from fabricsearch.store.base import Snapshot
+from fabricsearch.store.jumps import with_jump
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.logs import CREATION, ID, LANES, readers_of, result_of, saving, streamed
@@ -122,6 +125,22 @@ def test_in_trees_of_restores_and_forks_a_cursor_is_accepted_exactly_for_its_pre
     for seed in range(100 * hundred, 100 * hundred + 100):
         run_virtually(check(Random(seed)))
     assert 0.2 < sum(outcomes) / len(outcomes) < 0.8
+
+
+async def test_two_clusters_that_are_restored_together_refuse_each_other_s_cursors():
+    (backup := History()).apply(CREATION)
+    clusters = backup.fork(), backup.fork()
+    for late_us, history in enumerate(clusters):
+        now = datetime(2027, 1, 1, microsecond=late_us, tzinfo=UTC)
+        jumps = with_jump((), backup.revision, now)
+        history.revision, history.readers = jumps[0].to, readers_of(history, jumps)
+        for sequence in range(1, 5):
+            history.apply(saving([result_of(10 * late_us + sequence)], sequence))
+    for one, other in permutations(clusters):
+        place = place_in((await streamed(one.readers))[1]["cursor"])
+        assert other.upto(place.position)[-1]["position"] == place.position
+        with pytest.raises(Conflict, match="again from the start"):
+            await streamed(other.readers, place)
 
 
 @pytest.mark.parametrize("stage", SIMULATOR)

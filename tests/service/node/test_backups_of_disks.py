@@ -68,11 +68,7 @@ async def test_a_disk_that_was_in_a_fetch_is_backed_up_with_a_doubt(
     assert await held_by(tmp_path / "latest.zip") == saved
 
 
-_DIED_AT_ONCE = pytest.mark.xfail(strict=True, reason="its log looks like that of a plain crash")
-
-
-@pytest.mark.parametrize("has_noticed", [True, pytest.param(False, marks=_DIED_AT_ONCE)])
-async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp_path, has_noticed):
+async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp_path):
     nodes = await priced(3)
     leader, *others = await leader_first(nodes)
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
@@ -83,8 +79,6 @@ async def test_a_deposed_leader_s_backup_reuses_no_position(priced, back_up, tmp
     note = nodes.data(leader) / "etcd" / deposed.FILE
     await eventually(note.exists)
     nodes.kill(leader)
-    if not has_noticed:
-        note.unlink()
     if not any(_DROPPED in path.read_bytes() for path in segments(nodes.data(leader) / "etcd")):
         pytest.skip("the leader had stepped down before the write reached it")
     nodes.start(*others)

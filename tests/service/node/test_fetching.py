@@ -150,13 +150,13 @@ async def leader_first(nodes):
     return leader, *sorted({*nodes.processes} - {leader})
 
 
-async def strand_a_write(nodes, leader):
+async def strand_a_write(nodes, leader, write=None):
     """In the leader's log alone. The others are left paused."""
     async with nodes.store(leader) as store:
         await patiently(store.read)
         nodes.pause(*({*nodes.processes} - {leader}))
         with pytest.raises(Unavailable):
-            await store.commit(Transaction(puts=[(b"unsaved", PRICE)]))
+            await store.commit(write or Transaction(puts=[(b"unsaved", PRICE)]))
 
 
 async def test_what_only_the_old_leader_had_in_its_log_is_dropped(cluster):

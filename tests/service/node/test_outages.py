@@ -18,7 +18,7 @@ from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.jumps import jumped, was_jumped_over
-from tests.service.node.test_fetching import leader_first, own_status, strand_a_write
+from tests.service.node.test_fetching import own_status
 from tests.service.node.test_joining import members_of
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
@@ -225,27 +225,6 @@ async def test_trust_of_an_old_disk_reuses_no_position_and_deletes_no_copy(clust
     shutil.rmtree(nodes.data("n1"))
     nodes.start("n1")
     await nodes.check()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it commits before the jump, as a saved one must"
-)
-async def test_after_trust_of_an_old_disk_a_deposed_leader_s_write_reuses_no_position(cluster):
-    nodes = await cluster()
-    leader, old, absent = await leader_first(nodes)
-    nodes.snapshot(old)
-    await strand_a_write(nodes, leader)
-    nodes.kill()
-    nodes.start(old, absent)
-    await nodes.save()
-    nodes.cut_power()
-    nodes.swap_disk(old)
-    nodes.start(leader, old)
-    await nodes.trust(old)
-    await nodes.serving(leader, old)
-    async with nodes.store() as store:
-        (entry,) = (await patiently(lambda: store.read(Span(b"unsaved")))).spans[0]
-    assert jumped((await nodes.agreement()).jumps, entry.revision) > max(nodes.saved.values())
 
 
 async def test_a_node_that_was_away_returns_after_trust_of_a_sound_disk(cluster):

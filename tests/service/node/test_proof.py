@@ -83,7 +83,7 @@ async def disk(tmp_path, monkeypatch):
     disk = disk_in(tmp_path)
     etcd.rename(disk.etcd)
     disk.vouch()
-    disk.proof.advance(position, position)
+    disk.proof.advance(LogEnd(2, position), position)
     disk.examine()
     assert disk.proven
     yield disk
@@ -172,11 +172,13 @@ def test_a_record_with_any_one_bit_changed_is_not_believed(disk, tmp_path):
 
 
 def test_a_mark_that_cannot_be_kept_up_proves_nothing(disk, monkeypatch, tmp_path):
-    def no_room(*_):
+    def no_room(*_, **__):
         raise OSError(errno.ENOSPC, "memory is full")
 
-    monkeypatch.setattr(proof, "write_private", no_room)
-    disk.proof.advance(disk.log.end.position, 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(proof, "write_private", no_room)
+        patch.setattr(Path, "open", no_room)
+        disk.proof.advance(disk.log.end, 0)
     assert not disk_in(tmp_path).proven
 
 
@@ -194,19 +196,17 @@ def test_a_term_is_raised_over_a_torn_record_but_never_over_a_garbled_one(disk):
     assert not disk.whole
 
 
-@pytest.mark.xfail(strict=True, reason="the mark follows the log, and only this machine has it")
-@pytest.mark.parametrize("memory_too", [False, True])
-def test_a_rollback_that_the_mark_cannot_show_voids_the_proof(disk, tmp_path, memory_too):
-    """A write is confirmed. The volume goes back before the mark moves, or the mark goes too."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only this machine has its mark")
+def test_a_rollback_with_the_memory_voids_the_proof(disk, tmp_path):
+    """A write is confirmed and marked. The volume goes back, and the mark goes too."""
     (segment,), (mark,) = segments(disk.etcd), (tmp_path / "memory").iterdir()
-    image = {path: path.read_bytes() for path in (segment, mark)[: 1 + memory_too]}
+    image = {path: path.read_bytes() for path in (segment, mark)}
     _, offset, running = disk.log.tail
     entry = numbers(0, 2, disk.log.end.position + 1)
     with segment.open("r+b") as file:
         file.seek(offset)
         file.write(frame(ENTRY, google_crc32c.extend(running, entry), entry))
-    if memory_too:
-        disk.proof.advance(disk.log.end.position + 1, 0)
+    disk.proof.advance(LogEnd(2, disk.log.end.position + 1), 0)
     for path, content in image.items():
         path.write_bytes(content)
     assert not disk_in(tmp_path).proven
@@ -220,7 +220,7 @@ def opened(request, tmp_path, monkeypatch):
     """Reads the proof of a disk whose member has run."""
     monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "marks"))
     opened = partial(proof.Proof, tmp_path, tmp_path / "etcd", "n1")
-    (first := opened()).renew(END.position)
+    (first := opened()).renew(END)
     if request.param == "stopped":
         first.seal(END)
     elif request.param == "of 0.4.0":
@@ -229,6 +229,13 @@ def opened(request, tmp_path, monkeypatch):
         (tmp_path / "marks/n1").write_text(json.dumps(mark))
     assert opened().holds_for(END)
     return opened
+
+
+def test_a_longer_log_of_an_earlier_term_does_not_pass(opened):
+    """Entries of term 3 have replaced a longer tail of term 2."""
+    opened().advance(LogEnd(3, 480), 480)
+    assert opened().holds_for(LogEnd(3, 480))
+    assert not opened().holds_for(LogEnd(2, 500))
 
 
 def renew_until_killed(opened, renames):
@@ -242,7 +249,7 @@ def renew_until_killed(opened, renames):
 
     with pytest.MonkeyPatch.context() as patch, contextlib.suppress(SystemExit):
         patch.setattr(Path, "replace", rename_unless_killed)
-        opened().renew(END.position)
+        opened().renew(END)
 
 
 @pytest.mark.parametrize("kills", list(product(range(4), repeat=2)), ids=str)
@@ -259,7 +266,7 @@ def test_no_stamp_from_around_a_kill_passes_once_the_member_has_started(opened, 
     texts = [stamp.read_text()]
     renew_until_killed(opened, renames)
     texts.append(stamp.read_text())
-    (started := opened()).renew(END.position)
+    (started := opened()).renew(END)
     started.seal(END)
     for text in texts:
         while not opened().is_touched() or stamp.read_text() != text:  # Change times are coarse.

@@ -89,10 +89,3 @@ def test_a_client_that_resumes_misses_nothing_or_is_refused(seed, wrong_clocks):
 def test_a_clock_that_was_never_set_is_refused():
     with pytest.raises(ValueError, match="clock says 1970-01-01"):
         with_jump((), 5, datetime.fromtimestamp(60, UTC))
-
-
-@pytest.mark.xfail(strict=True, reason="only the clock tells two restores apart")
-def test_two_clusters_that_are_restored_together_refuse_each_other_s_positions():
-    one, other = (with_jump((), 5, TODAY + timedelta(microseconds=late)) for late in (0, 300))
-    with pytest.raises(Conflict):
-        check_covers(one, jumped(other, 6))

@@ -12,9 +12,15 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.credentials import FirstTokens
-from fabricsearch.service.node.policy.address import ETCD, Address, Member, server_offsets
+from fabricsearch.service.node.policy.address import (
+    ETCD,
+    SUPERVISOR,
+    Address,
+    Member,
+    server_offsets,
+)
 from fabricsearch.service.system.files import pretty_json, write_private
-from fabricsearch.store.etcd_member import EtcdConfig
+from fabricsearch.store.etcd_member import EtcdConfig, MarksAt
 from fabricsearch.store.jumps import Jump
 from fabricsearch.store.tls import Tls
 
@@ -135,8 +141,13 @@ class Plan(_File, frozen=True, kw_only=True):
             quota_bytes=self.quota_bytes,
             folder=str(folder),
             tls=self.tls_files(folder),
+            marks=self.marks,
             jumps=self.jumps,
         )
+
+    @property
+    def marks(self) -> MarksAt:
+        return MarksAt(SUPERVISOR - ETCD, f"/{self.cluster}/marks")
 
     def tls_files(self, folder: Path) -> Tls | None:
         """The certificates in the operator's folder or a node's."""

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import secrets
-import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterable
 from http import HTTPStatus
 from pathlib import Path
@@ -114,7 +113,6 @@ class Remote:
 
     def __init__(self, plan: Plan, folder: Path) -> None:
         self._plan = plan
-        self._statuses: dict[Address, tuple[float, Status]] = {}
         self._gateway = Gateway(plan.etcd_cluster_id, plan.tls_files(folder))
         self._in_reach: set[Address] = set()
         """The nodes that answer when a node calls all of the others."""
@@ -231,15 +229,7 @@ class Remote:
         return await self._gateway.call(url, request, answer, timeout_s)
 
     async def status(self, via: Address) -> Status:
-        status = await self.etcd(via, "maintenance/status", {}, Status, ASK_S)
-        self._statuses[via] = time.monotonic(), status
-        return status
-
-    async def recent_status(self, via: Address, within_s: float) -> Status:
-        """One that came so lately, for whichever caller, or else a new one."""
-        came_at, status = self._statuses.get(via, (0.0, None))
-        is_recent = time.monotonic() < came_at + within_s
-        return status if status and is_recent else await self.status(via)
+        return await self.etcd(via, "maintenance/status", {}, Status, ASK_S)
 
     async def confirm(self, via: Address) -> Agreement:
         """The cluster, after `via` has applied a new entry, which shows it to be caught up.

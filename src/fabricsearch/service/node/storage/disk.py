@@ -29,7 +29,7 @@ from fabricsearch.service.node.etcd_files.raft_log import (
 from fabricsearch.service.node.etcd_files.tables import flaw_of, tables_in
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.report import Roster, Version
+from fabricsearch.service.node.policy.report import LogEnd, Roster, Version
 from fabricsearch.service.node.policy.versions import READS_MEMBERS_FROM_STORE, refusal_by_own_disk
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.service.node.storage.proof import MARKS_VARIABLE as MARKS_VARIABLE
@@ -124,7 +124,7 @@ class Disk:
 
     def vouch(self) -> None:
         """Take the disk as current from now on."""
-        self.proof.renew(self.log.end.position if self.log else 0)
+        self.proof.renew(self.log.end if self.log else LogEnd(0, 0))
         self.proven = True
         if self._record.etcd_version != self.etcd_version:
             with contextlib.suppress(OSError):

@@ -1,6 +1,7 @@
 """The proof that a data folder is the one that its member last wrote to."""
 
 import contextlib
+import mmap
 import os
 import secrets
 from pathlib import Path
@@ -26,6 +27,8 @@ class _Mark(msgspec.Struct, frozen=True):
     segment: tuple[str, int] | None
     """Name and inode of the log's newest file."""
     position: int
+    term: int = 0
+    """That of an entry in the log. A longer log of an earlier term may lack confirmed entries."""
     applied: int = 0
     """Unlike `position`, this is in the log before etcd tells of it."""
     sealed: str | None = None
@@ -53,7 +56,9 @@ class Proof:
     def holds_for(self, end: LogEnd) -> bool:
         """Whether a stopped member's log is current. A seal outlasts `chmod` and `chown`."""
         mark = self._mark
-        if mark is None or end.position < mark.position or not self.has_same_files():
+        if mark is None or end.position < mark.position or end.term < mark.term:
+            return False
+        if not self.has_same_files():
             return False
         return not self.is_touched() or mark.sealed == self._stamp.read_text(errors="replace")
 
@@ -74,13 +79,13 @@ class Proof:
         except OSError:
             return True
 
-    def renew(self, position: int) -> None:
+    def renew(self, end: LogEnd) -> None:
         """Take the disk as current from now on. Copies made before this can never pass for it.
 
         The member is stopped, and does not start until the mark names one stamp alone.
         """
-        text, applied = secrets.token_hex(8), min(self.reached, position)
-        mark = _Mark(_boot(), (0, 0), self._newest_segment(), position, applied)
+        text, applied = secrets.token_hex(8), min(self.reached, end.position)
+        mark = _Mark(_boot(), (0, 0), self._newest_segment(), end.position, end.term, applied)
         # A full disk keeps the old stamp, which stays true.
         with contextlib.suppress(OSError), atomic_path(self._stamp, private=True) as new:
             new.write_text(text)
@@ -89,17 +94,26 @@ class Proof:
                 self._write(replace(self._mark, coming=coming))
         self._save(replace(mark, stamp=identity(self._stamp)))
 
-    def advance(self, position: int, applied: int) -> None:
-        """Note how far the running member has come."""
+    def advance(self, end: LogEnd, applied: int) -> None:
+        """Note how far the running member has come. Acknowledgements wait for this.
+
+        The file is written in place, as no kill divides a write within one page.
+        """
+        old = self._mark
+        assert old
+        position, term = max(end.position, old.position), max(end.term, old.term)
+        self._mark = replace(old, position=position, term=term, applied=max(applied, old.applied))
+        data = msgspec.json.encode(self._mark).ljust(mmap.PAGESIZE)
+        with contextlib.suppress(OSError), self._path.open("r+b", buffering=0) as file:
+            if len(data) == mmap.PAGESIZE == file.write(data):
+                return
+        self._write(self._mark)
+
+    def follow_segments(self) -> None:
+        """Name the running member's newest log file."""
         assert self._mark
-        self._save(
-            replace(
-                self._mark,
-                segment=self._newest_segment() or self._mark.segment,
-                position=max(position, self._mark.position),
-                applied=max(applied, self._mark.applied),
-            )
-        )
+        if (newest := self._newest_segment()) not in (None, self._mark.segment):
+            self._save(replace(self._mark, segment=newest))
 
     def accept_touch(self, stamp: tuple[int, int]) -> None:
         """The member has told its position since then, so the log itself can show any harm."""
@@ -113,7 +127,7 @@ class Proof:
         """Note just where the log ends, of a member that was seen to stop."""
         assert self._mark
         text = self._stamp.read_text(errors="replace") or None
-        self._save(replace(self._mark, position=end.position, sealed=text))
+        self._save(replace(self._mark, position=end.position, term=end.term, sealed=text))
 
     def void(self) -> None:
         """What the log had reached stays known."""

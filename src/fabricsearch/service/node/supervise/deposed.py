@@ -43,7 +43,7 @@ async def note_when_deposed(site: Site, remote: Remote, etcd_folder: Path) -> No
     while True:
         await asyncio.sleep(_LOOK_S)
         with contextlib.suppress(Unavailable):
-            if (status := await remote.recent_status(site.nearest, _LOOK_S)).leader:
+            if (status := await remote.status(site.nearest)).leader:
                 led_in = status.header.raft_term * (status.leader == status.header.member_id)
                 continue
         with contextlib.suppress(aiohttp.ClientError, OSError):

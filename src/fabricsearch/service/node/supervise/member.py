@@ -35,13 +35,14 @@ from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk, read_ahead
 from fabricsearch.service.node.storage.sync_timer import SyncTimer
+from fabricsearch.service.node.supervise.marker import Marker
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.service.system.files import sync
 from fabricsearch.store.base import Unavailable
 
 TICK_S = 0.2
 SERVING_TICK_S = 0.5
-MARK_S = 0.1
+COPIES_S = 0.1
 MEMBERS_S = 1.0
 TRUST_S = 600.0
 """Time enough to fetch a store. The operator's word is not kept for some later outage."""
@@ -68,6 +69,7 @@ class MemberKeeper:
         self._site, self._remote, self._lock = site, remote, lock
         self._founders = founders(site.plan.cluster, site.plan.nodes, site.plan.tls)
         self.disk = Disk(site, Roster(0, self._founders))
+        self.marker = Marker(site, self.disk.proof, lambda: self._etcd)
         self.presence = Presence(site, remote)
         self._recovery = Recovery(site, remote, self.disk)
         self._standing = Standing(site, remote, self.disk)
@@ -82,7 +84,7 @@ class MemberKeeper:
         self._awaiting = "starting"
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
-        self._led = self._is_touched = self._is_in_upkeep = self._has_refetched = False
+        self._is_in_upkeep = self._has_refetched = False
         self._is_outrun = self._has_served = False
         """Since its member last started."""
         self._short_logs: set[Address] = set()
@@ -103,6 +105,7 @@ class MemberKeeper:
 
     def report(self) -> Report:
         disk, stopped = self.disk, self._etcd is None and not self._is_in_upkeep
+        led = self.marker.has_leader and self._votes()  # A learner never misses its own.
         report = Report(
             cluster=self._site.plan.cluster,
             name=self._site.name,
@@ -122,11 +125,11 @@ class MemberKeeper:
             failing=self._failures >= FAILURES_TO_REJOIN,
             trusted=time.monotonic() < self._trusted_until,
             withdrawn=self._standing.withdrawn,
-            serving=self.serving and self._led,
-            led=self._led,
+            serving=self.serving and led,
+            led=led,
             joining=self._recovery.is_at_work,
             sync_s=self._timer.sync_s,
-            awaiting=self._awaiting or ("" if self._led else "its member has no leader"),
+            awaiting=self._awaiting or ("" if led else "its member has no leader"),
             short_of_disk=disk.is_short(),
         )
         if self.serving or not (own := disk.log):
@@ -193,7 +196,7 @@ class MemberKeeper:
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._watch())
+                tasks.create_task(self.marker.run())
                 tasks.create_task(self._watch_copies())
                 tasks.create_task(self.presence.run(self.others))
                 tasks.create_task(self._timer.run(self._loads_the_disk))
@@ -263,7 +266,7 @@ class MemberKeeper:
             if self.disk.changed():
                 await asyncio.to_thread(self.disk.examine)
             return
-        if self._is_touched or not self.disk.proof.has_same_files():
+        if self.marker.is_touched or not self.disk.proof.has_same_files():
             log.error("the data folder was changed under a running member")
         elif self.disk.gate.is_shut and (self._copying_since or self.disk.gate.was_sent_one()):
             log.warning("the leader's log begins too late for this node, which refuses its copy")
@@ -290,7 +293,7 @@ class MemberKeeper:
             self.presence.heard_of.clear()
         if not self.serving:
             log.info("this node has caught up, and votes")
-            self.serving, self._led, self._awaiting, self._view = True, True, "", None
+            self.serving, self.marker.has_leader, self._awaiting, self._view = True, True, "", None
             self._refusals_left, self._trusted_until = COPIES_TO_REFUSE, 0.0
             self._serving_since, self._has_served = time.monotonic(), True
             await asyncio.to_thread(self.disk.drop_old_data)
@@ -509,37 +512,14 @@ class MemberKeeper:
             self.disk.gate.release()
             if self._is_lone():
                 await asyncio.to_thread(self._lone_keys.note_new)
-            self._led, self._is_touched, self._copying_since = False, False, None
+            self.marker.has_leader = self.marker.is_touched = False
+            self._copying_since = None
             await asyncio.to_thread(self.disk.examine, seal=True, thoroughly=self._failures > 0)
             self._etcd = None
 
-    async def _watch(self) -> None:
-        """Keep the mark, and note whether there is a leader. A learner never misses its own.
-
-        A member that is catching up answers nothing, but does go on to new log files.
-        """
-        proof = self.disk.proof
-        while True:
-            await asyncio.sleep(MARK_S)
-            if (asked := self._etcd) is None or asked.returncode is not None:
-                continue
-            with contextlib.suppress(OSError):
-                stamp, is_touched, status = proof.stamp(), proof.is_touched(), None
-                with contextlib.suppress(Unavailable):
-                    status = await self._remote.status(self._site.nearest)
-                if self._etcd is not asked or asked.poll() is not None:
-                    continue
-                self._led = bool(status and status.leader) and self._votes()
-                if proof.has_same_files():
-                    reached = (status.raft_index, status.raft_applied_index) if status else (0, 0)
-                    proof.advance(*reached)
-                    if is_touched and status:
-                        proof.accept_touch(stamp)
-                self._is_touched |= is_touched
-
     async def _watch_copies(self) -> None:
         while True:
-            await asyncio.sleep(MARK_S)
+            await asyncio.sleep(COPIES_S)
             since = self._copying_since or time.monotonic()
             self._copying_since = since if self._etcd and self.disk.gate.is_receiving() else None
 

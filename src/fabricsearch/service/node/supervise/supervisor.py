@@ -1,6 +1,7 @@
 """A node's process: one etcd member, its servers, and a port on which it reports to its peers.
 
-No client or worker ever talks to this process, so none can delay what it decides.
+No client or worker ever talks to this process, so none can delay what it decides. Servers ask it
+only for its mark.
 """
 
 import asyncio
@@ -131,7 +132,8 @@ def _reporting(
     async def admit_own_release(request: web.Request, handler: Handler) -> web.StreamResponse:
         """A node of any release ends at a conflict. Only the majority's release answers so."""
         release = request.headers.get(RELEASE, UNNAMED_RELEASE)
-        if release == __version__ or request.match_info.http_exception:
+        is_for_any = request.match_info.http_exception or request.path == site.plan.marks.path
+        if release == __version__ or is_for_any:
             response = await handler(request)
         else:
             why = f"{site.name} runs fabricsearch {__version__}, and this is {release}. "
@@ -159,6 +161,7 @@ def _reporting(
         web.get(f"/{cluster}/report", report),
         web.post(f"/{cluster}/trust", trust),
         web.post(f"/{cluster}/found", found),
+        web.get(site.plan.marks.path, keeper.marker.serve),
     ]
     tls = site.tls.server_context(nodes_only=True) if site.tls else None
     return listening(site.listen, [SUPERVISOR], routes + giving, tls, admit, admit_own_release)

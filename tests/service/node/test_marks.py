@@ -1,0 +1,75 @@
+"""Nothing is acknowledged or shown before a majority's marks cover it, on real nodes."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from fabricsearch.service.node.etcd_files.etcd_log import segments
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.policy.report import Roster
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
+from fabricsearch.store.base import Span, Transaction
+from tests.store.etcd_cluster import patiently
+
+_WRITE = Transaction(puts=[(b"key", b"acknowledged")])
+_IMAGE_BYTES = 2**20
+
+
+def signal_supervisors(nodes, number, *names):
+    """Their members run on."""
+    for name in names:
+        os.kill(nodes.processes[name].pid, number)
+
+
+def rolled_back_passes(nodes, name, monkeypatch):
+    """As on a volume that went back to just before the write: the same files, and no more log."""
+    [segment] = segments(nodes.data(name) / "etcd")
+    with segment.open("r+b") as file:
+        if (at := file.read(_IMAGE_BYTES).find(b"acknowledged")) >= 0:
+            file.seek(at)
+            file.write(bytes(_IMAGE_BYTES))
+    monkeypatch.setenv(MARKS_VARIABLE, str(nodes.folder / f"{name}.memory"))
+    disk = Disk(Site.load(nodes.folder / name), Roster(0, ()))
+    return disk.proof.holds_for(disk.log.end)
+
+
+@pytest.mark.parametrize(("count", "grown"), [(1, 0), (3, 0), (1, 2)])
+async def test_no_majority_passes_on_disks_from_just_before_an_acknowledged_write(
+    cluster, monkeypatch, count, grown
+):
+    nodes = await cluster(count)
+    async with nodes.store() as store:
+        await patiently(store.read)
+        await nodes.grow(grown)
+        await patiently(store.read)
+        await patiently(lambda: store.commit(_WRITE))
+        nodes.kill()
+    passing = [name for name in nodes.plan.nodes if rolled_back_passes(nodes, name, monkeypatch)]
+    assert 2 * len(passing) < count + grown
+
+
+async def test_answers_wait_for_any_majority_s_marks_and_for_no_more(cluster):
+    nodes = await cluster()
+    async with nodes.store() as store, nodes.store() as reader:
+        for name in nodes.plan.nodes:
+            signal_supervisors(nodes, signal.SIGSTOP, name)
+            await patiently(lambda: store.commit(_WRITE))
+            signal_supervisors(nodes, signal.SIGCONT, name)
+        await patiently(reader.read)
+        signal_supervisors(nodes, signal.SIGSTOP, "n1", "n2")
+        write = Transaction(puts=[(b"key", b"unmarked")])
+        calls = [asyncio.create_task(patiently(lambda: store.commit(write)))]
+        while b"unmarked" not in segments(nodes.data("n3") / "etcd")[-1].read_bytes():
+            await asyncio.sleep(0.05)
+
+        async def shown(read):
+            while (await patiently(lambda: read(Span(b"key")))).spans[0][0].value != b"unmarked":
+                pass
+
+        calls += [asyncio.create_task(shown(read)) for read in (reader.read, reader.glance)]
+        done, _ = await asyncio.wait(calls, timeout=1)
+        assert not done
+        signal_supervisors(nodes, signal.SIGCONT, "n1")
+        await asyncio.gather(*calls)
