@@ -16,11 +16,8 @@ from fabricsearch.service.node.peers.remote import ASK_S
 from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.service.node.storage.proof import Proof
-from fabricsearch.store.base import Unavailable
-from fabricsearch.store.etcd_failover import STARVED_S
-from fabricsearch.store.etcd_grpc import Members, Method
 from fabricsearch.store.etcd_marks import Marked, Point
-from fabricsearch.store.etcd_messages import Message
+from fabricsearch.store.etcd_progress import OwnMember
 
 MARK_S = 0.1
 """The longest between two moves of the mark, and between two looks at its files and the voters."""
@@ -35,8 +32,8 @@ class Marker:
 
     def __init__(self, site: Site, proof: Proof, running: Callable[[], Process | None]) -> None:
         self._proof, self._running = proof, running
-        self._members = Members(site.plan.etcd_cluster_id, site.tls)
-        self._endpoint = site.nearest.url(ETCD, site.plan.tls)
+        endpoint = site.nearest.url(ETCD, site.plan.tls)
+        self._own = OwnMember(endpoint, site.plan.etcd_cluster_id, site.tls)
         self._marked: Marked | None = None
         self._wanted: dict[web.WebSocketResponse, Point] = {}
         self._is_asked = asyncio.Event()
@@ -63,16 +60,13 @@ class Marker:
         return socket
 
     async def run(self) -> None:
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._keep_moving())
-                while True:
-                    await asyncio.sleep(MARK_S)
-                    if self._member():
-                        with contextlib.suppress(OSError):
-                            self._look_at_files()
-        finally:
-            await self._members.close()
+        async with contextlib.aclosing(self._own), asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_moving())
+            while True:
+                await asyncio.sleep(MARK_S)
+                if self._member():
+                    with contextlib.suppress(OSError):
+                        self._look_at_files()
 
     def _member(self) -> Process | None:
         member = self._running()
@@ -103,35 +97,26 @@ class Marker:
                 await wait(self._is_asked, min(MARK_S, waited_s / 8) - REST_S)
 
     async def _move(self, member: Process) -> None:
-        """etcd reads its revision first, so the position and the term are at least that entry's."""
         stamp, is_touched = self._proof.stamp(), self._proof.is_touched()
-        status = await self._ask("Status")
+        status = await self._own.progress()
         if self._member() is not member:
             return
         self.has_leader = bool(status and status.leader)
         if status:
-            end = LogEnd(status.raft_term, status.raft_index)
-            self._proof.advance(end, status.raft_applied_index)
+            self._proof.advance(LogEnd(status.term, status.committed), status.applied)
             if is_touched and self._proof.has_same_files():
                 self._proof.accept_touch(stamp)
         self.is_touched |= is_touched
         if status and self._wanted and await self._knows_voters():
-            point = Point(status.raft_term, status.header.revision)
-            self._marked = Marked(status.header.member_id, point, self._voters)
+            self._marked = Marked(status.member, Point(status.term, status.revision), self._voters)
 
     async def _knows_voters(self) -> bool:
         """A list that lacks the last change will do, as its majorities meet the next one's."""
         if (now := time.monotonic()) > self._listed_at + MARK_S:
-            if not (listing := await self._ask("MemberList")):
+            if not (voters := await self._own.voters()):
                 return False
-            voters = (each.id for each in listing.members if not each.is_learner)
-            self._voters, self._listed_at = tuple(voters), now
+            self._voters, self._listed_at = voters, now
         return True
-
-    async def _ask(self, method: Method) -> Message | None:
-        with contextlib.suppress(Unavailable):
-            return await self._members.call(self._endpoint, method, {}, STARVED_S)
-        return None
 
     async def _answer(self, socket: web.WebSocketResponse) -> None:
         if self._marked and socket in self._wanted and self._marked.point >= self._wanted[socket]:
