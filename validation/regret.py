@@ -138,15 +138,16 @@ def questions(study: Study, count: int) -> list[Question]:
     asked = [Question(price) for price in PRICES]
     while len(asked) < count:
         limits = {
-            "max_watts": draw.choice(wirings).watts,
+            "max_watts": draw.choice(wirings).watts or None,
             "max_cost": draw.choice(wirings).cost,
             "min_resilience": max(0, draw.choice(wirings).resilience),
             "max_step_time_s": draw.choice(wirings).step_time_s,
         }
         chosen = draw.choices(list(limits), weights=[4, 2, 2, 1], k=draw.choice([1, 1, 2]))
         filters = Filters(**{name: limits[name] for name in chosen})
-        if any(map(filters.admits, wirings)):
-            asked.append(Question(draw.choice(PRICES), filters))
+        question = Question(draw.choice(PRICES), filters)
+        if question not in asked and any(map(filters.admits, wirings)):
+            asked.append(question)
     return asked[:count]
 
 
