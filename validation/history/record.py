@@ -67,6 +67,11 @@ def with_fields_of(earlier, later):
     return later
 
 
+def every_stage(cluster):
+    """What a stream's query needs to give the whole log. An earlier release gives that unasked."""
+    return "" if cluster.release else "&stage=all"
+
+
 def read(path):
     return [json.loads(line) for line in Path(path).read_text().splitlines()]
 

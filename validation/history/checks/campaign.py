@@ -71,7 +71,7 @@ class Campaign:
                 and line["got"]
             ):
                 self.complete_to = max(self.complete_to, line["results"][-1]["position"])
-        counts, self.prefixes, self.counts = Counter(), {}, {0: (0, 0, 0, 0, 0)}
+        counts, self.prefixes, self.counts = Counter(), {}, {0: (0, 0, 0, 0, 0, 0)}
         for r in self.log:
             counts[r["stage"]] += 1
             counts[r["stage"], "failed"] += r["outcome"] != "scored"
@@ -82,13 +82,14 @@ class Campaign:
                 counts["screen", "failed"],
                 counts["fine", "failed"],
                 counts["spent"],
+                counts["final"],
             )
-        for position, (screen, fine, bad_screen, bad_fine, spent) in self.counts.items():
-            self.prefixes[screen, fine, bad_screen + bad_fine, spent] = position
+        for position, (screen, fine, bad_screen, bad_fine, spent, final) in self.counts.items():
+            self.prefixes[screen, fine, bad_screen + bad_fine, spent, final] = position
         positions += [
             (line["t1"], self.prefixes.get(counted(s), 0))
             for line, s in self.statuses
-            if sum(s["saved"].values()) <= self.size(self.complete_to)
+            if saved_in_all(s) <= self.size(self.complete_to)
         ]
         self.known = Timeline(positions)
 
@@ -138,7 +139,12 @@ def counted(status):
         status["saved"].get("fine", 0),
         status["failed"],
         status["spent"],
+        status.get("also_saved", {}).get("final", 0),
     )
+
+
+def saved_in_all(status):
+    return sum(status["saved"].values()) + sum(status.get("also_saved", {}).values())
 
 
 def is_running(status):

@@ -3,6 +3,7 @@
 import math
 import re
 
+from validation.history.checks.campaign import saved_in_all
 from validation.history.record import FUTURE
 
 SCORES = (
@@ -38,7 +39,7 @@ def up_to_one_that_searched(sources, time):
 
 
 def is_seen_whole(c):
-    most = max(sum(status["saved"].values()) for _, status in c.statuses)
+    most = max(saved_in_all(status) for _, status in c.statuses)
     return len(c.log) >= most and not c.sent("delete", math.inf)
 
 

@@ -2,7 +2,7 @@
 
 import math
 
-from validation.history.checks.campaign import Timeline, beats, counted, is_running
+from validation.history.checks.campaign import Timeline, beats, counted, is_running, saved_in_all
 from validation.history.record import UNKNOWN, may_act, ok
 
 WORKER_FAULTS = ("kill_worker", "stop_worker", "pause_worker", "kill_evaluator", "cut_worker")
@@ -44,7 +44,7 @@ def counts(history, c):
             line,
         )
         history.expect("genuine", not status["disagreements"], "workers disagreed", line, id=c.id)
-        total = sum(status["saved"].values())
+        total = saved_in_all(status)
         if total <= size:
             history.expect(
                 "exact_counts",
@@ -216,6 +216,13 @@ def endings(history, c):
                 id=c.id,
                 key=member["key"],
             )
+        history.expect(
+            "settled",
+            not (rechecked and "final" in status["core_seconds"]) or c.upto(end, "final"),
+            "done with no finalist",
+            line,
+            id=c.id,
+        )
         builds = [r for r in screens if r["known_as"]]
         for r in screens:
             leads = r["known_as"] and not any(
@@ -278,7 +285,7 @@ def removals(history, c):
                 "archives",
                 not is_running(status)
                 and upto >= c.known.before(math.inf)
-                and sum(status["saved"].values()) == c.size(upto),
+                and saved_in_all(status) == c.size(upto),
                 "archived while running, or with a result newer than the download",
                 line,
                 id=c.id,

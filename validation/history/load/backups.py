@@ -35,5 +35,5 @@ def restore_some(clients, options):
 
 
 def _log(cluster, record, campaign):
-    rows = cluster.call(f"/v1/campaigns/{campaign}/results").splitlines()
+    rows = cluster.call(f"/v1/campaigns/{campaign}/results?stage=all").splitlines()
     return [record.number(json.loads(row)) for row in rows]

@@ -6,7 +6,7 @@ import itertools
 
 from validation.history.load.clients import Campaign
 from validation.history.load.inputs import make_spec
-from validation.history.record import UNKNOWN
+from validation.history.record import UNKNOWN, every_stage
 
 
 async def submit(clients, team, spec, key, query, once=False):
@@ -142,7 +142,7 @@ async def download(clients, c):
             c,
             "stream",
             "GET",
-            f"/results?after={positions[-1]}",
+            f"/results?after={positions[-1]}" + every_stage(clients.cluster),
             after=positions[-1],
             stage=None,
             patience=20,

@@ -5,7 +5,7 @@ import asyncio
 from validation.history.load.clients import TEAMS
 from validation.history.load.inputs import cable_list
 from validation.history.load.owners import submit
-from validation.history.record import FUTURE, STAGES
+from validation.history.record import FUTURE, STAGES, every_stage
 
 
 async def read_on(clients):
@@ -78,7 +78,8 @@ async def read(clients, c):
             c,
             "stream",
             "GET",
-            f"/results?after={after}" + (f"&stage={stage}" if stage else ""),
+            f"/results?after={after}"
+            + (f"&stage={stage}" if stage else every_stage(clients.cluster)),
             after=after,
             stage=stage,
         )

@@ -10,7 +10,7 @@ from validation.history.load.commands import use_commands
 from validation.history.load.owners import make_room, own
 from validation.history.load.readers import read_on
 from validation.history.load.tokens import mind_tokens
-from validation.history.record import STAGES
+from validation.history.record import STAGES, every_stage
 
 
 def begin(clients):
@@ -71,7 +71,15 @@ async def read_everything(clients, server):
         await clients.about(c, "status", "GET", **options)
         await clients.about(c, "input", "GET", "/campaign", **options)
         await clients.about(c, "proposals", "GET", "/proposals", **options)
-        await clients.about(c, "stream", "GET", "/results", after=0, stage=None, **options)
+        await clients.about(
+            c,
+            "stream",
+            "GET",
+            "/results?after=0" + every_stage(clients.cluster),
+            after=0,
+            stage=None,
+            **options,
+        )
         for stage in STAGES:
             await clients.about(c, "front", "GET", f"/front?stage={stage}", stage=stage, **options)
             await clients.about(

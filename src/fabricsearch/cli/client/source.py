@@ -15,7 +15,7 @@ from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
-from fabricsearch.simulate.result import ALL_STAGES, Result, Selection, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, Result, Selection, Stage
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -79,7 +79,8 @@ class Source(ABC):
         self, question: Question, stage: Stage = "fine", tell: Tell = lambda _: None
     ) -> "Overview":
         """An overview for one question, whose pick has been settled if that can be done."""
-        can_tell = stage == "fine" and not self.status().archived
+        is_current = self.front(stage).simulator == SIMULATOR[stage]
+        can_tell = stage == "fine" and is_current and not self.status().archived
         standing = self.settle(question, tell) if can_tell else None
         overview = dataclasses.replace(self.overview(stage), standing=standing)
         return overview.at_gpu_price(question.gpu_price)
