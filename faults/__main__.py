@@ -1,4 +1,4 @@
-"""The commands. docs/guarantees.md shows how they fit together."""
+"""The commands. README.md in this folder shows how they fit together."""
 
 import asyncio
 import gc

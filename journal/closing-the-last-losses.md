@@ -57,6 +57,9 @@ That trial replayed from a whole copy of the store. Building it on notes showed 
 - **The alarm's state is not always known.** A full member raises its alarm again and again, so winding the entries back can clear one that stood. Both states are tried.
 - **A replay must not be able to do harm.** It is believed only if it gives the very names and sizes that the store has. Otherwise the node waits for `trust`.
 
+A lone node of `cluster up` was then killed 16 times under two real campaigns, half of those as a reboot. The kills left 1,226 entries on no note, and a bit was changed in 47 of their keys.
+All 47 were put back, no start needed `trust`, and both audits were exact.
+
 A file beside the notes shows that there were some, so that losing them differs from a disk of 0.4.0, which never had any.
 
 ## Versions of etcd
@@ -82,6 +85,9 @@ Deleted: the whole copy from a peer of 0.3.0, the fallbacks for calls that 0.4.0
 A node of 0.5.0 cannot be taught to refuse. But it ends, printing the text, when a peer answers 409, as a removed node is told. So supervisors name their release in a header, and answer other callers so.
 If every node did that, the first one to be upgraded by the old manual would stop all the rest. So only the release that has a majority in sight refuses. A node that sees a majority of another release
 ends, and while neither has one, the newer keeps its member stopped. A node's folder takes the new format only when its member first starts, so one that was refused can go back.
+
+That was run against real nodes of 0.5.0, upgraded one at a time by the old manual. The first upgraded node ended and left the others serving. With the second, the last old one ended, and again when it was restarted.
+Clusters of 0.3.0, 0.4.0 and 0.5.0, of one or three nodes, served 4 to 13 s after all were stopped and upgraded together.
 
 ## The packages
 

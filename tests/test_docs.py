@@ -6,7 +6,11 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")])
+PAGES = sorted(
+    page
+    for pattern in ("*.md", "docs/*.md", "faults/*.md", "journal/**/*.md")
+    for page in ROOT.glob(pattern)
+)
 
 
 def anchors(page):
