@@ -8,7 +8,7 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.reach import Reach, connectivity
 from fabricsearch.report.findings import stress_section
 from fabricsearch.simulate.evaluator import Evaluator
@@ -25,8 +25,8 @@ ISLANDS = Genome((LEAVES,))
 THIN, FULL = (Genome((LEAVES, Upper(0, 200, uplinks, 1, planes=2))) for uplinks in (1, 24))
 
 
-def racks(limits=(), gpus=512, **cluster):
-    workload = {"name": "moe", "model": "deepseek-v3", "gpus": gpus, "global_batch": 1024}
+def racks(limits=(), job_gpus=512, **cluster):
+    workload = {"name": "moe", "model": "deepseek-v3", "gpus": job_gpus, "global_batch": 1024}
     hardware = {
         "switches": [
             {"name": "leaf", "price": 20_000, "ports": {200: 48}},
@@ -63,9 +63,17 @@ def test_a_wiring_that_fits_one_placement_is_as_fast_only_if_no_host_is_out(stag
 
 def test_the_drained_step_is_near_what_a_renumbered_cable_list_gives():
     score = scored(racks(), THIN).workloads["moe"]
-    [loss] = losses(racks(), THIN, [{3: [0]}])
+    [loss] = losses(racks(), THIN, [{1: [0, 1], 7: [0]}])
     assert score.drained_s / score.packed_s == pytest.approx(1 + loss, rel=0.1)
     assert max(losses(racks(), FULL, patterns(8, 18).values())) < 0.001
+
+
+def test_a_wiring_that_bears_one_tray_out_of_a_rack_but_not_two_is_charged_for_it():
+    runs = Genome((Attached(200, 208, 2, fold=8, dimensions=(Dimension("mesh", 200, 3, 2, 4),)),))
+    one, two = losses(racks(), runs, [{3: [0]}, {3: [0, 1]}])
+    assert one < 0.01 and two > 0.05
+    score = scored(racks(), runs, "fine").workloads["moe"]
+    assert score.drained_s > 1.05 * score.packed_s
 
 
 def test_islands_are_refused_unless_ranks_never_shift():
@@ -77,7 +85,7 @@ def test_islands_are_refused_unless_ranks_never_shift():
 
 def test_islands_are_refused_even_if_the_screens_draw_misses_the_job():
     with pytest.raises(Unbuildable, match="no switches join gpu0 and gpu4, which have the same"):
-        Evaluator(racks(gpus=128)).prepare(ISLANDS)
+        Evaluator(racks(job_gpus=128, gpus=1152)).prepare(Genome((Attached(200, 48, 2, 24),)))
 
 
 def test_stress_shows_hosts_out_of_use_even_where_they_have_no_weight():

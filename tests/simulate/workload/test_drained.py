@@ -90,16 +90,19 @@ def test_with_no_host_out_the_job_is_packed():
     assert ranks(campaign, *missing_hosts(campaign.cluster, 0)) == packed
 
 
-@pytest.mark.parametrize(("gpus", "gpu", "count"), [(64, "h100", 1), (9216, "gb300", 23)])
+@pytest.mark.parametrize(
+    ("gpus", "gpu", "count"), [(64, "h100", 1), (576, "gb300", 3), (9216, "gb300", 23)]
+)
 def test_the_screens_draw_is_spread_over_the_cluster_and_later_ones_differ(gpus, gpu, count):
     cluster = on(gpus, gpus, {}, gpu=gpu).cluster
     draws = [sorted(missing_hosts(cluster, draw).tolist()) for draw in range(5)]
-    assert {len(set(draw)) for draw in draws} == {count}
+    assert len(draws[0]) == count and {len(draw) for draw in draws} <= {count - 1, count} - {0}
     assert len(set(map(tuple, draws))) > 2
     hosts = gpus // cluster.gpus_per_host
-    assert np.diff([0, *draws[0], hosts]).max() < 2 * hosts / count
+    assert np.diff([0, *draws[0], hosts]).max() < 2 * hosts / max(1, count - 1)
     in_server = cluster.gpus_per_server // cluster.gpus_per_host
     assert all(host % in_server == 0 or host - 1 in draw for draw in draws for host in draw)
+    assert in_server == 1 or all(1 in np.remainder(draw, in_server) for draw in draws)
 
 
 @pytest.mark.parametrize(("routing", "family"), [*product(["ecmp", "spray"], ["fat-tree", "hpn"])])

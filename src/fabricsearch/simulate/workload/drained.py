@@ -14,16 +14,22 @@ _GOLDEN = 0.3819660112501051
 
 
 def missing_hosts(cluster: Cluster, draw: int) -> NDArray[np.intp]:
-    """At least one, unless `hosts_out` is 0. A server loses its first, so all its ranks shift.
+    """At least one, unless `hosts_out` is 0. Where a server has several, the cases are hard ones.
 
-    That is the hardest case. If any tray may be the one, picks still lose up to 6% to racks that
-    lack their first (journal/drained-placement.md).
+    A server loses its first hosts, so that all its ranks shift, and among at least two that lose
+    any, one loses two. Without either rule, picks lose up to 10% to a few missing trays
+    (journal/drained-placement.md).
     """
-    hosts, in_server = (
-        gpus // cluster.gpus_per_host for gpus in (cluster.gpus, cluster.gpus_per_server)
+    if not cluster.hosts_out:
+        return np.zeros(0, np.intp)
+    hosts = cluster.gpus // cluster.gpus_per_host
+    in_server = cluster.gpus_per_server // cluster.gpus_per_host
+    count = round(hosts * cluster.hosts_out)
+    servers = (
+        _drawn(hosts, max(2, count - 1) if in_server > 1 else max(1, count), draw) // in_server
     )
-    count = max(1, round(hosts * cluster.hosts_out)) if cluster.hosts_out else 0
-    lost = np.bincount(_drawn(hosts, count, draw) // in_server)
+    lost = np.bincount(servers)
+    lost[servers[0]] = max(2, lost[servers[0]])
     return np.flatnonzero(np.arange(in_server) < lost[:, None])
 
 
@@ -33,7 +39,7 @@ def _drawn(hosts: int, count: int, draw: int) -> NDArray[np.intp]:
     The screen has only one, which must not be lucky. So it has a host in each of so many equal
     stretches of the cluster, at offsets that share no period with any wiring.
     """
-    if draw != SCREEN_DRAW or not count:
+    if draw != SCREEN_DRAW:
         # Unlike a Generator's, this stream is the same in every release of NumPy.
         return np.random.RandomState(draw).permutation(hosts)[:count]
     starts = np.arange(count + 1) * hosts // count
