@@ -41,6 +41,7 @@ class Record:
         return with_fields_of(first, got) if self.spans_an_upgrade else got
 
     def number(self, result):
+        result = {name: value for name, value in result.items() if name != "cursor"}  # A stream's.
         if self.spans_an_upgrade:
             self.first = self.first or result
             scores = next(iter(self.first["workloads"].values()))
