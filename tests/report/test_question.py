@@ -208,3 +208,14 @@ def test_a_question_is_the_same_after_it_has_been_sent(question):
     for ours, theirs in zip(question.filters.bounds(), read.filters.bounds(), strict=True):
         for share in 0.9996, 0.99999, 1, 1.00001, 1.0004:
             assert ours.keeps(ours.limit * share) == theirs.keeps(ours.limit * share)
+
+
+def test_wirings_just_short_of_a_limit_are_not_tried_a_few_at_a_time():
+    world = World(10)
+    for scored in world.scores.values():
+        for key, result in scored.items():
+            scored[key] = replace(result, resilience=0.9 if result.cost > 1400 else 0.895)
+    world.log = [world.scores[result.stage][result.key] for result in world.log]
+    question = Question(filters=Filters(min_resilience=0.9))
+    assert sum(result.stage == "final" for result in world.settle(question)) <= 20
+    assert world.regret(question) < 0.005

@@ -4,6 +4,7 @@ Scores of two stages are never compared as they stand. The earlier ones are firs
 largest gap that the campaign has seen near the best. journal/challengers.md has the figures.
 """
 
+import math
 from array import array
 from bisect import bisect_left
 from collections.abc import Collection, Iterable
@@ -24,8 +25,11 @@ LEAST_GAP, LEAST_RESILIENCE_GAP = 0.01, 0.01
 """Those that are assumed until larger ones are seen."""
 WORTH = 0.001
 """A challenger must be able to win by this share of the training cost."""
-BORDERLINE_SHARE = 0.25
-"""So many more are scored that break a filter, but might pass it at the later stage."""
+BORDERLINE_GAPS, BORDERLINE_SHARE = (0.2, 1), 0.15
+"""So many more are scored that break a filter by less than each of these parts of the gap.
+
+One that still breaks it keeps its place, or they would be tried a few at a time, round after round.
+"""
 
 _ROW = np.dtype(
     [(name, "f8") for name in ("cost", "step_time_s", "resilience", "watts", "useful_s", "frame")]
@@ -97,20 +101,24 @@ class Contest:
 
         No step is expected to fall below `fastest_s`.
         """
-        is_open = ~self._has_broken & ~self._earlier.among(out)
+        is_open = ~self._earlier.among(out)
         unscored = self._values[is_open & self._passes & ~self._is_scored]
         target = min(self._best, unscored.min(initial=np.inf))
         gap, resilience_gap = self._gaps(target)
-        hoped = self._rows.copy()
-        share = np.clip(fastest_s / hoped["step_time_s"], 1 - gap, 1)
-        hoped["step_time_s"] *= share
-        hoped["resilience"] += resilience_gap * (hoped["resilience"] >= 0)
-        could_win = (self._values * share < target * (1 - WORTH)) | (self._values <= target)
-        is_hopeful = is_open & could_win & _admitted(hoped, self._filters)
-        sure = self._in_order(is_hopeful & self._passes)
-        borderline = self._in_order(is_hopeful & ~self._passes)
-        keys = sure[:most] + borderline[: int(most * BORDERLINE_SHARE)]
-        return Band(keys, gap, len(sure) + len(borderline) - len(keys))
+        if (self._passes & self._has_broken).any():  # So may the best unscored one, and the next.
+            target = self._best
+        share = np.clip(fastest_s / self._rows["step_time_s"], 1 - gap, 1)
+        is_open &= (self._values * share < target * (1 - WORTH)) | (self._values <= target)
+        sure = self._in_order(is_open & self._passes & ~self._has_broken)
+        keys, passed = sure[:most], self._passes
+        for part in BORDERLINE_GAPS:
+            hoped = self._rows.copy()
+            hoped["step_time_s"] *= 1 - part * (1 - share)
+            hoped["resilience"] += part * resilience_gap * (hoped["resilience"] >= 0)
+            passes = _admitted(hoped, self._filters)
+            keys += self._in_order(is_open & passes & ~passed)[: math.ceil(most * BORDERLINE_SHARE)]
+            passed = passes
+        return Band(keys, gap, max(0, len(sure) - most))
 
     def best_of(self, keys: Iterable[str], most: int) -> list[str]:
         """Up to `most` of those wirings that pass the filters, by their training cost."""
