@@ -19,7 +19,8 @@ So an upgrade is now stop, install, start. Outside the nodes' supervisors that t
 | A `format` field in each result | It needs one default when built and another when decoded. The simulator's version already tells. |
 | **Add the fields as an old result is read** | Nothing stored changes, so positions and cursors hold. One hook in `Result` covers archives and folders, and servers apply it to a batch's or a summary's lines, so that `curl` sees the fields too. |
 
-We first meant to strip the fake bands. They stay, because 0.5.0's client may archive an old campaign from a new server. It drops the real fields, and with the bands its archive still loses nothing.
+The fake bands stay in `needs`, so a result only gains fields. Our first reason was that 0.5.0's client might archive an old campaign from a new server, and drop the real ones.
+When we tried, it could not: it refuses the campaign's input, which has new fields too, before anything is dropped.
 
 On 105 results for 64 GPUs, decoding one of 0.5.0 takes 5 to 6 µs, against 2 to 2.6 for a new one. Serving one costs 7 to 9 µs more. New results pay one match of a pattern for each batch.
 

@@ -15,7 +15,7 @@ from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.synthetic import Bodies
 from fabricsearch.service.common.timing import RENEW_S
 from fabricsearch.service.log.layout import partition_of
-from fabricsearch.service.wire.protocol import Claim, Go, Routes, Stored, Submit
+from fabricsearch.service.wire.protocol import Claim, Go, Routes, ServerFrame, Stored, Submit
 from fabricsearch.service.worker.link import Links
 
 SET_UP_S = 6
@@ -41,6 +41,9 @@ class Flooder:
             yield
         finally:
             del self._senders[url]
+
+    def frame(self, messages):
+        return ServerFrame(self.cluster, messages)
 
     def receive(self, url, frame):
         self.cluster, now = frame.cluster, time.time()

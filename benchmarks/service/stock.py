@@ -64,11 +64,12 @@ async def _finished_campaign(_, cluster, evaluations):
 
 
 def _in_commits(entries):
-    """A batch's copy keeps its position."""
+    """A batch's copy keeps its position, and has no checksum of its key, which changes."""
     puts = []
     for entry in entries:
         batch = decode(entry, Batch) if b"/b/" in entry.key else None
-        value = batch and encode(replace(batch, position=batch.position or entry.revision))
+        position = batch and (batch.position or entry.revision)
+        value = batch and encode(replace(batch, position=position, key_checksum=None))
         puts.append((entry.key, value or entry.value))
         if sum(len(value) for _, value in puts) > _COMMIT_BYTES:
             yield puts

@@ -8,3 +8,5 @@ Found by a stress test of 0.5.0. Servers saved a result whose `needs` could not 
 Fix: every field is [checked before it is saved](../checking-what-is-saved.md), readers get by without what an older release let in, and an owner that keeps failing for a reason other than its machine ends the campaign and says why.
 
 Tests: `tests/service/core/test_bad_records.py`.
+
+The benchmark had two more faults behind that one, so its row cannot have run on 0.5.0. Its stand-in for an agent lacked a method, and its copies of batches kept the checksums of their old keys.

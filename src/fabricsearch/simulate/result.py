@@ -128,7 +128,7 @@ _BANDS = msgpack.Decoder(tuple[object, object, object, list[tuple[int, int, int,
 def _fields_in_bands(needs: bytes) -> dict[str, object]:
     """The migration from format 1, in which 0.5.0 kept three fields as bands with no cables.
 
-    The bands stay, so an archive that 0.5.0's client makes of such results still loses nothing.
+    The bands stay in `needs`, so a result only ever gains fields.
     """
     try:
         bands = _BANDS.decode(needs)[-1]
