@@ -1,6 +1,6 @@
 """Never show or export, under a saved result's name, other hardware than it was scored with."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
 
 from fabricsearch.campaign.errors import InputError
@@ -9,7 +9,8 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report import text
 from fabricsearch.report.outdated import outdated_notes, version_of
-from fabricsearch.report.point import KEY_DIGITS
+from fabricsearch.report.point import KEY_DIGITS, points, unchecked_notes
+from fabricsearch.report.proposed import given_names
 from fabricsearch.report.records import Proposal
 from fabricsearch.simulate.result import SIMULATOR, Result
 
@@ -60,7 +61,7 @@ def _earlier_quotes(campaign: Campaign) -> list[Campaign]:
     return [campaign.model_copy(update={"hardware": each, "limits": limits}) for each in quotes]
 
 
-def saved_notes(result: Result, proposals: Iterable[Proposal]) -> list[str]:
+def saved_notes(result: Result, proposals: Sequence[Proposal]) -> list[str]:
     """What whoever exports a saved result must know. A key has one design: the first scored."""
     notes = outdated_notes(result.simulator)
     if names := [each.name or "a list" for each in proposals if each.key == result.key]:
@@ -72,4 +73,4 @@ def saved_notes(result: Result, proposals: Iterable[Proposal]) -> list[str]:
             f" switches and ports here are {whose}. For a proposal's own, give its file to the"
             " export command."
         )
-    return notes
+    return notes + unchecked_notes(points([result], given_names(proposals)))

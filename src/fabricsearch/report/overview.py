@@ -11,6 +11,7 @@ from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.progress import awaits_rechecks
+from fabricsearch.report.proposed import Given, given_names
 from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.report.rivals import (
     Contest,
@@ -27,7 +28,6 @@ if TYPE_CHECKING:
     from fabricsearch.report.ranking import Ranking
 
 OWN_WIRINGS_SHOWN = 10
-NAMES_SHOWN = 3
 MOST_SCREENS_WEIGHED = 10_000
 
 
@@ -91,6 +91,15 @@ class Overview:
         """The scored results, cheapest first, under the names that users gave them."""
         return points(results, self._names)
 
+    def offers(self, results: Iterable[Result]) -> list[Point]:
+        """Those of them that a verdict may favour."""
+        return [point for point in self.points(results) if not point.is_unchecked]
+
+    def unchecked(self) -> list[Point]:
+        """And this stage's others."""
+        results = {r.key: r for r in (*self.front.members, *self.marked)}
+        return [point for point in self.points(results.values()) if point.is_unchecked]
+
     def contest(self) -> Contest:
         """A finished search has re-checked all that could matter, but not users' later wirings."""
         here = {result.key for result in (*self.front.members, *self.marked)}
@@ -98,11 +107,15 @@ class Overview:
         unfinished = awaits_rechecks(self.status, self.front.stage)
         screened = self.screen_front if unfinished else ()
         others = {result.key: result for result in (*screened, *own)}
+        if len(front := self.offers(self.front.members)) < len(self.front.members):
+            from fabricsearch.report.ranking import unbeaten  # It loads numpy.
+
+            front = unbeaten(self.ranking.wirings)
         return Contest(
-            front=self.points(self.front.members),
+            front=front,
             unfinished=unfinished,
             searching=self.status.state != "done",
-            elsewhere=self.points(result for key, result in others.items() if key not in here),
+            elsewhere=self.offers(result for key, result in others.items() if key not in here),
             counterparts={p.key: p for p in points([*self.screen_front, *self.other_marked])},
         )
 
@@ -115,7 +128,7 @@ class Overview:
         results = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
         failed = failed_keys(self.verdicts)
         sound = (result for key, result in results.items() if key not in failed)
-        return Ranking(self.campaign, self.points(sound))
+        return Ranking(self.campaign, self.offers(sound))
 
     def ranking_for(self, filters: Filters = UNFILTERED) -> "Ranking":
         """What gives the pick and the shortlist: final scores, if that question has them."""
@@ -126,6 +139,8 @@ class Overview:
         if (name := tuple(Question(None, filters).typed().items())) not in self._rankings:
             failed = failed_keys(self.verdicts)
             finals = self.points(result for result in self.verdicts if result.key not in failed)
+            offered = {point.key for point in self.ranking.wirings}
+            finals = [point for point in finals if point.key in offered or not point.is_unchecked]
             self._rankings[name] = deciding(self.ranking, self.ranking.of(finals), filters)
         return self._rankings[name]
 
@@ -149,17 +164,8 @@ class Overview:
         return own[:OWN_WIRINGS_SHOWN]
 
     @cached_property
-    def _names(self) -> dict[str, str]:
+    def _names(self) -> dict[str, Given]:
         return given_names(self.proposals)
-
-
-def given_names(proposals: Iterable[Proposal]) -> dict[str, str]:
-    """By key, the latest names that users gave each wiring."""
-    names: dict[str, list[str]] = {}
-    for proposal in proposals:
-        if proposal.name:
-            names.setdefault(proposal.key, []).append(proposal.name)
-    return {key: ", ".join(given[:NAMES_SHOWN]) for key, given in names.items()}
 
 
 def other_stage(stage: Stage) -> Stage:
@@ -183,7 +189,7 @@ def benchmark_sections(overview: Overview) -> list[Section]:
     contest = overview.contest()
     own = (point for result in overview.own_wirings() for point in overview.points([result]))
     sections = [rivals_section(point, contest) for point in own]
-    screen_front = overview.points(overview.screen_front)
+    screen_front = overview.offers(overview.screen_front)
     sections += [elsewhere_section(p, screen_front, overview.gap) for p in overview.own_elsewhere()]
     if textbook := overview.points(result for result in overview.marked if result.known_as):
         sections.append(textbook_section(textbook, contest))

@@ -7,7 +7,7 @@ from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.placements import pick_notes
-from fabricsearch.report.point import COLUMNS, Point
+from fabricsearch.report.point import COLUMNS, Point, unchecked_notes
 from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
@@ -46,6 +46,7 @@ def order_with_screened(overview: Overview) -> list[Point]:
     One that is beaten by a wiring which still awaits its re-check does not count.
     """
     screened = [point for point in overview.own_elsewhere() if point.result.stage == "screen"]
+    screened = overview.offers(point.result for point in screened)
     if screened and (contest := overview.contest()).unfinished:
         screened = [point for point in screened if not contest.beating_elsewhere(point)]
     if not screened:
@@ -140,7 +141,8 @@ def _slowness(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
 
 def _unweighed(overview: Overview, filters: Filters) -> list[str]:
     best = next(filter(filters.admits, order_with_screened(overview)), None)
-    return [screened_note(overview, best)] if best and best.result.stage == "screen" else []
+    notes = [screened_note(overview, best)] if best and best.result.stage == "screen" else []
+    return notes + unchecked_notes(overview.unchecked())
 
 
 def _gain(ranking: Ranking, pick: Point, row: Row) -> str:

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report import text
+from fabricsearch.report.proposed import UNCHECKED, Given, needs_counts
 from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Stage
 
@@ -27,6 +28,8 @@ class Point(Struct, frozen=True):
     watts: float | None
     given_name: str | None = None
     """What users call it."""
+    counts_checked: bool | None = None
+    """By the proposals that gave it."""
 
     @property
     def key(self) -> str:
@@ -50,6 +53,16 @@ class Point(Struct, frozen=True):
         return gpus_without_cable(self.result.needs)
 
     @property
+    def is_unchecked(self) -> bool:
+        """Whether it may only be cheap because its list has lost rows. No verdict favours it."""
+        return not self.counts_checked and needs_counts(self.result)
+
+    @property
+    def counts_mark(self) -> str | None:
+        """A wiring that the search has found too is sound, but may not be the one proposed."""
+        return UNCHECKED if self.is_unchecked or self.counts_checked is False else None
+
+    @property
     def name(self) -> str:
         return self.key[:KEY_DIGITS] + self.notes
 
@@ -58,7 +71,7 @@ class Point(Struct, frozen=True):
         """What follows its key, in brackets after a space, if anything does."""
         uncabled = self.gpus_without_cable
         warning = f"{text.count(uncabled, 'GPU')} with no cable" if uncabled else None
-        notes = "; ".join(filter(None, [self.origin, warning]))
+        notes = "; ".join(filter(None, [self.origin, self.counts_mark, warning]))
         return f" ({notes})" if notes else ""
 
     @property
@@ -135,14 +148,26 @@ class Point(Struct, frozen=True):
         return self.as_fast_as(other) and self.as_resilient_as(other)
 
 
-def points(results: Iterable[Result], names: Mapping[str, str] = {}) -> list[Point]:
+def points(results: Iterable[Result], names: Mapping[str, Given] = {}) -> list[Point]:
     """The scored results, cheapest first. `names` are users' own, by key."""
     scored = [
-        Point(r, r.cost, r.step_time_s, r.resilience, r.watts, names.get(r.key))
+        Point(r, r.cost, r.step_time_s, r.resilience, r.watts, *names.get(r.key, ()))
         for r in results
         if r.cost is not None and r.step_time_s is not None and r.resilience is not None
     ]
     return sorted(scored, key=lambda p: (p.cost, p.step_time_s, -p.resilience, p.key))
+
+
+def unchecked_notes(wirings: Iterable[Point]) -> list[str]:
+    """Why those whose counts are not checked cannot be called the better buy, if there are any."""
+    names = [each.given_name or each.key[:KEY_DIGITS] for each in wirings if each.is_unchecked]
+    if not names:
+        return []
+    listed = text.listed(names[:3] + [f"{len(names) - 3:,} more"] * (len(names) > 3))
+    return [
+        f"The counts of {listed} are not checked. A list that has lost rows looks cheaper, so it "
+        "is not recommended until you score it with the quote's numbers of switches and links."
+    ]
 
 
 def evenly_spaced(row: list[Point], most: int) -> list[Point]:

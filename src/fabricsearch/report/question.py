@@ -13,6 +13,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.challengers import Contest, Table
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.point import points
+from fabricsearch.report.proposed import needs_counts
 from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking
 from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.report.shortlist import beside_the_pick, shortlist
@@ -57,6 +58,7 @@ class Evidence:
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
         self._screens = Table(campaign)
         self._own: set[str] = set()
+        self._need_counts: set[str] = set()
         for result in results:
             self.add(result)
 
@@ -65,6 +67,8 @@ class Evidence:
         self.upto = max(self.upto, result.position)
         if result.is_own:
             self._own.add(result.key)
+        if needs_counts(result):
+            self._need_counts.add(result.key)
         if result.stage in self.rechecks:
             self.rechecks[result.stage][result.key] = result
         elif result.stage == "screen":
@@ -75,6 +79,7 @@ class Evidence:
         """Take in that of a later part of the log."""
         self.upto = max(self.upto, other.upto)
         self._own |= other._own
+        self._need_counts |= other._need_counts
         self._screens.extend(other._screens)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
@@ -82,17 +87,18 @@ class Evidence:
     def plan(
         self,
         question: Question,
-        proposals: Iterable[Proposal] = (),
+        proposals: Collection[Proposal] = (),
         unscorable: Collection[str] = (),
     ) -> Plan:
         """Challengers are re-checked first, and then the finalists get final scores.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
-        passed over.
+        passed over, as are lists whose counts are not checked.
         """
         campaign, filters = question.campaign_of(self.campaign), question.filters
         fine, final = self.rechecks["fine"], self.rechecks["final"]
         failed = failed_keys([*fine.values(), *final.values()])
+        failed |= self._unchecked(proposals)
         out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
         ranking = Ranking(campaign, points(r for r in fine.values() if r.key not in failed))
         rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
@@ -102,7 +108,7 @@ class Evidence:
         wanted = dict.fromkeys([*contest.best_of(own, MOST_PROPOSALS), *band.keys])
         if keys := [key for key in wanted if key not in fine and key not in out]:
             return Plan("fine", keys, band.gap, band.beyond, self.upto)
-        finals = Ranking(campaign, points(final.values()))
+        finals = Ranking(campaign, points(r for r in final.values() if r.key not in failed))
         contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)
         knees = MOST_RIVALS // 2 if ranking.gpu_price is None else 0
         wanted = dict.fromkeys(
@@ -115,6 +121,12 @@ class Evidence:
         )
         keys = [key for key in wanted if key not in final and key not in out]
         return Plan("final", keys, band.gap, band.beyond, self.upto)
+
+    def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
+        """A wiring's fine result decides, since that is the one that rankings have."""
+        fine = self.rechecks["fine"]
+        keys = self._need_counts - {each.key for each in proposals if each.counts_checked}
+        return {key for key in keys if key not in fine or needs_counts(fine[key])}
 
     def _gpus_cost(self, ranking: Ranking) -> float:
         """With no price, it is that at which the likely best value is chosen."""

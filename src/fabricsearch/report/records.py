@@ -35,6 +35,8 @@ class Proposal(Struct, frozen=True):
     name: str
     scored_at: float
     """When that was last done, in Unix time."""
+    counts_checked: bool | None = None
+    """Whether its cable list had the counts that the user expected. None if no list was sent."""
 
 
 class Standing(Struct, frozen=True, kw_only=True):

@@ -12,8 +12,8 @@ from rich.text import Text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.outdated import outdated_notes
-from fabricsearch.report.overview import Overview, benchmark_sections, given_names
-from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
+from fabricsearch.report.overview import Overview, benchmark_sections
+from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points, unchecked_notes
 from fabricsearch.report.progress import (
     progress_line,
     stage_note,
@@ -21,6 +21,7 @@ from fabricsearch.report.progress import (
     unfinished_notes,
     unscored_sections,
 )
+from fabricsearch.report.proposed import given_names
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.report.rivals import rivals_section
 from fabricsearch.report.text import printable
@@ -126,7 +127,7 @@ def _scores(dossiers: "list[Dossier]", proposals: Iterable[Proposal]) -> Section
     scored = [point for d in dossiers if d.result for point in points([d.result], names)]
     difference = scored[1].difference(scored[0]) if len(scored) == 2 else None
     table = Table(COLUMNS, [point.cells() for point in scored], (0, 1), difference)
-    return Section("Screen scores", [], table)
+    return Section("Screen scores", unchecked_notes(scored), table)
 
 
 def sections_view(sections: Iterable[Section]) -> RenderableType:

@@ -149,7 +149,7 @@ async def propose(world, campaign, result, name):
         call = SimpleNamespace(
             team=None, idempotency_key=None, id=campaign, backend=SimpleNamespace(store=api._store)
         )
-        return note_proposal(call, json.dumps(result).encode(), name)
+        return note_proposal(call, json.dumps(result).encode(), name, None)
 
     await world.call(note)
 

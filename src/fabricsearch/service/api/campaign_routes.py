@@ -13,7 +13,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.importing.notes import inferred
+from fabricsearch.importing.notes import checked_counts, inferred
 from fabricsearch.importing.resolve import design_from_json
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Call, decode_body, is_small, reply
@@ -177,7 +177,7 @@ async def evaluate(call: Call) -> web.Response:
             raise
         saved = found
     if name or isinstance(design, CableList):
-        await _note_unless_full(call, saved, name)
+        await _note_unless_full(call, saved, name, bool(checked_counts(notes)) if notes else None)
     return reply(msgspec.json.decode(saved) | {"inferred": notes} if notes else saved)
 
 
@@ -202,15 +202,17 @@ def _key(design: Design, campaign: Campaign) -> str | None:
     return None
 
 
-async def _note_unless_full(call: Call, saved: bytes, name: str) -> None:
-    """A full store gives a saved score, unless it comes with a new name that would be lost."""
+async def _note_unless_full(call: Call, saved: bytes, name: str, checked: bool | None) -> None:
+    """A full store gives a saved score, unless a new name or check would be lost."""
     try:
         call.campaigns.check_room()
-        await note_proposal(call, saved, name)
+        await note_proposal(call, saved, name, checked)
     except StoreFull:
         key = msgspec.json.decode(saved, type=Result).key
         known = await proposals_of(call.backend, call.team, call.id)
-        if name.strip() and (key, name.strip()) not in {(each.key, each.name) for each in known}:
+        own = [each for each in known if each.key == key]
+        is_named = not name.strip() or any(each.name == name.strip() for each in own)
+        if not is_named or (checked and not any(each.counts_checked for each in own)):
             raise
 
 

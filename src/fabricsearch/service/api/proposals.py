@@ -20,7 +20,7 @@ from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import Span, Transaction, prefix
 
 
-async def note_proposal(call: Call, saved_json: bytes, name: str) -> None:
+async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool | None) -> None:
     """Have `marked_results` list this result as a user's own, and `proposals_of` as the newest."""
     saved, store = msgspec.json.decode(saved_json, type=Result), call.backend.store
     if not saved.is_own:
@@ -28,7 +28,7 @@ async def note_proposal(call: Call, saved_json: bytes, name: str) -> None:
         note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
         exists = (await read_header(store, call.id)).exists(call.id)
         await landed(store, Transaction([exists], [note]))
-    await _save(call, call.id, Proposal(saved.key, name.strip(), time.time()))
+    await _save(call, call.id, Proposal(saved.key, name.strip(), time.time(), checked))
 
 
 async def proposals_of(backend: Backend, team: str | None, campaign: str) -> list[Proposal]:
@@ -40,7 +40,10 @@ async def proposals_of(backend: Backend, team: str | None, campaign: str) -> lis
 
 
 async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
-    """A note's time only rises, so a commit that lands late finds its guard broken."""
+    """A note's time only rises, so a commit that lands late finds its guard broken.
+
+    A wiring that has had the expected counts under this name stays checked.
+    """
     store, digest = call.backend.store, hashlib.sha256(proposal.name.encode()).hexdigest()
     key = layout.proposals(campaign, NAMES) + f"{proposal.key}-{digest[:16]}".encode()
     exists = (await read_header(store, campaign)).exists(campaign)
@@ -48,6 +51,9 @@ async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
     if await once.is_done(store):
         return
     [found] = (await store.read(Span(key))).spans
+    checks = [proposal.counts_checked, *(proposal_in(note).counts_checked for note in found)]
+    checked = max((each for each in checks if each is not None), default=None)
+    proposal = msgspec.structs.replace(proposal, counts_checked=checked)
     if all(proposal_in(note).scored_at < proposal.scored_at for note in found):
         put = key, encode(msgspec.json.encode(proposal))
         await landed(store, once.with_receipt(Transaction([exists, unchanged(key, found)], [put])))
