@@ -1,5 +1,7 @@
 # Reading a file on evidence
 
+This design has been replaced by [an explicit reading](explicit-reading.md).
+
 **Problem.** Over forty ordinary sheets, workbooks and DOT files gave another wiring than the one meant, with status 0.
 The reader took four columns, dropped what its lists of words objected to, and made a switch of every other name.
 

@@ -10,6 +10,6 @@ and another of their cells was plain.
 
 Cause: bands were looked for only in the first coloured cables, where a row that is no cable breaks the pattern. And a row that a filter hid lost all its looks.
 
-Fix: bands count anywhere, and such a row loses only the look `hidden`. Tests: the three about bands and filters in tests/fabric/test_asides.py.
+Fix: bands count anywhere, and such a row loses only the look `hidden`. Tests: the three about bands and filters in tests/importing/corpus/asides.py.
 
 Cost: more sheets count as banded, and [no colour is asked about in those](some-marks-of-removed-rows-are-missed.md).

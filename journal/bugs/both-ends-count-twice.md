@@ -9,5 +9,5 @@ The cause: only rows with equal text were taken for one cable.
 The fix: ports with the same numbers, of which one's stem begins the other's, are one port. Other mixed stems between
 two switches are asked about.
 
-The test is `both_ends` in `tests/fabric/test_any_spelling.py`. [Reading on evidence](../reading-on-evidence.md) has the
+The test is `both_ends` in `tests/importing/corpus/spellings.py`. [Reading on evidence](../reading-on-evidence.md) has the
 design, its costs and the wrong guesses.

@@ -6,4 +6,4 @@ Found by the tester of files. For ports such as `pci@0000:4b:00.0`, `pci_0000_4b
 
 Cause: only one spelling of an address was sorted as hexadecimal. Fix: any of two to four fields is, with or without `pci` before it.
 
-The test is in `tests/fabric/test_side_words.py`. No cost.
+The test is in `tests/importing/corpus/side_words.py`. No cost.

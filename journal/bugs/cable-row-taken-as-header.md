@@ -9,5 +9,5 @@ The cause: titles were compared without their digits, and a later row with ports
 The fix: a title has no number but 1 or 2 and does not recur in the rows. Rows under no header are held against the
 known devices.
 
-The test is `sheet_with_no_known_header` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `sheet_with_no_known_header` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -13,6 +13,6 @@ that share of it. `Y-cable`, `fan-out` and `to 2 QSFP` count as words for a spli
 In a file of one speed, a row that names a cable of the catalogue is still read. So is one that says NDR at 400G or XDR at 800G, with two rows to a cage, since their cages hold two such links.
 The tester of this change found that a first version refused the former, let `800G NDR` pass, and missed lanes such as `Ethernet1/1` and `Ethernet1/5`.
 
-Test: `tests/fabric/test_cage_speeds.py`.
+Test: `tests/importing/corpus/cage_speeds.py`.
 
 Cost: A sound file of the same form is refused, such as one with `400G DR4` on both lanes of each cage, if the catalogue also has 200G. It needs a column of speeds, or a mapping with `skip_columns` and `gbps`.

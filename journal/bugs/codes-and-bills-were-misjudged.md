@@ -12,6 +12,6 @@ A word on one spine's rows was a mark even if the other rows had it too.
 Fix: Spines that count from 2 are always asked about. A code passes only under a title for places or parts, and in a sheet's name only if it is formed as a rack's is.
 A bill's line counts spines only if they are its item, and no heading gives it to another network. A word sets a spine apart only if no other rows have it.
 
-Test: `tests/fabric/test_misjudged_files.py`.
+Test: `tests/importing/corpus/spines.py`.
 
 Cost: A sound file whose spines count from 2 needs a mapping, and so does one where a spine alone has another code under an unknown title.

@@ -13,6 +13,6 @@ Rows without ports whose second half is their first are refused. Bold and underl
 
 Wrong guesses: Taking any title without English function words for foreign refused `Uplink schedule`. Taking any two equal sets for a status refused spines that are shaded in turn.
 
-Test: `tests/fabric/test_two_readings.py`.
+Test: `tests/importing/corpus/pairs.py`.
 
 Cost: Two sheets such as `Sheet2` and `Sheet3`, or a column such as `Batch`, that halve the spines need a mapping. A vendor's two rounds of parallel rows must be sorted.

@@ -8,4 +8,4 @@ Found by the tester of files. A file of 96 rows was read although its title or c
 Cause: totals were sought only among a table's rows, and any digits before `spines` were a count. Fix: totals are sought in every row, and may count rows that are
 left out. A number is no count of spines after a word that it names, or if it is over 16 for each leaf.
 
-The test is in `tests/fabric/test_side_words.py`. No cost.
+The test is in `tests/importing/corpus/side_words.py`. No cost.

@@ -8,6 +8,6 @@ Cause: Only deflate's errors were caught.
 
 Fix: Those of the other two packings are too.
 
-Test: `test_a_zip_is_read_unless_it_is_damaged` in `tests/fabric/test_two_readings.py`.
+Test: the files in `tests/importing/corpus/pairs.py`.
 
 Cost: none.

@@ -8,5 +8,5 @@ The cause: only a workbook's typed dates were known.
 
 The fix: a port that is spelt like a date, or is a date's serial number, is refused.
 
-The test is `ports_that_became_dates` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `ports_that_became_dates` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -9,5 +9,5 @@ The cause: respellings were sought only in punctuation and zeros.
 The fix: a name with one domain of two or more labels takes the short name, with a note. Any other name that holds
 another's is asked about.
 
-The test is `domain_on_some_rows` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `domain_on_some_rows` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

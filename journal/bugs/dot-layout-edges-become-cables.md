@@ -8,5 +8,5 @@ The cause: only an edge's ports and speed were read.
 
 The fix: attributes are columns, and get the same accounting. Invisible edges without ports are left out.
 
-The test is the case "invisible edges" in `tests/fabric/test_odd_files.py`, and "counted edges". [Reading on
+The test is the case "invisible edges" in `tests/importing/corpus/odd_files.py`, and "counted edges". [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

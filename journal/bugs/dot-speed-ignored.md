@@ -8,5 +8,5 @@ The cause: one attribute's name was chosen for the whole file.
 
 The fix: every attribute that names a speed is read, and a subgraph with a speed of its own is refused.
 
-The test is `test_an_edges_speed_is_read_under_any_name` in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the files in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,5 +8,5 @@ The cause: only English marks were known, and only in vendors' files.
 
 The fix: plain lists go through the same reader, which knows a mark by its form.
 
-The test is `failed_formula` in `tests/fabric/test_any_spelling.py`. [Reading on evidence](../reading-on-evidence.md)
+The test is `failed_formula` in `tests/importing/corpus/spellings.py`. [Reading on evidence](../reading-on-evidence.md)
 has the design, its costs and the wrong guesses.

@@ -10,5 +10,5 @@ The cause: units were matched without letter case, and a header's unit was ignor
 The fix: a sheet's bytes are converted. A campaign's are refused, since data sheets give NVLink for both directions. The
 cost: a campaign file with `400GB` must be mended.
 
-The test is `speeds_in_bytes` in `tests/fabric/test_any_spelling.py`, and `tests/campaign/test_two_readings.py`.
+The test is `speeds_in_bytes` in `tests/importing/corpus/spellings.py`, and `tests/campaign/test_two_readings.py`.
 [Reading on evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,6 +8,6 @@ Cause: The pattern for `4x` also took `0x`. Only formats of several files were z
 
 Fix: Such ports are names, and are offered as `nics` in the order of their values. Any export to a `.zip` is a zip.
 
-Test: `test_nics_are_asked_about_if_their_rows_give_another_wiring_than_their_names` in `tests/fabric/test_odd_files.py`, and `test_a_name_that_ends_in_zip_gets_a_zip` in `tests/report/test_exports.py`.
+Test: the files in `tests/importing/corpus/odd_files.py`, and `test_a_name_that_ends_in_zip_gets_a_zip` in `tests/report/test_exports.py`.
 
 Cost: None.

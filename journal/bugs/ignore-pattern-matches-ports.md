@@ -8,4 +8,4 @@ The cause: every pattern was tried on `device:port`.
 
 The fix: only a pattern with a colon is.
 
-The test is `test_a_pattern_for_devices_matches_no_port` in `tests/fabric/test_odd_files.py`.
+The test is the files in `tests/importing/corpus/odd_files.py`.

@@ -10,5 +10,5 @@ The cause: the word was cut out by a search that knew nothing of indents or comm
 The fix: the file's opening is matched from its start, past comments. An edge's `key`, which merges edges too, is
 renamed.
 
-The test is the case "indented strict" in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the case "indented strict" in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -9,5 +9,5 @@ The cause: uncabled GPUs were counted against the spares, and not placed.
 The fix: only ranks past the largest workload may lack a cable unannounced. The cost: an as-built list with such gaps
 needs `gpu*,none` or `uncabled_gpus: true`.
 
-The test is `test_only_the_gpus_that_no_job_runs_on_may_lack_a_row` in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the files in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -10,5 +10,5 @@ The cause: a split port and a port that is listed by its lanes look alike.
 The fix: four or eight rows from one port to one port, whose sum is the speed of other links, are asked about. Our own
 exports are exempt.
 
-The test is `test_a_row_for_each_lane_is_asked_about` in `tests/fabric/test_asides.py`. A port that really is split so
+The test is the files in `tests/importing/corpus/asides.py`. A port that really is split so
 costs a question. Two lanes are not asked about, since twin ports are common.

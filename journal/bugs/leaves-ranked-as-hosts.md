@@ -8,5 +8,5 @@ The cause: nothing asked whether the other devices were switches.
 
 The fix: a device with a NIC's ports or a host's name is no switch.
 
-The test is `test_the_leaves_of_a_larger_cluster_are_not_ranked_as_hosts` in `tests/fabric/test_odd_files.py`. [Reading
+The test is the files in `tests/importing/corpus/odd_files.py`. [Reading
 on evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -9,5 +9,5 @@ The cause: what is left is a regular wiring, and lists of devices, DOT's nodes a
 
 The fix: each is held against the rows.
 
-The test is `test_rows_that_the_file_speaks_of_are_missed` in `tests/fabric/test_asides.py`. Quantities in a bill of
+The test is the files in `tests/importing/corpus/asides.py`. Quantities in a bill of
 materials are not compared, since they may include spares.

@@ -9,5 +9,5 @@ The cause: any new text was another port.
 The fix: those that lie on other rows are left out and counted. Ports of another stem between the same two switches are
 asked about.
 
-The test is `bonds_and_subinterfaces` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `bonds_and_subinterfaces` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -1,6 +1,6 @@
 # A list that has lost rows is priced too low
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the project's own journal. A missing link between switches was never seen.
 
@@ -14,11 +14,9 @@ fewer cables. A usual degree alone was tried, and refused sound random graphs. W
 - A column that numbers the rows and skips some.
 - Ports that every leaf skips among its uplinks. Sound files have such gaps, so they count only if the leaves are short of uplinks and skip no port among their hosts', and the spines take turns between the gaps or have no numbers.
 
-What stays open is a loss with no trace, such as all the last spine's rows where they had each leaf's last ports. That file is, byte for byte, the sound file
-of a smaller fabric, and the campaign does not say how many spines a vendor offers. So no reader can tell them apart.
+That left a loss with no trace, such as all the last spine's rows. That file is, byte for byte, the sound file of a smaller fabric.
 
-The tests are `lost_row` in `tests/fabric/test_any_spelling.py` and those of `tests/fabric/test_other_languages.py` for what is fixed, and
-`test_the_last_spines_rows_are_missed` in `tests/fabric/test_odd_files.py` for what is open. [Reading on
-evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.
+Fix: The counts come from outside the rows, in [an explicit reading](../explicit-reading.md). The user gives the quote's switches and links, and any difference blocks.
+Until then the proposal is marked, and never recommended. The search for traces is deleted.
 
-Cost: an oversubscribed fabric that keeps ports free among its uplinks needs a mapping's `switches`, or rows that join those ports to `none`.
+Test: `test_given_the_true_counts_a_file_yields_the_right_key_or_blocks` in `tests/importing/test_true_counts.py`, and `tests/cli/test_unchecked_counts.py`.

@@ -8,5 +8,5 @@ The cause: any set of the right size was taken, and the spares excused its GPUs.
 
 The fix: a host with neither the others' name nor their number of cables is refused.
 
-The test is the case "a manager in a server's place" in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the case "a manager in a server's place" in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,4 +8,4 @@ The cause: one file name was looked for.
 
 The fix: `.yml` and the file's whole name are found too, and two mappings are refused.
 
-The test is `test_a_mapping_is_found_under_its_other_names` in `tests/fabric/test_odd_files.py`.
+The test is the files in `tests/importing/corpus/odd_files.py`.

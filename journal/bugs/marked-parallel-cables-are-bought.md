@@ -11,6 +11,6 @@ DOT's subgraphs were not looked at.
 The fix: a column, heading, sheet or colour that parts the cables of pair after pair of switches in the same way is
 asked about. So are words beside only some of a switch's ports.
 
-The test is `test_rows_that_are_set_apart_are_asked_about_and_both_answers_work` in `tests/fabric/test_asides.py`. A
+The test is the files in `tests/importing/corpus/asides.py`. A
 first version did not ask for the same order in each pair, and refused notes that were scattered at random. The cost is
 a question for a sound list with such a column.

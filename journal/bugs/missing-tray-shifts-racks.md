@@ -8,5 +8,5 @@ The cause: a pattern cannot mark a gap, and fewer hosts than the campaign's were
 
 The fix: patterns must fill the cluster, and the line that is offered has `none` where the numbers skip.
 
-The test is `test_the_mapping_that_is_offered_for_trays_is_right` in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the files in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

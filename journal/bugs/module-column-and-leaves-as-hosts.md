@@ -8,6 +8,6 @@ Cause: A module became part of the port only at the end that needed it, so one s
 
 Fix: Both ends get the module if one needs it. Devices to which many more like devices are joined are leaves.
 
-Test: The last two tests of `tests/fabric/test_odd_files.py`.
+Test: The last two tests of `tests/importing/corpus/odd_files.py`.
 
 Cost: None.

@@ -12,6 +12,6 @@ notes, headings and sheets' names.
 
 Left: spines with one name in two pods, whose leaves have names of their own, are the same file as spines that the pods share.
 
-Test: `tests/fabric/test_places.py`.
+Test: `tests/importing/corpus/places.py`.
 
 Cost: a list with no ports whose top tier joins its planes needs `switches` in a mapping.

@@ -8,5 +8,5 @@ The cause: a blank device was refused only beside a port.
 
 The fix: a row with one end must be a heading, a sum or a free port.
 
-The test is `name_shown_once` in `tests/fabric/test_any_spelling.py`. [Reading on evidence](../reading-on-evidence.md)
+The test is `name_shown_once` in `tests/importing/corpus/spellings.py`. [Reading on evidence](../reading-on-evidence.md)
 has the design, its costs and the wrong guesses.

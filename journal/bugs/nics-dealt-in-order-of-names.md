@@ -1,6 +1,6 @@
 # NICs are dealt to GPUs in the order of their names
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the project's own journal. A host whose NICs are in another order was scored on the wrong rails.
 
@@ -12,6 +12,7 @@ So are a column of bare numbers that count each host's ports in another order, a
 all hosts have one other order that the file nowhere shows, and the leaves are not one to a rail, the file is the same as a sound one. Asking always
 would refuse those, so the order is only printed.
 
-The test is `one_host_numbers_its_ports_differently` in `tests/fabric/test_any_spelling.py` for what is fixed, and
-`test_nics_whose_order_decides_the_wiring_are_asked_about` in `tests/fabric/test_odd_files.py` for what is open.
-[Reading on evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.
+Fix: In [an explicit reading](../explicit-reading.md) the wiring is built again with two ports swapped, and with all rotated. Those generate every order. If the key stays, no order
+matters and nothing is asked. Otherwise the mapping must give `nics`.
+
+Test: `test_the_order_of_nics_is_asked_about_exactly_if_it_changes_the_key` in `tests/importing/test_mappings.py`.

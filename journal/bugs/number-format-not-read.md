@@ -10,6 +10,6 @@ Cause: the library gives the value and not what is shown.
 Fix: a cell whose format has words is read as it is shown (`sheets/number_formats.py`), and meets the checks of any text. A column of
 quantities, ranks or speeds keeps the bare number beside words that change nothing, as in `3 pcs`, since 0.4.0 read those rightly.
 
-Test: `tests/fabric/test_cell_formats.py`.
+Test: `tests/importing/corpus/cell_formats.py`.
 
 Cost: none for a workbook without such formats.

@@ -8,5 +8,5 @@ The cause: the names were sorted by their decimal digits.
 
 The fix: bus addresses are sorted as hexadecimal numbers.
 
-The test is `test_nics_that_are_named_by_bus_address_are_offered_in_its_order` in `tests/fabric/test_asides.py`. It has
+The test is the files in `tests/importing/corpus/asides.py`. It has
 no cost.

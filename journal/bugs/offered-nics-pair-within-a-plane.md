@@ -9,6 +9,6 @@ Cause: The offer always paired neighbours in the order of names.
 Fix: It is the pairing that gives a GPU's ports more leaves or, failing that, the same last number, or leaves under different spines.
 The last was missing at first, and the tester of the readers was offered `mlx5_0` with `mlx5_1` where `mlx5_0` to `mlx5_7` were one plane. The message shows the other pairing too.
 
-Test: `test_the_nics_that_are_offered_give_each_gpu_a_port_in_each_plane` and the test after it in `tests/fabric/test_odd_files.py`.
+Test: `test_the_proposed_nics_give_each_gpu_a_port_in_each_plane` in `tests/importing/test_mappings.py`.
 
 Cost: None.

@@ -9,5 +9,5 @@ The cause: DOT was known by its first line, a sheet had one header, and titles h
 
 The fix: 16 are read, and a sheet that lists each host's leaf is asked about by name.
 
-The test is `test_a_file_with_one_reading_is_read` in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the files in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

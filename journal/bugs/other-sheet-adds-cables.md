@@ -8,6 +8,6 @@ The cause: a repeated row was seen only if it had both ports.
 
 The fix: a table without ports that shares a pair with another, or has nothing of its own, is asked about.
 
-The test is `summary_sheet` in `tests/fabric/test_any_spelling.py`, and the case "a change log" in
-`tests/fabric/test_odd_files.py`. [Reading on evidence](../reading-on-evidence.md) has the design, its costs and the
+The test is `summary_sheet` in `tests/importing/corpus/spellings.py`, and the case "a change log" in
+`tests/importing/corpus/odd_files.py`. [Reading on evidence](../reading-on-evidence.md) has the design, its costs and the
 wrong guesses.

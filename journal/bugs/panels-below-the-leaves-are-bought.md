@@ -10,6 +10,6 @@ The cause: only switches above the first tier were checked for being panels.
 The fix: a device below switches that are called leaf must be named like a switch. One above them must be, or have ports
 like theirs.
 
-The test is `test_panels_above_or_below_the_leaves_are_no_tier` in `tests/fabric/test_asides.py`. The second rule mends
+The test is the files in `tests/importing/corpus/asides.py`. The second rule mends
 the fix for [spines by another name](spines-by-another-name-refused.md), which let a full tier of panels pass. Both rest
 on the word leaf.

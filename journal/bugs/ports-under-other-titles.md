@@ -14,6 +14,6 @@ It also took racks such as `E1/4` and a `Port Type` for ports. The tester of thi
 The tester of clients then found that `Uplink 1` and `Uplink 2` were read as one cable's ends, though `Uplink 3` followed. Such a third column is now asked about.
 [Three forms](a-row-s-number-of-cables-is-guessed.md) are still read as one cable.
 
-Test: `tests/fabric/test_unread_ports.py`.
+Test: `tests/importing/corpus/unread_ports.py`.
 
 Cost: A sound row without ports, alone of its pair, that has both of its ports in one note, as in `swp17 to swp1`, needs `skip_columns`.

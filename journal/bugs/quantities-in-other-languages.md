@@ -10,6 +10,6 @@ Cause: A number counted only next to English words, with spaces. Text boxes and 
 Fix: Where leaves are short of uplinks, a small number before any word is asked about. Text boxes, headers and footers are remarks.
 An uplink whose port is unlike the leaf's others may be a bond. A range is seen in any of a port's numbers, and a note that says `per lane` is asked about.
 
-Test: `quantity_in_a_cell`, `quantity_in_a_title`, `quantity_outside_the_cells`, `bonds_in_place_of_cables` and others in `tests/fabric/test_other_languages.py`.
+Test: `quantity_in_a_cell`, `quantity_in_a_title`, `quantity_outside_the_cells`, `bonds_in_place_of_cables` and others in `tests/importing/corpus/languages.py`.
 
 Cost: An oversubscribed list with no ports may need `skip_remarks`. For a quantity in words, see [what is still open](a-row-s-number-of-cables-is-guessed.md).

@@ -8,5 +8,5 @@ The cause: quantities were known by a list of titles.
 
 The fix: on a row without ports, a number under an unknown title is asked about, and the mapping has `quantity`.
 
-The test is `quantity_under_another_name` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `quantity_under_another_name` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

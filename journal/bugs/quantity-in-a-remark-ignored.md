@@ -11,5 +11,5 @@ The fix: a row with no ports, no quantity and no twin has no evidence of being o
 something, in its cells or in the file's titles, footnotes, labels and comments, is then asked about. This replaces the
 check of headings, which refused titles such as `8 uplinks per leaf`.
 
-The test is `test_words_that_may_count_a_row_without_ports_are_asked_about` in `tests/fabric/test_asides.py`. A first
+The test is the files in `tests/importing/corpus/asides.py`. A first
 version took a column of row numbers for counts. Outside a column, words for numbers are known only in English.

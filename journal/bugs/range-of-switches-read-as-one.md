@@ -8,5 +8,5 @@ The cause: any text was one switch's name.
 
 The fix: lists, ranges and plurals are refused.
 
-The test is `several_switches_in_a_cell` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `several_switches_in_a_cell` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,5 +8,5 @@ The cause: the bytes were searched for one spelling.
 
 The fix: the workbook's XML is parsed, with any prefix, in every part of the archive.
 
-The test is the case "a placeholder" in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the case "a placeholder" in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

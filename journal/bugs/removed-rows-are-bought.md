@@ -9,5 +9,5 @@ The cause: other columns were not looked at.
 The fix: a known status leaves the row out. An unknown mark that sets rows apart from their like, or a comment's mark,
 is asked about.
 
-The test is `rows_marked_as_gone` in `tests/fabric/test_any_spelling.py`, with `rows_commented_out`. [Reading on
+The test is `rows_marked_as_gone` in `tests/importing/corpus/spellings.py`, with `rows_commented_out`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,5 +8,5 @@ Above rows with no ports, `Rev: 2`, `2. Uplinks` and `Cable schedule, 3 March 20
 Switches `rail1` or `t0-1` below switches `leaf1` were taken for patch panels.
 
 Cause: any number after punctuation counted, and the lists of harmless words lacked these. Fix: revisions, numbered headings and dates are passed over, and the words are listed.
-Test: `test_asides_that_leave_one_reading_are_passed_over`. Cost: a quantity that is written as `2. Uplinks`, or a tier of panels called `rail`, is missed.
+Test: `tests/importing/test_ordinary_files.py`. Cost: a quantity that is written as `2. Uplinks`, or a tier of panels called `rail`, is missed.
 [Other sound files](sound-files-need-a-mapping.md) are still asked about.

@@ -8,6 +8,6 @@ Cause: Any row that another sheet had was a repeat.
 
 Fix: Sheets that share some, but not all, of every leaf's uplinks are asked about.
 
-Test: `sheet_with_some_of_the_uplinks` in `tests/fabric/test_other_languages.py`. `sheet_for_each_spine` shows that true repeats are still read.
+Test: `sheet_with_some_of_the_uplinks` in `tests/importing/corpus/languages.py`. `sheet_for_each_spine` shows that true repeats are still read.
 
 Cost: A workbook that repeats only some spines' rows needs `sheets`.

@@ -8,5 +8,5 @@ The cause: the raw cells were compared, and nothing was counted.
 
 The fix: a mark is no port, repeats are counted, and such halves are asked about.
 
-The test is the case "halves with no ports" in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the case "halves with no ports" in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,5 +8,5 @@ The cause: any device with over 8 links passed.
 
 The fix: a switch must be named and cabled like its peers.
 
-The test is `word_in_place_of_a_switch` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `word_in_place_of_a_switch` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

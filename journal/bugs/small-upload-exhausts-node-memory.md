@@ -9,4 +9,4 @@ The cause: Graphviz built the graph before any link was counted.
 The fix: an upper bound on the edges is counted from the text first. A first pattern for strings was quadratic on
 unclosed quotes, and has a case too.
 
-The test is the case "too many edges" in `tests/fabric/test_odd_files.py`.
+The test is the case "too many edges" in `tests/importing/corpus/odd_files.py`.

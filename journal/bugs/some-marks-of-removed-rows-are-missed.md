@@ -11,6 +11,6 @@ Fix: ink, ground and slant are judged one by one, and only the two grounds that 
 and inline strings. So are italics, diagonal lines, hatching, rows too low to be seen, and conditional formats. The formula of one is not worked
 out: it may mark the rows that have its words, and one that strikes out and has no words may mark any.
 
-Test: `tests/fabric/test_cell_formats.py`.
+Test: `tests/importing/corpus/cell_formats.py`.
 
 Cost: a sheet with conditional formats is parsed once more.

@@ -1,6 +1,6 @@
 # Some sound files that 0.4.0 read need a mapping
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
 Found by the testers of the readers, and by their developer with 237 sound files through `export`. 0.4.0 reads each of these with no mapping. They are now refused, so a program that gave them stops.
 
@@ -24,7 +24,7 @@ A later tester wrote 150 sound files aimed at these rules, most of them with one
 Wrong guesses: That a code such as `P02` is never a status. Under a title such as `Phase` it is one.
 That spines may count from 2 where leaves have as many links up as down. Leaves with 24 hosts and 32 uplinks look like that once the first of four spines is lost.
 
-Test: `test_a_sound_file_that_looks_like_a_slip_needs_no_mapping` in `tests/fabric/test_misjudged_files.py`.
-What is left is in `test_a_sound_file_that_is_formed_as_a_slip_is_needs_no_mapping`, expected to fail.
+Fix: In [an explicit reading](../explicit-reading.md) nothing is suspected. Any sound plain list reads, as do spines that are numbered from 2, and bills and titles that name no device.
+The other files above do have two readings. They are asked about once, with proposed answers that read them.
 
-Until then, add the line that the refusal gives to the file's mapping.
+Test: `tests/importing/test_ordinary_files.py`, and `test_a_note_that_names_a_device_is_asked_about_whatever_it_says` in `tests/importing/test_mappings.py`.

@@ -24,6 +24,6 @@ row is still refused: over one GPU in 16 lacks a cable, or one has too many. A v
 Still asked about, since each is also the file of another wiring: a column with an unknown title and a few words or small numbers, spines called
 `router`, and a gap in the spines' numbers.
 
-Tests: in `tests/fabric/test_asides.py`, from `test_a_speed_of_something_else_beside_the_links_own_is_passed_over` on.
+Tests: `tests/importing/test_ordinary_files.py`.
 
 Cost: such a plain list is stored rewritten, to carry that line.

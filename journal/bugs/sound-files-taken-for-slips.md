@@ -11,7 +11,7 @@ Cause: Each rule for a trace of a slip fired on the trace alone, and did not ask
 Fix: Skipped ports count only where a first or last spine's cables could have been. Only a spine's own number is a count, and every other number is a pattern.
 A mark under a harmless title must be formed unlike that column's other cells. A bill that has the right number of spines is believed. Some English words spare a question.
 
-Test: `test_a_sound_file_needs_no_mapping` in `tests/fabric/test_two_readings.py`.
+Test: the files in `tests/importing/corpus/pairs.py`.
 
 Cost: A status that is formed as an installer's name, such as `Entfällt` among `Anna` and `Ben`, is missed. So is the loss of the same parallel cable of every pair.
 Still asked about, since a slip looks the same: spines numbered from 2, and other remarks that name one spine and are no English sentence.

@@ -13,6 +13,6 @@ Cause: Each exception was wider than its reason. Any English word passed for pro
 
 Fix: English that speaks of several cables is asked about. A bill's quantity is the number after the part. A time is no place, a link is no month, and a label may say anything.
 
-Test: `test_a_doubt_is_named` in `tests/fabric/test_two_readings.py`.
+Test: the files in `tests/importing/corpus/pairs.py`.
 
 Cost: None seen. The words for several cables are a list, so other words for them are missed.

@@ -9,6 +9,6 @@ Cause: the [check of uncabled GPUs](job-runs-on-uncabled-gpus.md) took rank r to
 
 Fix: it asks `gpus_used_per_server`, as the placement does, for every workload.
 
-Test: `test_the_gpus_that_need_a_cable_are_those_on_which_the_job_is_placed` in `tests/fabric/test_asides.py`.
+Test: the files in `tests/importing/corpus/asides.py`.
 
 Cost: none.

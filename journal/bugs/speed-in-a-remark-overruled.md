@@ -9,5 +9,5 @@ The cause: an inferred speed was held only against its own row and heading, and 
 
 The fix: it is held against all the file's remarks and against ports such as `200GE1/0/1`, and the unit is read.
 
-The test is `test_a_speed_that_stands_anywhere_is_not_overruled` in `tests/fabric/test_asides.py`. A first version
+The test is the files in `tests/importing/corpus/asides.py`. A first version
 refused a bill of materials that named 800G transceivers.

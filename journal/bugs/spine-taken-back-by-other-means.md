@@ -9,6 +9,6 @@ Cause: Only some columns, looks and cells were compared between spines, and rema
 
 Fix: Words, looks and attributes that only a few spines have are asked about, in any column. So is a remark that names only a few spines, unless it is an English sentence that denies nothing.
 
-Test: `status_among_other_values`, `spine_marked_by_its_look`, `spine_set_apart_as_a_node` and the two `spine_taken_back` cases in `tests/fabric/test_other_languages.py`.
+Test: `status_among_other_values`, `spine_marked_by_its_look`, `spine_set_apart_as_a_node` and the two `spine_taken_back` cases in `tests/importing/corpus/languages.py`.
 
 Cost: An installer or a colour that one spine has to itself, while the others share theirs, needs `skip_columns`. Bold type, underlining and a mere other number are no marks.

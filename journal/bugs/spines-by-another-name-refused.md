@@ -8,5 +8,5 @@ The cause: beside leaves that are called leaf, a spine needed one of a list of w
 
 The fix: a tier of like switches that takes at least half as many links as the GPUs have needs no such word.
 
-The test is `test_asides_that_leave_one_reading_are_passed_over` in `tests/fabric/test_asides.py`. A thinner tier is
+The test is the files in `tests/importing/corpus/asides.py`. A thinner tier is
 still asked about.

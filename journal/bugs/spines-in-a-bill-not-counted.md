@@ -8,6 +8,6 @@ Cause: A count after its noun had to begin the line.
 
 Fix: It may follow a part's name, and have prices after it.
 
-Test: `bill_with_more_spines` in `tests/fabric/test_other_languages.py`.
+Test: `bill_with_more_spines` in `tests/importing/corpus/languages.py`.
 
 Cost: None.

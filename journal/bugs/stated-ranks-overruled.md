@@ -8,5 +8,5 @@ The cause: the columns were not read.
 
 The fix: they are, and numbers under an unknown title that give another order are asked about.
 
-The test is `ports_gpus_in_a_column` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `ports_gpus_in_a_column` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

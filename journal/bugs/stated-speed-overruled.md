@@ -9,5 +9,5 @@ The cause: speeds were known by four titles, and inferred without a look at the 
 The fix: a unit or a part's words give the speed, and an inferred speed must agree with all that the row and its heading
 mention.
 
-The test is the case "a speed among other words" in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the case "a speed among other words" in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -7,4 +7,4 @@ Found by the tester of files. A spine or a set of parallel cables with `on hold`
 Cause: in such columns only listed words were marks. Fix: where the other cells are blank or have numbers, the only words are a mark in any language.
 A column with several words, such as people's names, is still judged by the list.
 
-The test is in `tests/fabric/test_side_words.py`. Cost: one more question, if those words set some spines or links apart.
+The test is in `tests/importing/corpus/side_words.py`. Cost: one more question, if those words set some spines or links apart.

@@ -8,5 +8,5 @@ The cause: only the first column of an exact title was read.
 
 The fix: every such column is, and the word in any other is asked about.
 
-The test is `rows_that_say_they_are_no_part` in `tests/fabric/test_any_spelling.py`. [Reading on
+The test is `rows_that_say_they_are_no_part` in `tests/importing/corpus/spellings.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -10,6 +10,6 @@ the same bills as before, and these were the only differences among 295 spelling
 
 0.4.0 read a bare number with `float`. `_stored_gbps` in `fabric/cable_list.py` reads it with `_BARE` of `fabric/cable_speeds.py`, which is narrower.
 
-The test is `tests/fabric/test_stored_speeds.py`.
+The test is `tests/importing/test_stored_speeds.py`.
 
 Stored lists keep these speeds since the fix, and the test passes.

@@ -8,4 +8,4 @@ The cause: stored lists were read by the new, narrower rule.
 
 The fix: they are read by 0.4.0's rule first.
 
-The test is `tests/fabric/test_stored_speeds.py`.
+The test is `tests/importing/test_stored_speeds.py`.

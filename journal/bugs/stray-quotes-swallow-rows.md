@@ -8,5 +8,5 @@ The cause: a cell of several lines is valid CSV.
 
 The fix: a cell that runs over a line with two known devices is refused.
 
-The test is the case "ditto marks" in `tests/fabric/test_odd_files.py`. [Reading on evidence](../reading-on-evidence.md)
+The test is the case "ditto marks" in `tests/importing/corpus/odd_files.py`. [Reading on evidence](../reading-on-evidence.md)
 has the design, its costs and the wrong guesses.

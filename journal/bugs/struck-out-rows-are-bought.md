@@ -10,6 +10,6 @@ The cause: the library gives only the cells' values.
 The fix: the pass that looks for unsaved formulas also notes each row's style. A struck-out or hidden row is asked
 about, and so is a colour that sets spines or links apart.
 
-The test is `test_rows_that_are_set_apart_are_asked_about_and_both_answers_work` in `tests/fabric/test_asides.py`. Such
+The test is the files in `tests/importing/corpus/asides.py`. Such
 rows are not simply left out, since installers strike out what they have laid. A first version took banded rows for a
 mark. Conditional formats are not read.

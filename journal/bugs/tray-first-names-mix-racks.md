@@ -8,5 +8,5 @@ The cause: any order that kept like cables together was accepted.
 
 The fix: if a later number parts the trays into whole racks, that order is offered.
 
-The test is `test_the_mapping_that_is_offered_for_trays_is_right` in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the files in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

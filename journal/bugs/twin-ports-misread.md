@@ -8,6 +8,6 @@ Cause: A part's speed was taken for its link's. Only lanes that are numbers were
 
 Fix: A part's speed is asked about if its words say twin or breakout, or if the fastest rows have two lanes to each cage. Two lanes in one cell are refused.
 
-Test: `speed_of_a_cage_in_a_part` and `two_lanes_in_a_cell` in `tests/fabric/test_other_languages.py`.
+Test: `speed_of_a_cage_in_a_part` and `two_lanes_in_a_cell` in `tests/importing/corpus/languages.py`.
 
 Cost: Such a file needs a column of speeds, or a row for each lane.

@@ -8,4 +8,4 @@ The cause: `0-1` was always taken for lane 1 of port 0, and `s0/s1` for one name
 
 The fix: `0-1` is a lane only beside `1-1`, and a list may repeat the last letters of its first port.
 
-The test is `test_two_lanes_in_a_cell_are_two_cables` in `tests/fabric/test_asides.py`. It has no cost.
+The test is the files in `tests/importing/corpus/asides.py`. It has no cost.

@@ -8,4 +8,4 @@ The cause: it was one more pair with no route.
 
 The fix: the message names the server, and says that a scattered job may run on it.
 
-The test is `test_a_spare_server_with_no_cable_is_named` in `tests/fabric/test_odd_files.py`.
+The test is the files in `tests/importing/corpus/odd_files.py`.

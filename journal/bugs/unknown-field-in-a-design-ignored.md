@@ -8,4 +8,4 @@ The cause: the upload's type allowed unknown fields.
 
 The fix: it forbids them, but for `literal`, which saved designs have.
 
-The test is `test_a_design_with_an_unknown_field_is_refused` in `tests/fabric/test_odd_files.py`.
+The test is the files in `tests/importing/corpus/odd_files.py`.

@@ -9,5 +9,5 @@ The cause: the bytes were searched for one spelling.
 The fix: the workbook's XML is parsed, with any prefix, in every part of the archive. The cost: a workbook takes longer
 to read.
 
-The test is the case "an unsaved text formula" in `tests/fabric/test_odd_files.py`. [Reading on
+The test is the case "an unsaved text formula" in `tests/importing/corpus/odd_files.py`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -8,5 +8,5 @@ The cause: such words were a short list, and all else was a switch.
 
 The fix: known words leave the row out, and any other must be named and cabled like a switch.
 
-The test is `free_ports` in `tests/fabric/test_any_spelling.py`, with `word_in_place_of_a_switch`. [Reading on
+The test is `free_ports` in `tests/importing/corpus/spellings.py`, with `word_in_place_of_a_switch`. [Reading on
 evidence](../reading-on-evidence.md) has the design, its costs and the wrong guesses.

@@ -9,6 +9,6 @@ Cause: Any name with `spine` in it was trusted, unless a list of English signs a
 Fix: Without ports, a name must be formed as its peers' are or, if it is the only spine, as the leaves' are: no further numbers, signs or words.
 A mark at a name's end counts as one at its start did.
 
-Test: `word_for_a_free_port`, `several_spines_in_a_cell` and `mark_after_a_name` in `tests/fabric/test_other_languages.py`.
+Test: `word_for_a_free_port`, `several_spines_in_a_cell` and `mark_after_a_name` in `tests/importing/corpus/languages.py`.
 
 Cost: A lone spine with an odd name and no ports needs `switches`. One that is just called `spine` is still one switch.

@@ -6,4 +6,4 @@ Found by the tester of files. A third spine in white text, on a black ground or 
 
 Cause: black and white were no colours, whether of the text or of the ground. Fix: only black text and a white ground are plain, and `;;;` counts as a colour.
 
-The test is in `tests/fabric/test_side_words.py`. Cost: white text that sets some spines apart is asked about.
+The test is in `tests/importing/corpus/side_words.py`. Cost: white text that sets some spines apart is asked about.

@@ -1,6 +1,6 @@
 # Spines whose withdrawal is formed as a sound file is can still be bought
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 Found by the testers of the readers. Each of 13 files had rows for four spines, and said or hinted that another number was meant: by sheets `Uplinks v1` and `Uplinks v2`,
 a bill's second line, a word, a blank or an `X` under a title such as Owner, or a title `spine4 is on backorder`. Each was read as four spines, as it was by 0.4.0.
@@ -24,8 +24,7 @@ Of 78 further misleading files, given to `export`, 0.4.0 misread 77, and this ve
 
 Wrong guesses: That any line that ends in `spine`, or any smaller number of spines, counts the fabric's. That refused bills with a spine's parts, and titles such as `Any 2 spines can be drained`.
 
-Test: `tests/fabric/test_misjudged_files.py`. What is left is in `test_a_withdrawal_that_is_formed_as_a_sound_file_is_asked_about`, expected to fail.
+Those lists of words were then replaced by [an explicit reading](../explicit-reading.md). A second table, a value that sets some rows apart and a note that names a device are
+asked about, whatever they say. What is left, such as a bill with fewer spines, differs from the quote's counts.
 
-Cost: A spine that alone has another owner, vendor or VLAN, or a blank where the others agree, needs a mapping. So does a sentence with unknown words about one spine.
-
-Until then, compare the number of switches in the bill with the vendor's.
+Test: `test_given_the_true_counts_a_file_yields_the_right_key_or_blocks` in `tests/importing/test_true_counts.py`.

@@ -8,4 +8,4 @@ The cause: the bytes were searched for `<c r=`.
 
 The fix: the workbook's XML is parsed, with any prefix, in every part of the archive.
 
-The test is the case "cells past the limit" in `tests/fabric/test_odd_files.py`.
+The test is the case "cells past the limit" in `tests/importing/corpus/odd_files.py`.

@@ -49,7 +49,7 @@ def test_in_a_runs_folder(command, files, tmp_path):
 
 
 def test_on_a_service(command, files, tmp_path, monkeypatch):
-    with service_in(tmp_path / "service", workers=1) as service:
+    with service_in(tmp_path, workers=1) as service:
         monkeypatch.setenv("FABRICSEARCH_SERVERS", service.url)
         monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
         name = command("submit", files[0], "--wait", "--json").json["id"]

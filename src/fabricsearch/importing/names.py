@@ -8,7 +8,7 @@ from typing import TypeVar
 T = TypeVar("T")
 
 _NUMBER = re.compile(r"([0-9]{1,18})")
-_COUNTER = re.compile(r"[0-9]+|(?<![^\W\d_])[a-z]$")
+_COUNTER = re.compile(r"[0-9]+|(?<![^\W\d_])[a-z](?![^\W\d_])")
 _DOMAIN = re.compile(r"(\.[a-z0-9-]+)*\.[a-z]{2,}\.?$")
 
 
@@ -26,7 +26,7 @@ def shape(name: str) -> str:
 
 
 def family(name: str) -> str:
-    """What a device's peers share: its shape, where a lone last letter counts as a number."""
+    """What a device's peers share: its shape, where a lone letter counts as a number."""
     return _COUNTER.sub("*", name[:200])
 
 
