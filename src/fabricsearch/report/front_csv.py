@@ -1,9 +1,12 @@
 """A front as a spreadsheet."""
 
+from collections.abc import Iterable
+
 import msgspec
 
-from fabricsearch.report.point import points
-from fabricsearch.report.records import Front
+from fabricsearch.report.point import Point, points
+from fabricsearch.report.proposed import given_names
+from fabricsearch.report.records import Front, Proposal
 from fabricsearch.report.text import csv_text
 
 _FIELDS = (
@@ -24,17 +27,23 @@ _FIELDS = (
 )
 
 
-def front_csv(front: Front) -> str:
+def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
     """One row a member, cheapest first, with unrounded scores and the design as JSON."""
     return csv_text(
-        (*_FIELDS, "design", "gpus_without_cable", "oversubscription"),
+        (*_FIELDS, "design", "gpus_without_cable", "oversubscription", "counts_checked"),
         (
             [
                 *(getattr(point.result, field) for field in _FIELDS),
                 msgspec.json.encode(point.result.design).decode(),
                 point.gpus_without_cable,
                 point.result.oversubscription,
+                _counts_checked(point),
             ]
-            for point in points(front.members)
+            for point in points(front.members, given_names(proposals))
         ),
     )
+
+
+def _counts_checked(point: Point) -> str:
+    """Empty for a wiring that no list has proposed."""
+    return "false" if point.counts_mark else "true" * bool(point.counts_checked)

@@ -67,7 +67,7 @@ class Mark(Struct, frozen=True):
     """What the plot writes beside it."""
     roles: list[str]
     ruled_out: bool = False
-    """It is on the front, but has failed a later stage, so it is never the pick."""
+    """It has failed a later stage, or its counts are not checked, so it is never the pick."""
 
 
 class Screened(Struct, frozen=True):
@@ -151,6 +151,9 @@ def front_page(overview: Overview) -> FrontPage:
     failed = failed_keys(overview.verdicts)
     for point in overview.points(r for r in overview.front.members if r.key in failed):
         marks.append(replace(_mark(point, ranking, True, False, []), ruled_out=True))
+    for point in (p for p in overview.unchecked() if p.key not in failed & front):
+        mark = _mark(point, ranking, point.key in front, point.key in labelled, [])
+        marks.append(replace(mark, ruled_out=True))
     parts = {
         "heading": render("heading.html", overview=overview),
         "pick": render("section.html", section=pick_section(overview)),
@@ -243,9 +246,13 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         on_front=on_front,
         own=result.is_own,
         known_as=result.known_as,
-        label=(point.given_name or point.origin) if labelled else None,
+        label=_label(point) if labelled else None,
         roles=roles,
     )
+
+
+def _label(point: Point) -> str:
+    return "; ".join(filter(None, [point.given_name or point.origin, point.counts_mark]))
 
 
 def render(name: str, /, **context: object) -> str:

@@ -8,7 +8,7 @@ from tests.cli.support import command as command
 from tests.importing.workbooks import as_workbook
 from tests.report.browser import needs_chromium
 from tests.service.web.test_verdicts import browser as browser
-from tests.service.web.test_verdicts import finished
+from tests.service.web.test_verdicts import finished, propose
 from tests.service.web.test_verdicts import page as page
 from tests.service.web.test_verdicts import service as service
 
@@ -63,3 +63,19 @@ def test_a_workbook_is_scored_by_the_forms_answers_and_exported_with_its_names(
     monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
     scored = command("score", campaign.id, path, "--json")
     assert scored.json["key"] == key and scored.err.count("8 hosts of 8") == 1
+
+
+def test_a_list_is_marked_on_the_page_until_its_counts_are_given(page, service):
+    finished(page, service, 3)
+    rows = [f"gpu{gpu},sw{leaf % 2},400" for gpu, leaf in enumerate([1, 0, 2, 3, 0, 1, 2, 3] * 8)]
+    key = propose(page, "cheap.csv", text := "\n".join(["a,b,gbps", *rows]))
+    expect(page.locator(f"#about-{key}")).to_contain_text("cheap.csv; counts not checked")
+    expect(page.locator("#pick")).to_contain_text("The counts of cheap.csv are not checked")
+    expect(page.locator("#pick table")).not_to_contain_text(key[:8])
+
+    page.get_by_label("Switches in the quote").fill("2")
+    page.get_by_label("Links in the quote").fill("64")
+    assert propose(page, "cheap.csv", text) == key
+    expect(page.locator("#score .notes")).to_contain_text("Counts checked")
+    for place in "#pick", f"#about-{key}":
+        expect(page.locator(place)).not_to_contain_text("not checked")

@@ -76,7 +76,7 @@ def front(
     elif csv:
         from fabricsearch.report.front_csv import front_csv
 
-        sys.stdout.buffer.write(front_csv(kept).encode())
+        sys.stdout.buffer.write(front_csv(kept, campaign.proposals()).encode())
     else:
         from fabricsearch.report.terminal import front_view
 

@@ -176,7 +176,7 @@ def _write_files(
 
     def write_the_rest() -> None:
         write_records(campaign, lambda name: atomic_file(folder / name))
-        write_atomically(folder / FRONT_CSV, front_csv(overview.front).encode())
+        write_atomically(folder / FRONT_CSV, front_csv(overview.front, overview.proposals).encode())
 
     overview, firmness = dataclasses.replace(campaign.whole_overview(), argument=str(folder)), None
     unfinished = replace(overview.status, state="running", message="writing the files")

@@ -10,8 +10,9 @@ from jinja2 import ChoiceLoader, PackageLoader
 from fabricsearch.report import pages
 from fabricsearch.report.front_csv import front_csv
 from fabricsearch.report.progress import progress_line, share_done
-from fabricsearch.report.records import Front
+from fabricsearch.report.records import Front, Proposal
 from fabricsearch.service.api.call import BACKEND, Call, reply
+from fabricsearch.service.api.proposals import proposals_of
 from fabricsearch.service.api.relay import RELAY
 from fabricsearch.service.api.shapes import StageQuery
 from fabricsearch.service.web.designs import DESIGNS, Designs, download
@@ -90,8 +91,10 @@ async def _listing(request: web.Request) -> web.Response:
 async def _front_csv(request: web.Request) -> web.Response:
     call = Call(request)
     front = await call.campaigns.front(call.team, call.id, call.query(StageQuery).stage)
-    return download("front.csv", await in_proportion(call.backend, call.grant.team, _csv, front))
+    proposals = await proposals_of(call.backend, call.team, call.id)
+    text = await in_proportion(call.backend, call.grant.team, _csv, front, proposals)
+    return download("front.csv", text)
 
 
-def _csv(front: bytes) -> bytes:
-    return front_csv(msgspec.json.decode(front, type=Front)).encode()
+def _csv(front: bytes, proposals: list[Proposal]) -> bytes:
+    return front_csv(msgspec.json.decode(front, type=Front), proposals).encode()
