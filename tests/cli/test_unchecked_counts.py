@@ -10,19 +10,20 @@ from tests.cli.support import service_in, small, write_campaign
 
 MARK = "counts not checked"
 LEAVES = [1, 0, 2, 3, 0, 1, 2, 3] * 8
-"""No genome lays them so. With no spine, it is cheaper than all that a short search finds."""
+"""No genome lays them so. With no spine, it ties with the cheapest that a short search finds."""
 
 
 @pytest.fixture
 def files(tmp_path):
-    rows = [f"gpu{gpu},leaf{leaf % 2},400" for gpu, leaf in enumerate(LEAVES)]
+    rows = [f"gpu{gpu},leaf{leaf},400" for gpu, leaf in enumerate(LEAVES)]
     (tmp_path / "acme.csv").write_text("\n".join(["a,b,gbps", *rows]))
     return write_campaign(tmp_path / "c.yaml", small(evaluations=3)), tmp_path / "acme.csv"
 
 
 def check_marked_until_counted(command, source, file):
     result = command("score", source, file, "--stage", "fine", "--json").json
-    key, within = result["key"], ("--max-cost", result["cost"])
+    key, within = result["key"], ["--max-cost", result["cost"]]
+    within += ["--max-step-time", result["step_time_s"] * 1.01]
 
     def shown():
         front = csv.DictReader(io.StringIO(command("front", source, "--csv").out))
@@ -31,16 +32,19 @@ def check_marked_until_counted(command, source, file):
         views += [command("explain", source, key), command("compare", source, key, "recommended")]
         return checked, [" ".join(each.out.split()) for each in views]
 
+    def is_a_finalist():
+        return key in command("shortlist", source, *within, "--json").out
+
     checked, views = shown()
     assert checked == "false" and all(MARK in each for each in views)
-    assert f"filters: {key[:8]}" not in views[1] and "is not recommended until" in views[1]
+    assert not is_a_finalist() and "is not recommended until" in views[1]
     assert "Nothing found so far beats it" not in views[1]
 
-    assert command("import", file, "--switches", 2, "--links", 64).status == 0
+    assert command("import", file, "--switches", 4, "--links", 64).status == 0
     assert command("score", source, file, "--stage", "fine", "--json").json["key"] == key
     checked, views = shown()
     assert checked == "true" and not any("not checked" in each for each in views)
-    assert f"filters: {key[:8]}" in views[1]
+    assert is_a_finalist()
 
 
 def test_in_a_runs_folder(command, files, tmp_path):

@@ -14,6 +14,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.needs import Band, Needs
+from fabricsearch.importing.notes import NOTE_MARK, checked_note
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
@@ -319,5 +320,6 @@ def test_spares_with_no_cable_take_no_share_of_the_failures(job_gpus, share):
 def test_a_finalists_card_says_how_many_gpus_have_no_cable():
     needs = Needs(1, (((), 8), (((400, 1),), 56)), (), (Band(400, 5, 60, 56, 0),))
     own = result(1, 100, 1.0, -0.5, needs=msgspec.msgpack.encode(needs))
-    own = msgspec.structs.replace(own, source="user", design=CableList("a,b,gbps\n"))
+    checked = CableList(f'"{NOTE_MARK}{checked_note(1, 56)}"\na,b,gbps\n')
+    own = msgspec.structs.replace(own, source="user", design=checked)
     assert "(yours; 8 GPUs with no cable)" in front_page(overview([own])).parts["shortlist"]

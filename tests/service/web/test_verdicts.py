@@ -74,14 +74,15 @@ def test_a_known_proposal_gets_its_own_verdict_under_its_name(
     for uplinks in range(1, 12):  # More than a page shows.
         campaign.score({"kind": "cables", "csv": cable_list(8, uplinks)}, "fine")
     assert propose(page, "again.csv", cable_list(4, 1)) == first
-    assert title_at_the_top(page) == f"What beats {first[:8]} (yours: again.csv, acme <b>.csv)"
+    notes = "yours: again.csv, acme <b>.csv; counts not checked"
+    assert title_at_the_top(page) == f"What beats {first[:8]} ({notes})"
 
     monkeypatch.setenv("FABRICSEARCH_SERVERS", service.url)
     monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
     (tmp_path / "beta.csv").write_text(cable_list(16, 2))
     scoring = ("score", campaign.id, tmp_path / "beta.csv", "--stage", "fine")
-    assert "(yours: beta.csv)" in command(*scoring).out
-    assert "(yours: Beta Inc, beta.csv)" in command(*scoring, "--name", " Beta Inc").out
+    assert "(yours: beta.csv;" in command(*scoring).out
+    assert "(yours: Beta Inc, beta.csv;" in command(*scoring, "--name", " Beta Inc").out
     assert command(*scoring, "--name", "x" * 200).status == 2
 
     quote = service.client.submit(campaign.input().model_dump(mode="json"), reuse=campaign.id)
