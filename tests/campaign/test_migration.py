@@ -79,3 +79,11 @@ def test_a_stored_campaign_keeps_its_meaning_and_its_bills(release, tmp_path):
         for member in members:
             if not isinstance(member.design, CableList):
                 assert assemble(member.design, campaign).bill.cost == member.cost
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.5.0"])
+def test_a_stored_campaign_keeps_its_pairing_of_ports_and_its_one_flow(release):
+    document = json.loads(STORED.read_bytes())
+    document["cluster"] |= {"nic_failover": "port"} if release == "0.5.0" else {}
+    campaign = Campaign.model_validate(document)
+    assert (campaign.cluster.port_pairing, campaign.workloads[0].flows_per_pair) == ("best", 1)

@@ -18,27 +18,28 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.fabric import fabric_of
-from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from validation.screen.twin import TOLERANCE
 
 
-def plain_scores(campaign, graph, packed, scattered):
-    """For each workload: its packed, scattered and worst failed step times."""
-    cluster, (forwarding, cut_off) = campaign.cluster, connectivity(graph, campaign)
-    switches = np.arange(graph.switches, dtype=np.int32)
-    screen = Screen(
-        fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing),
-        cluster,
-        plain=True,
+def plain_scores(placed, graph):
+    """For each workload: its step times in each placement, and with the worst switch down."""
+    cluster, (forwarding, cut_off) = placed.campaign.cluster, connectivity(graph, placed.campaign)
+    fabric = fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing)
+    screen, switches = (
+        Screen(fabric, cluster, plain=True),
+        np.arange(graph.switches, dtype=np.int32),
     )
-    for job, shuffled in zip(packed, scattered, strict=True):
-        job, failure_s = job.on(screen.pace), None
-        if not cut_off.any():
-            paces = screen.paces_without(switches, dict.fromkeys(job.loads, switches))
-            failure_s = job.steps_s(paces.__getitem__, len(switches)).max()
-        yield job.step_s(screen.pace), shuffled.on(screen.pace).step_s(screen.pace), failure_s
+    packed, failed_s = [job.on(screen.pace) for job in placed.packed], []
+    for job in () if cut_off.any() else packed:
+        paces = screen.paces_without(switches, dict.fromkeys(job.loads, switches))
+        failed_s.append(job.steps_s(paces.__getitem__, len(switches)).max())
+    moved_s = [job.on(screen.pace).step_s(screen.pace) for job in placed.moved]
+    return placed.scores([job.step_s(screen.pace) for job in packed], moved_s, failed_s)
+
+
+def _table(scores):
+    return np.array(list(map(msgspec.structs.astuple, scores)), float)
 
 
 def main():
@@ -48,15 +49,12 @@ def main():
     parser.add_argument("--every", type=int, default=1, help="check one result in this many")
     options = parser.parse_args()
     campaign = load_campaign(options.campaign)
-    evaluator, loads, gaps = Evaluator(campaign), Loads(campaign), []
-    jobs = [
-        [loads.screened(place_job(w, campaign.cluster, shuffle)) for w in campaign.workloads]
-        for shuffle in (None, SCATTERED)
-    ]
+    evaluator, gaps = Evaluator(campaign), []
     for result, _ in islice(searched(evaluator, options.evaluations), 0, None, options.every):
         graph = evaluator.prepare(result.design).wiring.graph
-        ours = np.array(list(map(msgspec.structs.astuple, result.workloads.values())), float)
-        plain = np.array(list(plain_scores(campaign, graph, *jobs)), float)
+        ours, plain = map(
+            _table, (result.workloads.values(), plain_scores(evaluator.placed, graph))
+        )
         gaps.append(np.nanmax(np.abs(ours / plain - 1)))
         if gaps[-1] > TOLERANCE:
             print(f"differs by {gaps[-1]:.1e}: {msgspec.json.encode(result.design)}", flush=True)
