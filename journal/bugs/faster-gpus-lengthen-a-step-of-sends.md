@@ -1,6 +1,6 @@
 # Faster GPUs make a step longer where it mostly waits for pipeline sends
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: a stated limit.
 
 Found by the tester of the mended model. It is what remained of [one fault](faster-gpus-lengthen-the-step.md) and [another](sends-hold-up-all-to-alls-within-servers.md).
 Of about 1,000 random jobs, three grew by over 1% in the screen, and at most by 6%. A case made for it grew by 14% on GPUs four times as fast.
@@ -11,7 +11,7 @@ towards 1. A pass with experts was then charged the sends of every pass, and gre
 That cause is mended: the share is that of the passes that have the collective, times their share of all passes. A pass is thus charged only its own sends.
 Of 600 random jobs with small layers, at six speeds each, five grew by over 1% before, and at most by 9%. None does now.
 
-Open, in the screen: three still grow by 0.3 to 0.8%, and the report takes over 0.5% for a real difference.
+In the screen, three still grow by 0.3 to 0.8%, and the report takes over 0.5% for a real difference.
 In two that we traced, a floor hid the pass that shrank, or a shorter lead hid less of the all-reduce.
 
 Wrong guesses:
@@ -20,14 +20,26 @@ Wrong guesses:
 - A charge of at most the sends' time for as many bytes as the all-to-all has. It does not bind.
 - That the lead is counted twice, in the mix and after it. Dividing it between them changed next to nothing.
 
-Open, in the fine stage: nine of the 600 grow by over 1%. One takes 35.9 ms at 1,000 TFLOP/s and 40.5 ms at 4,000, which is 13% more. A replay of every flow with no short cut gave the same
+In the fine stage it is no error. Nine of the 600 grew by over 1%. One took 35.9 ms at 1,000 TFLOP/s and 40.5 ms at 4,000, which is 13% more. A replay of every flow with no short cut gave the same
 times for the six worst, so the step's graph really takes longer there. The twin, which has its own event loop, agrees on that case to 13 digits.
 With the fabric to itself for each transfer, its step falls at every speed, from 29.5 to 29.4 ms. So all of the growth comes from sharing.
 
 Fair sharing does this by itself. Let two transfers each need a link for 1 s. The first starts at once, and a long task waits for it. The second starts after 1 s of computation.
 On GPUs four times as fast it starts at 0.25 s, and the first ends at 1.75 s in place of 1 s. So no faithful model of fair sharing can keep the law, and to force it would falsify the step.
-Nothing shows whether a real cluster would do the same. The model's replicas never drift apart, so a collision repeats in every pass.
+It is an anomaly of scheduling. References that share only the task graph and the routes with the product showed it too, on 0.5.0's graph:
 
-Test: the last three of `tests/attack/test_heavy_jobs.py`. The last is an expected failure for each stage.
+| Step, ms | 1,000 TFLOP/s | 4,000 |
+| --- | --- | --- |
+| The fine stage, and a new fluid loop with its own solver | 35.92 | 40.46 |
+| That loop, with 10% jitter in computation | 36.27 | 40.45 |
+| That loop, first come first served | 35.57 | 39.18 |
+| Packets, fair queues | 36.28 | 40.73 |
+| Packets, DCTCP | 36.14 | 38.23 |
+
+Of 52 wirings of the ten teams, swept from 0.9 to 4 times the speed, one score grew, by under 0.5%, and it was no best buy.
+Now that [a pass's sends take turns](../where-the-stages-differed.md), the case grows by 4%, from 38.4 to 40.0 ms.
+
+Test: the last three of `tests/attack/test_heavy_jobs.py`. The last holds the fine and the final stage to the twin at both speeds, in place of two expected failures.
+The screen's growth is held under 1%.
 
 Cost: none.

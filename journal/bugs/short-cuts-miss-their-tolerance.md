@@ -1,4 +1,4 @@
-# Fine steps miss their tolerance of 0.5%
+# Short cuts can miss their tolerance of 0.5% on wide mixtures of experts
 
 Kind: wrong answer. Status: open.
 
@@ -9,10 +9,13 @@ Cause: a replay leaves cool resources out, pools those with equal loads, or lets
 We tried 13 finer replays on eight runs that missed. Only one that keeps every resource, with none pooled and a narrow window, met the tolerance on all that finished.
 It took 0.4 to 4 s for one seed at 1,024 to 4,096 GPUs, against 0.01 to 0.06 s, and it cannot be run for a mixture of experts at 16,384.
 
-Open: the misses remain, in 33 of 377 runs. "Beats" and the pick at a GPU price go by the step time, so a miss can still decide them. The shortlist names their cheaper ties.
-At 16,384 GPUs a mixture of experts has no full reference, so nothing shows that the error covers its misses.
+Mended for dense jobs: picks now go by [the final stage](../two-levels-of-re-check.md), which follows flows over the links that bind. Team 06's scattered runs at 16,384 GPUs
+were 0.9 to 2.0% too fast against a replay of every flow, and are now within 0.2%. In `fine` they are up to 3.2% too fast, which is 0.3% of a score and about two of that run's errors.
 
-Mended: the saved error allows for them. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
+Open: a scattered all-to-all is still not followed, and at 16,384 GPUs a mixture of experts has no full reference. Against the best that can be run, 0.5.0's replays of such runs were up to 2.7% off.
+Final scores of those campaigns have saved errors of 0.2 to 1%, and nothing shows that this covers every miss.
+
+The saved error allows for the misses. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
 communication. The runs' errors are added up, since nearly all are too fast. Against a replay of every flow, and allowing 0.05% for that:
 
 | Runs | Over two errors off | Over three | The most |
@@ -34,6 +37,6 @@ as pacing does, so that a replay corrects 0.1% and misses 0.9%.
 
 Two runs seemed to miss by far more. Their builds had the same name as others, and `validation.fine.at_scale --folder` gave them the others' references. It names the graph too.
 
-Test: `tests/simulate/fine/test_errors.py`, which has an expected failure for the miss itself.
+Test: `tests/simulate/fine/test_errors.py`, and its expected failure for a miss on experts.
 
 Cost: no work. On textbook builds of `examples/16k.yaml` the saved error averages 0.35%, where it was 0.15%, so more wirings tie.

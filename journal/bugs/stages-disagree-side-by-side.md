@@ -1,4 +1,4 @@
-# With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's
+# Where unlike rounds of neighbouring stages meet, the screen is far too fast
 
 Kind: wrong answer. Status: open.
 
@@ -26,8 +26,12 @@ On 1,800 small textbook builds with random pipelines, half in each order and a t
 
 On eight textbook builds for each example and benchmark campaign, the extremes moved by at most 0.007.
 
+[Two more causes](../where-the-stages-differed.md) are mended. Side by side, the screen charged each send as if all stages sent at once, so that team 02's best wirings were never re-checked.
+And the fine stage made a pass's laps in one burst.
+
 Open: the screen routes each round of a collective by itself. Where one stage's round seems to meet another round of its neighbour's, it is up to 27% too fast.
-Routing every pair of rounds would multiply its loads. Such a wiring is re-checked, and its fine score is the one that counts.
+Routing every pair of rounds would multiply its loads. Such a wiring is re-checked, and its final score is the one that counts, so this wastes a re-check and changes no pick.
+On small jobs that mostly wait for sends, the screen can also still be 30% too slow. A question's band widens to the largest such gap that its campaign has seen.
 
 A wrong guess: to leave a stage's own pass out in the usual order too. A test of failures caught it. Only neighbours share links there, and on 100 wirings
 the error with a switch down rose from 3.3 to 5.3%.

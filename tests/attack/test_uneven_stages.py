@@ -35,7 +35,11 @@ def test_the_screen_is_never_far_too_slow_on_servers_of_36(seed):
     assert screen_s < 1.05 * fine_s
 
 
-@pytest.mark.xfail(strict=True, reason="the screen has no stage's round meet another: 23% fast")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the screen has no stage's round meet another: 23% fast",
+)
 def test_the_stages_agree_where_unlike_rounds_of_neighbours_meet():
     screen_s, fine_s = steps_s(*built_job(187, size=36))
     assert screen_s == pytest.approx(fine_s, rel=0.1)

@@ -82,6 +82,13 @@ def test_the_error_covers_pools_that_hide_collisions_and_so_correct_nothing(buil
     assert miss / 3 < error < miss
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pools leave it 0.6% too fast")
+def test_a_final_run_of_experts_is_within_the_tolerance_of_the_short_cuts():
+    campaign = cut(*EXPERTS)
+    graph = textbook("fat-tree:25.6T:2x400G", campaign).graph
+    assert miss_and_error(Case(campaign, graph))[0] < 0.005
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_no_run_on_a_random_build_misses_by_three_errors(seed):
     """The reference is allowed 0.05%. A replay that is not coarse is within half the tolerance."""

@@ -7,6 +7,7 @@ from rich.console import RenderableType
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.needs import gpus_without_cable
 from fabricsearch.fabric.paths import PathLengths, path_lengths
 from fabricsearch.report import text
@@ -53,11 +54,13 @@ class Evaluation(NamedTuple):
 
 
 def evaluate_design(campaign: Campaign, design: Design, stage: Stage) -> Evaluation:
-    """Score a design on this machine."""
+    """Score a design on this machine. Raises Unbuildable, also if a draw has no route."""
     with on_cores(usable_cores(), campaign, design) as spread:
         evaluator = Evaluator(campaign, spread)
         candidate = evaluator.prepare(design)
         result = evaluator.score(candidate, stage)
+        if result.reason:
+            raise Unbuildable("connectivity", result.reason)
         breakdown = evaluator.explain(candidate, final=stage == "final")
     paths = path_lengths(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     return Evaluation(result, breakdown, paths)
