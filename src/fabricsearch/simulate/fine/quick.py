@@ -12,6 +12,8 @@ FIRST_DRAW = 1000
 """Those below are the screen's and the stress test's."""
 _DRAWS = {"packed": 1, "drained": 3, "scattered": 2}
 """The first of each is replayed, and the others are one paced seed."""
+_WIDE = 64
+"""A scattered all-to-all of so many gets one draw, since it is dear and averages its own luck."""
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
 _UNTRIED = 0.1
 """The error from failing only one switch, as a share of the delay that it causes."""
@@ -29,7 +31,8 @@ def quick_times(
     stage = site.stage
     parts, failed = [], {}
     for job in stage.weights:
-        draws = _DRAWS[job.placement]
+        is_wide = stage.campaign.workloads[job.workload].parallel.ep >= _WIDE
+        draws = 1 if is_wide and job.placement == "scattered" else _DRAWS[job.placement]
         parts.append(Part(NONE, job, FIRST_DRAW, LIGHT, _AIM, stage.importance(job) / draws))
         parts += [Part(NONE, job, FIRST_DRAW + draw) for draw in range(1, draws)]
     for workload, (node, _) in worst.items() if survives else ():
