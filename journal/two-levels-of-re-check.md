@@ -59,7 +59,7 @@ On teams 03, 09 and 10 the error is mostly that of the short cuts, which more dr
 | Worst failure's slowdown, in saved errors | | 0.48, 1.2 | 0.27, 0.6 |
 | Resilience | 0.014, 0.041 | 0.007, 0.025 | 0.001, 0.003 |
 
-The errors are on the safe side, partly since the reference shares the short cuts. Thirty other wirings, on which the constants were not chosen either, gave 0.66 and 0.47 errors.
+The errors are on the safe side, partly since the reference shares the short cuts. The constants were chosen on 20 wirings of earlier searches, a few of which recur here. Those and ten more gave 0.66 and 0.47 errors.
 
 ## Each choice by itself
 
@@ -87,7 +87,7 @@ Following flows on team 06's scattered runs, against a replay of every flow that
 ## Wrong guesses
 
 - That the error of a mean over draws is at least that of each run's seeds. A run of one seed claims 1 to 18% for a collision that it may have missed, where the draws really spread by 0.03 to 5%.
-  Counted for every draw, it asked for the most draws nearly always. It now joins the sum of squares once. With the next change and one-seed draws, a final score fell from 11.2 s to 6.7.
+  Counted for every draw, it asked for the most draws nearly always. It now joins the sum of squares once. With the next change and one-seed draws, a final score fell from 11.1 s to 6.5.
 - That draws should go on until 0.07%. Beside a short-cut error of 0.5% they buy nothing, so the aim is at least half of that.
 - That routing costs the same on every wiring. A run that was counted as 0.2 s took 3 s, and a second round repeated it. With bundles counted, team 10's path fell from 6 s to 3.4.
 - That a paced look tells how many seeds a failure needs. On a thin ring, replays differed by 1% where pacing differed by 0.3%.
