@@ -33,8 +33,8 @@ from fabricsearch.campaign.model import MAX_EVALUATIONS
 from fabricsearch.service.wire.protocol import Report, Tasks
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.service.worker.link import Links
-from faults.access import Access
-from faults.clients import REQUEST_TIMEOUT_S, Api, Clients, Load
+from faults.access import REQUEST_TIMEOUT_S, Access
+from faults.clients import Api, Clients, Load
 from faults.figures import SILENCE_S
 from faults.record import Fault, Recorder, read_record
 from faults.witness import Witness

@@ -12,9 +12,9 @@ import typer
 from ruamel.yaml import YAML
 
 from faults import relay as relaying
-from faults.access import Access
+from faults.access import REQUEST_TIMEOUT_S, Access
 from faults.checker import PROMISES, no_waste, same_scores, violations
-from faults.clients import REQUEST_TIMEOUT_S, Api, Clients, Load
+from faults.clients import Api, Clients, Load
 from faults.crowd import CALLERS
 from faults.figures import summary
 from faults.history import History

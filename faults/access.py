@@ -1,11 +1,27 @@
 """How to reach a cluster."""
 
+import asyncio
 import json
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
+from aiohttp.connector import Connection
+
+REQUEST_TIMEOUT_S = 15
+
+
+class _Response(aiohttp.ClientResponse):
+    """After a 102, aiohttp alone would wait for ever on a server that has fallen silent."""
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        if "Prefer" in self.request_info.headers and (stream := connection.protocol):
+            message = await asyncio.wait_for(stream.read(), REQUEST_TIMEOUT_S)
+            while message[0].code == 102:
+                message = await asyncio.wait_for(stream.read(), REQUEST_TIMEOUT_S)
+            stream.feed_data(message, 0)
+        return await super().start(connection)
 
 
 @dataclass(frozen=True)
@@ -34,6 +50,7 @@ class Access:
             connector=aiohttp.TCPConnector(ssl=trust, limit=0),
             headers={"Authorization": f"Bearer {self.token}"},
             timeout=aiohttp.ClientTimeout(total=timeout_s, connect=3),
+            response_class=_Response,
         )
 
 

@@ -10,6 +10,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TypeVar
 
 import aiohttp
@@ -17,7 +18,7 @@ import msgspec
 import zstandard
 
 from faults import record as events
-from faults.access import NETWORK_ERRORS
+from faults.access import NETWORK_ERRORS, REQUEST_TIMEOUT_S
 from faults.fronts import with_changes
 from faults.outsider import try_other_token
 from faults.record import Json, Recorder, Row
@@ -27,7 +28,6 @@ POLL_S = 0.3
 WATCH_S, CROWD, PAGE_SHARE = 0.1, 4, 0.05
 CANCEL_WITHIN_S = 5
 ENDLESS_BUDGET = 1_000_000
-REQUEST_TIMEOUT_S = 15
 WHILE_FLOWING = aiohttp.ClientTimeout(connect=3, sock_read=REQUEST_TIMEOUT_S)
 """A whole log takes as long as it is large."""
 STAGES = ("screen", "fine", "final")
@@ -75,7 +75,8 @@ class Api:
     ) -> Reply | None:
         """`request` is a method and what follows the campaign in the path.
 
-        `accept` is a further status that counts as an answer.
+        `accept` is a further status that counts as an answer. A team waits for its change for as
+        long as the server says that it is at work.
         """
         method, _, tail = request.partition(" ")
         url = "/".join(
@@ -85,6 +86,8 @@ class Api:
         options["headers"] = options.get("headers", {}) | {
             "Accept-Encoding": random.choice(CODINGS)
         }
+        if options.pop("is_patient", method != "GET" and tail not in ("evaluations", "question")):
+            options["headers"]["Prefer"], options["timeout"] = "processing", WHILE_FLOWING
         if method == "GET" and random.random() < 0.5:
             options["headers"]["X-Relayed"] = "1"  # The server then answers by itself.
         try:
@@ -238,9 +241,7 @@ class Api:
     ) -> Reply | None:
         """Asks for the design of a result, which may be another campaign's, or of a bare design."""
         options: Json = {"json": {"design": result["design"], "stage": stage}}
-        options |= (
-            {"timeout": WHILE_FLOWING, "headers": {"Prefer": "processing"}} if is_long else {}
-        )
+        options["is_patient"] = is_long
         if reply := await self.call(server, campaign, "POST evaluations", **options):
             row = Row.of(reply.json())
             asked = events.digest_of(result["design"]), stage, result.get("key", row.key)
@@ -381,7 +382,7 @@ class Clients:
                 await self.persist(self.api.submit, text, "", campaign)
 
     async def _remove(self, campaign: str, deleting: bool) -> None:
-        """Readers carry on meanwhile, so an evaluation may be saved after the download."""
+        """Readers carry on meanwhile. If one's result comes after a download, it is closed."""
         self.api.record(events.Removal(time.time(), time.time(), campaign, deleting, False))
         if deleting:
             await self.persist(self.api.call, campaign, "DELETE", 404)
@@ -389,7 +390,8 @@ class Clients:
             while not (await self.persist(self.api.status, campaign)).archived:
                 if results := await self.api.results(self._server(), campaign, final=True):
                     body = {"upto": results[-1][random.choice(("cursor", "position"))]}
-                    await self.api.call(self._server(), campaign, "POST archive", json=body)
+                    if not await self.api.call(self._server(), campaign, "POST archive", json=body):
+                        await self.persist(partial(self.api.call, json={}), campaign, "POST close")
                 await asyncio.sleep(POLL_S)
         self.api.record(events.Removal(time.time(), time.time(), campaign, deleting, True))
 

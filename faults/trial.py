@@ -6,8 +6,9 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+from faults.access import REQUEST_TIMEOUT_S
 from faults.backups import Restored
-from faults.clients import REQUEST_TIMEOUT_S, Api, Clients, Load
+from faults.clients import Api, Clients, Load
 from faults.record import Json, Recorder
 from faults.rig import PATIENCE_S, Rig, StalledError
 from faults.scenarios import Scenario

@@ -11,7 +11,7 @@ from contextlib import closing
 import pytest
 
 from fabricsearch.cli.client.remote import Remote
-from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.errors import Failure, ServiceError
 from fabricsearch.client import InputError, Saved
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import SNAPSHOT, STATE, NewLog, numbers
@@ -98,6 +98,29 @@ def test_nothing_is_dropped_if_the_final_file_is_another_s(client, tmp_path, mon
     assert not ours.status().archived
 
 
+def test_no_evaluation_spoils_an_archive(client, tmp_path, monkeypatch):
+    campaign, question = finished(client), Remote.input
+    (tmp_path / "taken.zip").touch()
+    with pytest.raises(InputError, match="exists already"):
+        campaign.archive(tmp_path / "taken.zip")
+    saved = campaign.score("rail-optimized", "fine")
+
+    def score_and_tell(self):
+        assert self.score("rail-optimized", "fine") == saved
+        with pytest.raises(ServiceError, match="is being archived"):
+            self.score(vendor_cable_list(tmp_path / "vendor.csv"))
+        return question(self)
+
+    monkeypatch.setattr(Remote, "input", score_and_tell)
+    assert campaign.archive(tmp_path / "a.zip").archived
+
+
+@pytest.fixture
+def closing_lapses(monkeypatch):
+    monkeypatch.setattr("fabricsearch.cli.client.remote._CLOSED_S", 1e-6)
+
+
+@pytest.mark.usefixtures("closing_lapses")
 def test_an_archive_s_fronts_cover_all_of_its_results(client, tmp_path, monkeypatch):
     campaign, results = finished(client), Remote.results
 
@@ -121,6 +144,7 @@ def test_a_client_that_would_leave_fields_out_drops_nothing(tmp_path, monkeypatc
         assert not campaign.status().archived and not (tmp_path / "a.zip").exists()
 
 
+@pytest.mark.usefixtures("closing_lapses")
 def test_an_archive_s_status_counts_all_of_its_results(client, tmp_path, monkeypatch):
     campaign, question = finished(client), Remote.input
 

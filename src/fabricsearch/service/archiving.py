@@ -1,12 +1,23 @@
 """Drop a finished campaign's results, and keep its input and summary, even in a full store."""
 
+import math
+import time
+
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
-from fabricsearch.service.log.records import Control, Progress, decode, stand_in
+from fabricsearch.service.log.records import (
+    Control,
+    Progress,
+    changed,
+    decode,
+    encode,
+    stand_in,
+    unchanged,
+)
 from fabricsearch.service.log.writes import landed
-from fabricsearch.service.reader.prefix import Place, position_of
+from fabricsearch.service.reader.prefix import Place, Prefix, position_of
 from fabricsearch.service.reader.restores import check_same
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View
@@ -14,12 +25,37 @@ from fabricsearch.service.reuse.heirs import no_running_heir
 from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction
 
 
+async def close_until(store: Store, campaign: str, until: float) -> None:
+    """Keep an ended campaign's log as it is while it is downloaded, or with 0 open it again."""
+    key = layout.named(layout.CONTROLS, campaign)
+    while controls := (await store.read(Span(key))).spans[0]:
+        control = decode(controls[0], Control)
+        if control.state == "running" or control.archived or control.closed_until == until:
+            return
+        if await _set_closing(store, campaign, control, unchanged(key, controls), until):
+            return
+
+
+async def reopen(store: Store, view: View) -> bool:
+    """Whether it may take evaluations now. Raises Conflict until a closing has lapsed."""
+    campaign, control = view.campaign, view.control
+    if control.archived or not control.closed_until:
+        return not control.archived
+    if (left_s := control.closed_until - time.time()) > 0:
+        raise Conflict(
+            f"campaign {campaign} is being archived, so it takes no new evaluations."
+            f" If that is given up, it takes them again within {math.ceil(left_s):,} s"
+        )
+    await _set_closing(store, campaign, control, view.control_guard, 0)
+    return True
+
+
 async def try_archiving(context: Context, view: View, upto: Place) -> bool:
     """False if the campaign has yet to be repacked, or has changed meanwhile."""
     await view.refresh()
     control, campaign = view.control, view.campaign
     if control.archived:
-        _check_copied(view, upto)
+        await _check_copied(view, upto)
         return True
     if control.state == "running":
         raise Conflict(f"campaign {campaign} is still running: cancel it or let it finish")
@@ -34,7 +70,7 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
         context.queue.to_archive.add(campaign)
         return False
     guards = [*await view.nothing_newer(), await no_running_heir(context.store, campaign)]
-    _check_copied(view, upto)
+    await _check_copied(view, upto)
     if view.control != control:
         return False
     try:
@@ -43,22 +79,35 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
         return await _by_deleting_alone(context.store, campaign, control, guards)
 
 
-def _check_copied(view: View, copied: Place) -> None:
-    """Refuse a copy that lacks results, or that was not read from this log."""
+async def _set_closing(
+    store: Store, campaign: str, control: Control, guard: Guard, until: float
+) -> bool:
+    new = changed(control, closed_until=until)
+    puts = [(guard.key, encode(new)), *([stand_in(campaign, new)] if new.repacked else [])]
+    return await landed(store, Transaction([guard], puts))
+
+
+async def _check_copied(view: View, copied: Place) -> None:
+    """Refuse a copy that lacks results, or that was not read from this log.
+
+    A stream has no verdicts unless they are asked for, and they outlive the log.
+    """
     upto = position_of(copied)
     if upto > max(view.tally.position, view.cursor.revision):
         raise Conflict(
             f"this cluster has not given out position {upto}, so that copy is of another's results:"
             " archive again"
         )
-    if view.tally.position > upto:
+    if (view.tally.needs_copy_to or 0) > upto:
         advice = "another's archive has them" if view.control.archived else "archive again"
         raise Conflict(
             f"campaign {view.campaign} has results after position {upto}, which that copy lacks:"
             f" {advice}"
         )
-    if view.tally.prefix or not view.control.archived:
-        check_same(copied, view.tally.prefix)
+    if isinstance(copied, Prefix) and (
+        (own := await view.prefix_at(upto)) or not view.control.archived
+    ):
+        check_same(copied, own)
 
 
 async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) -> bool:

@@ -1,6 +1,7 @@
 """Everything that a user can do with campaigns. The HTTP API is a thin layer over this."""
 
 import asyncio
+import contextlib
 import hashlib
 import time
 from collections import Counter
@@ -12,7 +13,7 @@ from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
-from fabricsearch.service.archiving import try_archiving
+from fabricsearch.service.archiving import close_until, reopen, try_archiving
 from fabricsearch.service.common import versions
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.context import Context
@@ -169,6 +170,8 @@ class Campaigns(Readers):
         workers.evaluating[campaign] += 1
         try:
             key = await self._evaluations.run(campaign, header, task)
+            if not key and await reopen(self._store, await self._fresh_view(None, campaign)):
+                key = await self._evaluations.run(campaign, header, task)
         finally:
             workers.evaluating -= Counter([campaign])
         if not key:
@@ -238,6 +241,13 @@ class Campaigns(Readers):
 
         once = Once(campaign, team or "", idempotency_key, "cancel")
         return await self._change(team, once, cancelled)
+
+    async def close(self, team: str | None, campaign: str, for_s: float) -> Status:
+        """Take no new evaluations for so long, unless it is running. 0 opens it again."""
+        await self.header(team, campaign)
+        with contextlib.suppress(StoreFull):  # Then it takes none anyway.
+            await close_until(self._store, campaign, for_s and time.time() + for_s)
+        return await self.status(team, campaign)
 
     async def archive(self, team: str | None, campaign: str, upto: Place) -> Status:
         """Drop the results, of which the caller has a copy up to `upto`. The fronts stay."""

@@ -90,7 +90,8 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     assert call("POST", f"{one}/question", gpu_price="35k", max_watts="1M")["settled"]
     call("POST", f"{one}/extend", {"budget": 10_000})
     call("POST", f"{one}/cancel")
-    call("POST", f"{one}/archive", {"upto": call("GET", f"{one}/results", stage="all")["position"]})
+    call("POST", f"{one}/close", {"for_s": 60})
+    call("POST", f"{one}/archive", {"upto": call("GET", f"{one}/results")["position"]})
     call("DELETE", one)
     values["id"] = call("POST", "/v1/tokens", {"team": "blue"})["id"]
     call("DELETE", "/v1/tokens/{id}")

@@ -60,11 +60,3 @@ async def test_a_running_campaign_s_status_makes_one_read_on_every_server(world)
         await api_of(world, name).status("team", campaign)
         await asyncio.sleep(5)
         assert await reads_in_a_row(world, lambda api: api.status("team", campaign), name) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a change makes many reads in a row")
-@simulated()
-async def test_a_submission_makes_few_enough_reads_for_slow_disks(world):
-    """With the token's, four reads of 3.7 s are all that fit in a caller's 15 s."""
-    text = campaign_named("first", 20)
-    assert await reads_in_a_row(world, lambda api: api.submit("team", text, "key")) <= 3

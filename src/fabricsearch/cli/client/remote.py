@@ -1,5 +1,6 @@
 """A typed client of the HTTP API."""
 
+import contextlib
 import logging
 import math
 import os
@@ -20,7 +21,7 @@ from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.client.transport import Broken, Request, Transport
-from fabricsearch.cli.errors import Failure, ServiceError
+from fabricsearch.cli.errors import Failure, ServiceError, Unreachable
 from fabricsearch.fabric.design import Design
 from fabricsearch.report.filters import Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
@@ -35,7 +36,7 @@ if TYPE_CHECKING:
 _log = logging.getLogger(__name__)
 _POLL_S = 0.25
 _SLOW_TIMEOUT_S = 20
-_PATIENT = {"Prefer": "processing"}
+_CLOSED_S = 900
 _REVOKING_S = 10
 _RESULT, _STREAMED = msgspec.json.Decoder(Result), msgspec.json.Decoder(Streamed)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
@@ -194,7 +195,7 @@ class Remote(Source):
                 self._transport.fail_over(retries, error)
 
     def standing(self, question: Question = OWN_QUESTION) -> Standing:
-        request = Request("GET", f"{self._path}/question", question.typed(), headers=_PATIENT)
+        request = Request("GET", f"{self._path}/question", question.typed())
         return _decode(self._transport.send(request), type=Standing)
 
     def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
@@ -250,9 +251,7 @@ class Remote(Source):
             value = design_argument(str(design.absolute()))
             name = name or default_name(design)
         body = _encode({"design": value, "stage": stage} | ({"name": name} if name else {}))
-        # Work ends when its caller leaves, so the server is asked for signs of life instead.
-        patient = _PATIENT | _once()
-        request = Request("POST", f"{self._path}/evaluations", {}, body, patient, _SLOW_TIMEOUT_S)
+        request = Request("POST", f"{self._path}/evaluations", {}, body, _once(), _SLOW_TIMEOUT_S)
         answer = self._transport.send(request, patience_s)
         if isinstance(design, Path):
             for line in _decode(answer, type=Evaluated).inferred:
@@ -271,7 +270,14 @@ class Remote(Source):
         """Move the results into a new zip file, which `Saved` reads. The input and fronts stay."""
         from fabricsearch.cli.client.archive import write_archive
 
-        return self._post("/archive", upto=write_archive(self, Path(file)))
+        self._post("/close", for_s=_CLOSED_S)
+        try:
+            return self._post("/archive", upto=write_archive(self, Path(file)))
+        except BaseException as error:
+            if not isinstance(error, Unreachable):
+                with contextlib.suppress(Failure):  # It opens by itself later.
+                    self._post("/close", for_s=0)
+            raise
 
     def delete(self) -> None:
         """Delete the campaign and all that it has saved."""

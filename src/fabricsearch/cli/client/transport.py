@@ -84,7 +84,11 @@ class Transport:
         uses_tls = any(server.startswith("https") for server in self._servers)
         self._connect = partial(
             httpx.Client,
-            headers={"Authorization": f"Bearer {token}", "User-Agent": "fabricsearch"},
+            headers={
+                "Authorization": f"Bearer {token}",
+                "User-Agent": "fabricsearch",
+                "Prefer": "processing",  # A server that is at work then says so every second.
+            },
             # Loading the system's authorities is slow, so plain HTTP gets a context with none.
             verify=_trust(ca) if uses_tls else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             trust_env=False,

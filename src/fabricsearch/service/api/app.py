@@ -28,7 +28,7 @@ from fabricsearch.service.api.middleware import ERRORS, Connection, json_errors
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
-from fabricsearch.service.api.patience import end_unwanted_reads
+from fabricsearch.service.api.patience import mind_the_caller
 from fabricsearch.service.api.relay import RELAY, Relay
 from fabricsearch.service.api.sending import ANSWERS, deliver
 from fabricsearch.service.api.shapes import Health
@@ -77,7 +77,7 @@ async def serve_api(
     offload = Offload(_OFFLOAD_PROCESSES, *(module.__name__ for module in warm))
     cluster = token_hash(f"the cluster of {first_tokens.worker}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
-    outermost = metrics.observe, json_errors, end_unwanted_reads
+    outermost = metrics.observe, json_errors, mind_the_caller
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])
     app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)

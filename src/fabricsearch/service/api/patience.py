@@ -21,22 +21,26 @@ def has_left(request: web.Request) -> bool:
 
 
 @web.middleware
-async def end_unwanted_reads(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Or a slow server falls ever further behind, as callers give up and ask again.
+async def mind_the_caller(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """With `Prefer: processing`, it is sent a 102 every second until its answer begins.
 
-    It takes no task of its own, which would cost every read turns of the event loop.
+    A read ends once its caller has left. Or a slow server falls ever further behind, as callers
+    give up and ask again. This takes no task, which would cost every read turns of the event loop.
     """
-    if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD) or request.path == PATH:
+    if request.path == PATH:
         return await handler(request)
+    is_told = "processing" in request.headers.get("Prefer", "") and request.version == HttpVersion11
     loop, limit = asyncio.get_running_loop(), asyncio.timeout(None)
     looking: asyncio.TimerHandle
 
     def look() -> None:
         nonlocal looking
-        if has_left(request):
-            limit.reschedule(0)
-        else:
+        if request.transport and not has_left(request):
+            if is_told and not request.writer.output_size:
+                request.transport.write(_PROCESSING)
             looking = loop.call_later(LOOK_S, look)
+        elif request.method in (hdrs.METH_GET, hdrs.METH_HEAD):
+            limit.reschedule(0)
 
     looking = loop.call_later(LOOK_S, look)
     try:
@@ -51,15 +55,12 @@ async def end_unwanted_reads(request: web.Request, handler: Handler) -> web.Stre
 
 
 async def while_wanted(request: web.Request, work: Coroutine[None, None, T]) -> T:
-    """The work's outcome. With `Prefer: processing`, the caller is sent a 102 every second."""
-    is_told = "processing" in request.headers.get("Prefer", "") and request.version == HttpVersion11
+    """The work's outcome. It is cancelled if the caller leaves, which a change otherwise is not."""
     working = asyncio.create_task(work)
     try:
         while not (await asyncio.wait([working], timeout=LOOK_S))[0]:
             if has_left(request):
                 raise ConnectionResetError
-            if is_told and request.transport:
-                request.transport.write(_PROCESSING)
         return working.result()
     finally:
         working.cancel()

@@ -87,6 +87,12 @@ class Extension(_Input, frozen=True):
     budget: Annotated[int, Meta(ge=1)]
 
 
+class Closing(_Input, frozen=True):
+    """For how long a campaign takes no new evaluations. 0 opens it again."""
+
+    for_s: Annotated[float, Meta(ge=0, le=86_400)] = 900
+
+
 class Archival(_Input, frozen=True):
     """The cursor, or the last position, of which the caller has a safe copy."""
 

@@ -114,6 +114,8 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The version at which it last began to run again."""
     idle_s: float = 0
     """How long it lay ended before extensions."""
+    closed_until: float = 0
+    """While this is set, it takes no evaluations. After that Unix time, any of them clears it."""
 
 
 def changed(control: Control, **changes: object) -> Control:

@@ -32,9 +32,8 @@ class ControlGuard(NamedTuple):
     def admits(self, user: bool, leased_at: int | None = None) -> bool:
         """A resumed search has kept no room in its budget for leases from before it stopped."""
         is_current = leased_at is None or leased_at >= self.record.resumed
-        return (self.record.state == "running" and is_current) or (
-            user and not self.record.archived
-        )
+        is_open = not (self.record.archived or self.record.closed_until)
+        return (self.record.state == "running" and is_current) or (user and is_open)
 
 
 class Holder(Struct, frozen=True, gc=False):

@@ -119,10 +119,14 @@ class Tally(Struct):
     spent: int = 0
     prefix: Prefix | None = None
     """None in a summary from before 0.6.0."""
+    needs_copy_to: int | None = None
+    """That of the newest result that is not a verdict. Those are kept here in full."""
 
     def __post_init__(self) -> None:
         for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
             self.stages.setdefault(stage, StageTally())
+        if self.needs_copy_to is None:
+            self.needs_copy_to = self.position
 
     @classmethod
     def empty(cls, partitions: int) -> "Tally":
@@ -136,6 +140,8 @@ class Tally(Struct):
         self.position = int(positions.max(initial=self.position))
         searched = positions[page.rows["source"] != SOURCES.index("user")]
         self.searched_to = int(searched.max(initial=self.searched_to))
+        is_verdict = page.rows["marked"] & (page.rows["stage"] == ALL_STAGES.index("final"))
+        self.needs_copy_to = int(positions[~is_verdict].max(initial=self.needs_copy_to or 0))
         budgeted = _BUDGETED[page.rows["source"]]
         self.spent += int((budgeted & (page.rows["stage"] == ALL_STAGES.index("screen"))).sum())
         for number, stage in enumerate(ALL_STAGES):

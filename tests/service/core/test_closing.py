@@ -1,0 +1,90 @@
+"""A campaign is closed to evaluations while it is downloaded, so that archiving it succeeds."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from fabricsearch.fabric.design import CableList
+from fabricsearch.service import archiving, campaigns
+from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.reader.prefix import place_in
+from tests.service.core.test_campaigns import api_of, fresh_api
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks
+from tests.service.simulation.loop import now
+from tests.service.simulation.world import campaign_named
+
+
+@pytest.fixture(autouse=True)
+def closings_lapse_in_virtual_time(monkeypatch):
+    for module in (archiving, campaigns):
+        monkeypatch.setattr(module, "time", SimpleNamespace(time=now))
+
+
+async def put_away(world, name):
+    await world.finished(campaign := await world.submit(campaign_named(name, 40)))
+    await asyncio.sleep(5)
+    return campaign
+
+
+def evaluate(world, campaign, text):
+    return api_of(world, "server-1").evaluate(None, campaign, CableList(csv=text), "screen")
+
+
+@simulated()
+async def test_an_archive_succeeds_at_once_beside_users_who_never_stop(world):
+    async def keep_evaluating(campaign, name):
+        for number in itertools.count():
+            with contextlib.suppress(Conflict):
+                await evaluate(world, campaign, f"{name} {number}")
+
+    for is_full in (False, True):
+        campaign, api = await put_away(world, f"full {is_full}"), api_of(world)
+        users = [asyncio.create_task(keep_evaluating(campaign, name)) for name in "abc"]
+        await asyncio.sleep(3)
+        closed = await api.close(None, campaign, 600)
+        await asyncio.sleep(5)
+        assert checks.newest_position(world, campaign) == place_in(closed.cursor).position
+        world.store.is_full = is_full
+        for user in users:
+            user.cancel()
+        assert (await api.archive(None, campaign, place_in(closed.cursor))).archived
+
+
+@simulated()
+async def test_it_opens_again_when_told_when_extended_or_by_itself(world):
+    campaign, api = await world.submit(campaign_named("closed", 20)), api_of(world)
+    await api.close(None, campaign, 60)
+    known = await evaluate(world, campaign, "while it runs")
+    await world.finished(campaign)
+    ways = {
+        "told": lambda: api.close(None, campaign, 0),
+        "lapsed": lambda: asyncio.sleep(60),
+        "extended": lambda: api.extend(None, campaign, 30),
+    }
+    for name, reopen in ways.items():
+        await api.close(None, campaign, 60)
+        assert await evaluate(world, campaign, "while it runs") == known
+        with pytest.raises(Conflict, match="again within 60 s"):
+            await evaluate(world, campaign, name)
+        await reopen()
+        await asyncio.gather(*(evaluate(world, campaign, f"{name} {n}") for n in range(3)))
+    assert (await world.finished(campaign)).spent == 30
+
+
+@simulated()
+async def test_a_copy_of_the_default_stream_will_do_as_the_verdicts_stay(world):
+    for field in ("position", "cursor"):
+        campaign, api = await put_away(world, field), await fresh_api(world)
+        *_, page = [page async for page in api.results(None, campaign, None)]
+        last = json.loads(page.splitlines()[-1])
+        finals = [each for each in world.store.results[campaign] if each["stage"] == "final"]
+        assert finals[-1]["position"] > last["position"]
+        for reader in (api, api_of(world)):
+            assert (await reader.archive(None, campaign, place_in(last[field]))).archived
+        assert json.loads(await api.verdicts(None, campaign)) == finals
+        world.servers["fresh"].kill()
