@@ -122,6 +122,7 @@ def test_another_team_s_campaign_is_like_none_at_all(service, http, schema):
     theirs = http("POST", "/v1/campaigns", blue, once, json=small(evaluations=1)).json()["id"]
     assert http("GET", "/v1/campaigns", red).json() == []
     bodies = {"evaluations": {"design": "hpn"}, "extend": {"budget": 9}, "archive": {"upto": 9}}
+    bodies["close"] = {"for_s": 9}
     attempts = [(m, p) for m, p in operations(schema) if p.startswith("/v1/campaigns/")]
     for method, path in [
         *attempts,

@@ -130,6 +130,8 @@ async def make_every_kind_of_write(world):
     await users.revoke_a_first_token(api._store)
     await api.cancel(None, campaign, "too late")
     await users.propose_a_saved_wiring(world, campaign)
+    for for_s in (600, 0, 600, 1e-6):
+        await api.close(None, campaign, for_s)
     await api.evaluate(None, campaign, CableList(csv=users.CABLE_LISTS[1]), "screen")
     await users.extend(world, campaign, 160, cancel_first=False)
     await world.finished(campaign)

@@ -56,8 +56,10 @@ async def archive_while_evaluating(world, campaign, fills_up):
         with contextlib.suppress(Conflict):
             await users.evaluate(world, campaign, "fine")
 
-    async def archive():
+    async def archive(closes=False):
         await asyncio.sleep(world.random.uniform(0, 0.3))
+        if closes:
+            await world.call(lambda api: api.close(None, campaign, 3600))
         with contextlib.suppress(Conflict):
             await world.call(lambda api: api.archive(None, campaign, copied_to))
 
@@ -68,7 +70,7 @@ async def archive_while_evaluating(world, campaign, fills_up):
         world.store.is_full = False
 
     copied_to = checks.newest_position(world, campaign)
-    await asyncio.gather(evaluate(), archive(), archive(), fill_up())
+    await asyncio.gather(evaluate(), archive(), archive(closes=True), fill_up())
     if (await world.status(campaign)).archived:
         require(checks.newest_position(world, campaign) == copied_to, "stays_removed")
         await leak_a_summary(world, campaign)
