@@ -31,6 +31,7 @@ from fabricsearch.service.api.relay import RELAY
 from fabricsearch.service.api.sending import ANSWERS, JSON_LINES, codings_for, in_zstd, send_stream
 from fabricsearch.service.api.shapes import (
     Archival,
+    Closing,
     Evaluated,
     Evaluation,
     Extension,
@@ -257,6 +258,12 @@ async def cancel(call: Call) -> web.Response:
     return reply(await call.campaigns.cancel(call.team, call.id, call.idempotency_key))
 
 
+async def close(call: Call) -> web.Response:
+    """Keep new evaluations out of an ended campaign, so that a download of it stays whole."""
+    for_s = (await call.body(Closing)).for_s
+    return reply(await call.campaigns.close(call.team, call.id, for_s))
+
+
 async def archive(call: Call) -> web.Response:
     """Drop a finished campaign's results, and keep its input and fronts.
 
@@ -292,5 +299,6 @@ OPERATIONS = [
     Operation("POST", f"{_ONE}/evaluations", evaluate, Evaluated, body=Evaluation, headers=ONCE),
     Operation("POST", f"{_ONE}/extend", extend, Status, body=Extension, headers=ONCE),
     Operation("POST", f"{_ONE}/cancel", cancel, Status, headers=ONCE),
+    Operation("POST", f"{_ONE}/close", close, Status, body=Closing),
     Operation("POST", f"{_ONE}/archive", archive, Status, body=Archival),
 ]
