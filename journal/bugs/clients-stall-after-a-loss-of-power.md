@@ -1,6 +1,6 @@
 # On slow disks, a change takes longer than its caller waits
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 Found by `test_promises_are_kept[power]`, which broke `resumes` in one full run on a busy machine. After `power_while_rejoining`, fifteen partitions saved results and one had no work for 120 s,
 because its teams did not get to their next campaigns. Reads of results often got 503, "This server holds as much as it can". Relayed requests timed out, and an archive took 59 s.
@@ -24,9 +24,11 @@ in the last 30 s takes one read, and not two. So a repeat of either takes three 
 | Archives | 3 of 13 | 4 of 24 |
 
 It was not enough. That run stalled in its second wait, with three teams trying to archive throughout. An archive is refused if a user's result is saved between the download and its last commit,
-and the harness's readers keep evaluating. Not tried: fewer calls in an archive, and a 102 every second during any change, as evaluations have, so that a client waits while its server works.
+and the harness's readers keep evaluating.
+
+Fix: Any request that asks gets a 102 every second, and archiving first closes the campaign to evaluations. The Python client and the harness's teams use both. See [the options](../changes-on-slow-disks.md).
 
 Wrong guesses were that the allowance for answers leaks, or stays taken by reads whose peers lost power. Its 503s are a sign of the slow store: it lets a team read 14 logs at once on a server,
 and the harness starts over three a second there.
 
-Test: `tests/service/core/test_slow_store.py`. That of a first submission is expected to fail.
+Tests: `tests/service/api/test_patience.py`, `tests/service/core/test_closing.py` and `tests/service/core/test_slow_store.py`.

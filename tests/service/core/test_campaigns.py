@@ -296,8 +296,8 @@ async def test_a_lookup_that_an_archiving_overtakes_does_not_deny_the_result(wor
     campaign = await world.submit(campaign_named("overtaken", 200))
     await asyncio.sleep(1.5)
     saved = [result for result in world.store.results[campaign] if result["stage"] == "screen"]
-    front = {member["key"] for member in checks.naive_front(saved)}
-    key = next(r["key"] for r in saved if r["key"] not in front and r["source"] == "search")
+    searched = (result for result in saved if result["source"] == "search")
+    key = max(searched, key=lambda r: r["cost"] * r["step_time_s"])["key"]  # No summary keeps it.
     find_known = Index.find_known
 
     async def overtaken(index, wanted):
