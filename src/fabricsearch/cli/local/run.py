@@ -102,7 +102,8 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
     _check_takes_results(folder)
     with _reopened(folder, cores := usable_cores(), _TURN_S) as finished:
         standing = finished.settle(question, tell)
-        _write_files(finished, folder, cores, with_report=question == Question())
+        if finished.status().all_saved != Saved(folder).status().all_saved:
+            _write_files(finished, folder, cores, with_report=question == Question())
     return standing
 
 
