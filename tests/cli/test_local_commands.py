@@ -32,7 +32,8 @@ def test_check_shows_the_layout_the_traffic_and_a_rounded_batch(tmp_path, comman
     job = {"name": "job", "gpus": 48, "model": model, "parallel": {"pp": 2, "ep": 6}}
     file = write_campaign(tmp_path / "c.yaml", small(workloads=[job | {"global_batch": 50}]))
     shown = command("check", file).out
-    assert "job: 48 GPUs, 6 of each server's 8\n  ep 6, within a server\n  dp 24, across 4" in shown
+    assert "job: 48 GPUs, 6 of each server's 8\n  0.2064 billion weights, and 0.4633 GFLOP" in shown
+    assert "a token\n  ep 6, within a server\n  dp 24, across 4" in shown
     assert "pipeline sends: up to 0.006 GB" in shown
     assert "global_batch 50 is rounded up to 72" in shown
     [summary] = command("check", file, "--json").json["workloads"]
