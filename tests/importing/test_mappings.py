@@ -172,6 +172,12 @@ def test_a_complete_mapping_is_applied_with_no_list_of_words(name, monkeypatch):
     assert built(design_of(ASKED[name], mapping)) == MEANT
 
 
+def test_a_draft_that_is_written_again_keeps_its_questions_until_it_is_confirmed():
+    first = draft(data := asides.SET_APART["Phase"])
+    assert draft(data, first.mapping).questions == first.questions and "QUESTION" in first.mapping
+    assert not draft(data, confirmed(data)).questions
+
+
 def test_without_a_campaign_whatever_depends_on_one_is_asked():
     assert keys_of(sheet(), "", None) == ["hosts", "nics", "gbps"]
     assert built(design_of(sheet(), confirmed(sheet(), "", None))) == MEANT

@@ -15,6 +15,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.importing.notes import NOT_CHECKED, inferred
 from fabricsearch.importing.number_formats import formatted
+from fabricsearch.report.exports.formats import export
 from tests.fabric.campaigns import cable_list, campaign, random_genome
 from tests.importing.corpus import asides, cell_formats, odd_files, pairs, sheets, spines
 from tests.importing.corpus.spellings import (
@@ -161,6 +162,14 @@ def test_only_the_gpus_that_no_job_runs_on_may_lack_a_row():
     lost = "\n".join(row for row in plain().split("\n")[:-1] if "gpu5," not in row)
     for data in sheet(ROWS[:5] + ROWS[6:]), lost.encode():
         assert re.search("(GPU 1 of 'n2'|gpu5) has no cable", refusal_of(data, "", roomy))
+
+
+def test_our_own_list_reads_under_a_quote_with_other_cables():
+    data = export(QUESTION, CableList(plain()), "cables").packed()[1]
+    header, *rows = (line.split(",") for line in data.decode().splitlines())
+    for row in rows[-8:]:
+        row[header.index("cable")] = "other optic"
+    assert built(design_of(as_csv([header, *rows]))) == built(CableList(plain()))
 
 
 def test_a_racks_hosts_may_be_trays_but_a_servers_may_not():

@@ -62,6 +62,9 @@ def ask_about_rows(
             [f"{shown(v) if v else 'blank'} ({rows_at(r)})" for v, r in rows.items()], "; "
         )
         text = f"{trait.subject} sets some rows apart: {listed}."
+        if rows and trait.title == "ports":
+            first = next(iter(rows.values()))[0]
+            text += f" The first has {shown(first.a_port)} and {shown(first.b_port)}."
         if len(rows) > _MOST_VALUES:
             reading.ask(f"{text} Are they all cables of the fabric?", "skip_columns", [trait.title])
         elif rows:

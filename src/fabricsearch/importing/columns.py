@@ -75,6 +75,8 @@ def _header(cells: Sequence[str], known: dict[int, str], span: range, mapping: M
             role = "quantity"
         elif mapping.skips(title) and not (role in _NAMED and mapping.is_complete):
             role = "skipped"
+        elif title == "cable" and "length_m" in cells:
+            role = "exported"  # It may name another quote's parts.
         header.roles[column] = _OURS.get(title, role)
     return header
 

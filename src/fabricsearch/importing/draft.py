@@ -1,6 +1,7 @@
 """A complete mapping for a file, with every question and its proposed answer, to be confirmed."""
 
 import textwrap
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -58,6 +59,8 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
         if not (reading.questions or reading.proposed.is_complete):
             raise
         problem = str(error)
+    if not mapping.confirmed:
+        reading.questions[:0] = _unconfirmed(file, reading)
     is_confirmed = mapping.confirmed and not reading.questions
     proposed = reading.proposed.answered("file", digest).answered("confirmed", is_confirmed)
     values = {key: each for key, each in msgspec.to_builtins(proposed).items() if each != ()}
@@ -65,6 +68,14 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
     text = "\n".join(_entry(key, values[key], reading.questions) for key in _ordered(values))
     questions = [Question(printable(q.text), q.key, q.answer) for q in reading.questions]
     return Draft(text, values, questions, [*map(printable, reading.notes)], problem)
+
+
+def _unconfirmed(file: bytes | str, reading: Reading) -> list[Question]:
+    """The questions that an earlier draft has answered, but the user has not."""
+    bare = Reading(Mapping(), reading.campaign)
+    with suppress(Unbuildable):
+        read(file, bare)
+    return [question for question in bare.questions if question not in reading.questions]
 
 
 def _for_a_revision(mapping: Mapping) -> Mapping:

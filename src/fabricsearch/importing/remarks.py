@@ -12,6 +12,8 @@ from fabricsearch.importing.tables import Cable, Contents
 
 _MOST_QUOTED = 20
 _LONGEST_TEXT = 2000
+_IF_A_TABLE = "A second table needs a blank column before it, and its `columns`."
+_IF_QUOTED = "The cell has several lines, so stray quotation marks may have swallowed a row."
 
 
 class _Devices:
@@ -76,13 +78,14 @@ def _ask_about_columns(cables: list[Cable], devices: _Devices, reading: Reading)
                 continue
             reading.unread.append(f"the column {shown(title := header.name(column))}")
             for cable in filled if header.roles[column] == "unread" else ():
-                named = devices.named_in(cell := cable.row.cell(column))
+                named = devices.named_in(cell := cable.row.cells[column])
                 own = named and devices.named_in(f"{cable.a} | {cable.b}")
                 if others := [name for name in named if name not in own]:
+                    advice = _IF_QUOTED if "\n" in cell else _IF_A_TABLE
                     reading.ask(
                         f"The column {shown(title)} is not read, but on line {cable.line} it has "
                         f"{shown(cell)}, which names {shown(others[0])}. Does it say nothing about "
-                        "the wiring? A second table needs a blank column before it, and `columns`.",
+                        f"the wiring? {advice}",
                         "skip_columns",
                         [title],
                     )

@@ -42,7 +42,7 @@ def stated_speeds(cables: list[Cable], again: dict[int, Cable], reading: Reading
     columns = cache(
         lambda t: [(at, unit_in(t.header.name(at))[0]) for at in t.header.having("gbps")]
     )
-    others = cache(lambda table: table.header.having("unread", "label", "skipped"))
+    others = cache(lambda table: table.header.having("unread", "label", "skipped", "exported"))
 
     def stated(cable: Cable) -> Iterator[int]:
         cell = cable.row.cell

@@ -6,10 +6,11 @@ import msgspec
 from rich.console import RenderableType
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.needs import gpus_without_cable
 from fabricsearch.fabric.paths import PathLengths, path_lengths
+from fabricsearch.importing.notes import counts_checked
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.point import COLUMNS, points
@@ -34,6 +35,8 @@ class Evaluation(NamedTuple):
         """The result's fields, with the rest beside them."""
         extras = {"breakdown": self.breakdown, **self.paths._asdict()}
         extras["gpus_without_cable"] = gpus_without_cable(self.result.needs)
+        if isinstance(self.result.design, CableList):
+            extras["counts_checked"] = counts_checked(self.result.design)
         return msgspec.structs.asdict(self.result) | extras
 
     def view(self) -> RenderableType:
