@@ -139,8 +139,13 @@ def test_a_proposal_that_equals_a_saved_wiring_is_marked_as_the_user_s(service, 
     assert command("archive", campaign.id, "--out", "a.zip").status == 0  # It waits for the quote.
     for source in (campaign.id, "a.zip", requoted.id):
         shown = command("shortlist", source, "--stage", "screen").out
-        assert shown.count(f"What beats {found.key[:8]} (yours: vendor.csv)") == 1
-        assert f"What beats {textbook.key[:8]} ({textbook.known_as}, yours: vendor.csv)" in shown
+        assert (
+            shown.count(f"What beats {found.key[:8]} (yours: vendor.csv; counts not checked)") == 1
+        )
+        assert (
+            f"What beats {textbook.key[:8]} ({textbook.known_as}, yours: vendor.csv; counts"
+            in shown
+        )
     assert not [result for result in campaign.marked("fine") if result.source == "user"]
 
 

@@ -149,7 +149,7 @@ async def propose(world, campaign, result, name):
         call = SimpleNamespace(
             team=None, idempotency_key=None, id=campaign, backend=SimpleNamespace(store=api._store)
         )
-        return note_proposal(call, json.dumps(result).encode(), name, None)
+        return note_proposal(call, json.dumps(result).encode(), name, checked=True)
 
     await world.call(note)
 
