@@ -14,9 +14,11 @@ from benchmarks.service.synthetic import result_for
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import CableList
+from fabricsearch.report.filters import Question
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pages import front_page
 from fabricsearch.report.point import points
+from fabricsearch.report.question import Evidence
 from fabricsearch.report.ranking import contender_table
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.breeder.bookmark import packed
@@ -86,6 +88,7 @@ def test_whatever_is_accepted_can_be_searched_from_weighed_and_shown(scored, sta
         line = msgspec.json.encode(variant)
         assert msgspec.json.decode(line, type=Result) == variant
         contender_table(points([variant]), campaign)
+        Evidence(campaign, [*results[:-2], variant]).plan(Question(), [], {})
         explorer = Explorer(campaign, 50)
         for result in (*others, variant):
             explorer.tell(result)
