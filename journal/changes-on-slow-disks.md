@@ -33,4 +33,7 @@ An evaluation looks only once it has been refused, so an open campaign's cost no
 ## Verdicts
 
 Streams give the stage `final` only when asked, and a campaign ends with such results. So a program written for 0.5.0 could never have archived one: its last position was always too early.
-The summary keeps every verdict in full, so a copy may now lack those at the log's end. A later stage that the summary does not keep must not be let off in this way.
+The summary keeps every verdict in full, so a bare position may now end before the search's own. A later stage that the summary does not keep must not be let off in this way.
+
+At first every verdict was let off, with cursors too. The next run of the `power` faults broke `durable`: a user's final evaluation was saved after a download of all stages, and the archive was accepted.
+The verdict could still be read, but the archive lacked it. So a cursor must cover everything, and users' verdicts always count. An old program is refused, and told what to add, if a later question's verdicts end the log.

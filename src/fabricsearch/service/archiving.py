@@ -55,7 +55,7 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
     await view.refresh()
     control, campaign = view.control, view.campaign
     if control.archived:
-        await _check_copied(view, upto)
+        _check_copied(view, upto)
         return True
     if control.state == "running":
         raise Conflict(f"campaign {campaign} is still running: cancel it or let it finish")
@@ -70,7 +70,7 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
         context.queue.to_archive.add(campaign)
         return False
     guards = [*await view.nothing_newer(), await no_running_heir(context.store, campaign)]
-    await _check_copied(view, upto)
+    _check_copied(view, upto)
     if view.control != control:
         return False
     try:
@@ -87,10 +87,10 @@ async def _set_closing(
     return await landed(store, Transaction([guard], puts))
 
 
-async def _check_copied(view: View, copied: Place) -> None:
+def _check_copied(view: View, copied: Place) -> None:
     """Refuse a copy that lacks results, or that was not read from this log.
 
-    A stream has no verdicts unless they are asked for, and they outlive the log.
+    One who gives a bare position may not know of the search's own verdicts, which outlive the log.
     """
     upto = position_of(copied)
     if upto > max(view.tally.position, view.cursor.revision):
@@ -98,16 +98,16 @@ async def _check_copied(view: View, copied: Place) -> None:
             f"this cluster has not given out position {upto}, so that copy is of another's results:"
             " archive again"
         )
-    if (view.tally.needs_copy_to or 0) > upto:
-        advice = "another's archive has them" if view.control.archived else "archive again"
+    last = view.tally.position if isinstance(copied, Prefix) else view.tally.needs_copy_to or 0
+    if last > upto:
+        advice = "download them with stage=all, and archive again"
+        advice = "another's archive has them" if view.control.archived else advice
         raise Conflict(
             f"campaign {view.campaign} has results after position {upto}, which that copy lacks:"
             f" {advice}"
         )
-    if isinstance(copied, Prefix) and (
-        (own := await view.prefix_at(upto)) or not view.control.archived
-    ):
-        check_same(copied, own)
+    if view.tally.prefix or not view.control.archived:
+        check_same(copied, view.tally.prefix)
 
 
 async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) -> bool:

@@ -91,7 +91,7 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     call("POST", f"{one}/extend", {"budget": 10_000})
     call("POST", f"{one}/cancel")
     call("POST", f"{one}/close", {"for_s": 60})
-    call("POST", f"{one}/archive", {"upto": call("GET", f"{one}/results")["position"]})
+    call("POST", f"{one}/archive", {"upto": call("GET", f"{one}/results", stage="all")["cursor"]})
     call("DELETE", one)
     values["id"] = call("POST", "/v1/tokens", {"team": "blue"})["id"]
     call("DELETE", "/v1/tokens/{id}")

@@ -77,14 +77,24 @@ async def test_it_opens_again_when_told_when_extended_or_by_itself(world):
 
 
 @simulated()
-async def test_a_copy_of_the_default_stream_will_do_as_the_verdicts_stay(world):
-    for field in ("position", "cursor"):
-        campaign, api = await put_away(world, field), await fresh_api(world)
-        *_, page = [page async for page in api.results(None, campaign, None)]
-        last = json.loads(page.splitlines()[-1])
-        finals = [each for each in world.store.results[campaign] if each["stage"] == "final"]
-        assert finals[-1]["position"] > last["position"]
-        for reader in (api, api_of(world)):
-            assert (await reader.archive(None, campaign, place_in(last[field]))).archived
-        assert json.loads(await api.verdicts(None, campaign)) == finals
-        world.servers["fresh"].kill()
+async def test_a_bare_position_need_not_cover_the_search_s_verdicts_which_stay(world):
+    campaign, api = await put_away(world, "an old program's"), await fresh_api(world)
+    *_, page = [page async for page in api.results(None, campaign, None)]
+    last = json.loads(page.splitlines()[-1])
+    finals = [each for each in world.store.results[campaign] if each["stage"] == "final"]
+    assert finals[-1]["position"] > last["position"]
+    with pytest.raises(Conflict, match="stage=all"):
+        await api.archive(None, campaign, place_in(last["cursor"]))
+    for reader in (api, api_of(world)):
+        assert (await reader.archive(None, campaign, last["position"])).archived
+    assert json.loads(await api.verdicts(None, campaign)) == finals
+
+
+@simulated()
+async def test_a_user_s_verdict_after_the_download_refuses_the_archive(world):
+    campaign, api = await put_away(world, "asked again"), api_of(world)
+    copied = place_in((await api.status(None, campaign)).cursor)
+    await api.evaluate(None, campaign, CableList(csv="late"), "final")
+    for upto in (copied, copied.position):
+        with pytest.raises(Conflict, match="archive again"):
+            await api.archive(None, campaign, upto)

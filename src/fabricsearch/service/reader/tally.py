@@ -120,7 +120,7 @@ class Tally(Struct):
     prefix: Prefix | None = None
     """None in a summary from before 0.6.0."""
     needs_copy_to: int | None = None
-    """That of the newest result that is not a verdict. Those are kept here in full."""
+    """That of the newest result but for the search's final ones, which are kept here in full."""
 
     def __post_init__(self) -> None:
         for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
@@ -138,10 +138,10 @@ class Tally(Struct):
             self.prefix = steps[-1]
         positions = page.rows["position"]
         self.position = int(positions.max(initial=self.position))
-        searched = positions[page.rows["source"] != SOURCES.index("user")]
-        self.searched_to = int(searched.max(initial=self.searched_to))
-        is_verdict = page.rows["marked"] & (page.rows["stage"] == ALL_STAGES.index("final"))
-        self.needs_copy_to = int(positions[~is_verdict].max(initial=self.needs_copy_to or 0))
+        searched = page.rows["source"] != SOURCES.index("user")
+        self.searched_to = int(positions[searched].max(initial=self.searched_to))
+        is_kept = searched & page.rows["marked"] & (page.rows["stage"] == ALL_STAGES.index("final"))
+        self.needs_copy_to = int(positions[~is_kept].max(initial=self.needs_copy_to or 0))
         budgeted = _BUDGETED[page.rows["source"]]
         self.spent += int((budgeted & (page.rows["stage"] == ALL_STAGES.index("screen"))).sum())
         for number, stage in enumerate(ALL_STAGES):
