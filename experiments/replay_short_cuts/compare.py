@@ -44,7 +44,7 @@ def pooled_by_loads():
     case = build_case(Setting("fair", 1, 256, "MoE step", "dragonfly"), None)
     exact_s = every_flow_s(case)
     print(f"pooled by flows: {case.fine_s() / exact_s - 1:+.2%}")
-    details.FOLLOWED = details.FOLLOWED[1:]
+    details.CLOSELY, details.FOLLOWED = (), details.FOLLOWED[1:]
     print(f"pooled by loads: {case.fine_s() / exact_s - 1:+.2%}")
 
 
