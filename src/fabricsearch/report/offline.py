@@ -34,7 +34,8 @@ class _Job(NamedTuple):
     campaign: Campaign
     result: Result
     simulated: bool
-    stressed: bool = False
+    in_full: bool = False
+    """With the stress test, and the final stage's failures."""
 
 
 Spread = Callable[[Callable[[Callable[[], Any]], Any], Iterable[Callable[[], Any]]], Iterable[Any]]
@@ -88,7 +89,7 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
     whole = [row.point.result for row in pick_rows(overview)]
     whole += [finalist.result for finalist in shortlist(overview.ranking_for())]
     whole += [point.result for point in points(overview.own_wirings())]
-    jobs = {result.key: _Job(campaign, result, simulated=True, stressed=True) for result in whole}
+    jobs = {result.key: _Job(campaign, result, simulated=True, in_full=True) for result in whole}
     marked, members = points(overview.marked), points(overview.front.members)
     contenders = {point.key for point in ranking.contenders()}
     links_left = workers * STUDIED_LINKS_A_WORKER
@@ -114,10 +115,11 @@ def _screens(trial: Trial) -> Screens:
 
 def _design_html(job: _Job) -> str:
     """One design's trouble is shown in its place. It must not cost a finished run its report."""
-    campaign, result, simulated, stressed = job
+    campaign, result, simulated, in_full = job
     try:
         campaign, design = as_saved(campaign, result)
-        dossier = study(campaign, design, stressed) if simulated else sketch(campaign, design)
+        simulate = partial(study, stress=in_full, final=in_full)
+        dossier = simulate(campaign, design) if simulated else sketch(campaign, design)
     except Exception as error:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
         return pages.render("sections.html", sections=[trouble])

@@ -32,13 +32,16 @@ def sketch(campaign: Campaign, design: Design) -> Dossier:
     return _sketch(campaign, candidate, installation, names)
 
 
-def study(campaign: Campaign, design: Design, stress: bool = False) -> Dossier:
-    """The sketch, and what simulating the design shows."""
+def study(campaign: Campaign, design: Design, stress: bool = False, final: bool = True) -> Dossier:
+    """The sketch, and what simulating the design shows.
+
+    Its failures are the `final` stage's, which take seconds, or else the screen's.
+    """
     evaluator = _evaluator(campaign.model_dump_json())
     candidate = evaluator.prepare(design)
     installation = install(candidate, campaign)
     names = node_names(installation, site_names(design, campaign))
-    explanation = evaluator.explain(candidate, final=True)
+    explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
     result = evaluator.score(candidate, "screen")
     return replace(

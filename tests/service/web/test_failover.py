@@ -54,11 +54,13 @@ def test_the_pick_and_its_firmness_arrive_across_a_failover(command, folder):
 
         cost = float(page.locator("#pick tbody td").nth(3).inner_text().replace(",", ""))
         page.get_by_label("Budget").fill(str(cost - 1))
-        expect(page.locator("#repick")).to_contain_text(f"Against {pick[:8]}")
+        expect(page.locator("#pick h2")).to_contain_text("within the filters")
+        expect(page.locator("#doing")).to_be_hidden()
+        assert pick[:8] not in page.locator("#pick h2").inner_text()
         page.get_by_role("button", name="Try other assumptions").click()
         expect(page.locator("#firmness")).to_contain_text("The host link is")
         path = f"{second}/ui/campaigns/{page.url.rsplit('/')[-1]}/firmness"
     token = {"Authorization": f"Bearer {cluster['token']}"}
     with httpx.Client(headers=token, trust_env=False, timeout=300) as http:
-        assert http.get(path, params={"cost": "cheap"}).status_code == 422
-        assert "no recommendation" in http.get(path, params={"cost": 1}).text
+        assert http.get(path, params={"max_cost": "cheap"}).status_code == 422
+        assert "no recommendation" in http.get(path, params={"max_cost": 1}).text
