@@ -56,3 +56,6 @@ Its first run, from 0.5.0 on three nodes, broke six promises, and none of that w
 - Results and inputs "changed", since they gained fields. The checker now compares those of the earlier release.
 - An ETag of 0.5.0 got a whole answer, as it should.
 - The new client ended in a traceback against an old server, whose streams have no cursor. It now says to upgrade the service.
+
+With those changes and the same seed, a run of 90 s also had a killed majority, two reboots and a pause after the upgrade. It made 6,138 requests in 23 campaigns with 14,075 results, and all 43 promises held.
+The nodes served again 10 s after they were stopped, with the kernels compiled beforehand.
