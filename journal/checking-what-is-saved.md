@@ -21,7 +21,7 @@ A saved record stays. So anything that can be saved and later raises is a hang f
 
 1. **Check every field before saving.** A test puts each of 14 odd values in each place of a real result, `needs` and the genome included. Whatever is accepted must then be bred from, handed over, weighed and shown.
    It found a field that we had passed over, `position`.
-2. **Readers get by without what older releases let in.** `needs` that cannot be read count as none, as those of 0.1.0 do. If weighing raises all the same, the summary keeps its fronts and no contenders.
+2. **Readers get by without what older releases let in.** `needs` that cannot be read count as none. If weighing raises all the same, the summary keeps its fronts and no contenders.
 3. **An owner that keeps failing ends the campaign, and says why.** That takes three errors in a minute on one server, other than of files, pipes, memory or the store. Those still pass the campaign on, since
    [ending it for them](bugs/breeders-that-die-before-reading-the-log.md) would stop one that finishes by itself. Its results stay, and `extend` tries again.
 

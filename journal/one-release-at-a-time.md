@@ -8,7 +8,7 @@ a count of copper and a standard error in `needs`, as cable bands with speeds 0,
 
 Rolling upgrades also bought little. Both of the last releases changed the simulators, which ends the running campaigns anyway.
 
-So an upgrade is now stop, install, start. Outside the nodes' supervisors that took 378 lines out of the source and put 335 in, of which 133 are the migrations' file, mostly moved. The tests and scripts lost 524 more than they gained.
+So an upgrade is now stop, install, start. Outside the nodes' supervisors that took 378 lines out of the source and put 335 in, of which 126 are the migrations' file, mostly moved. The tests and scripts lost 524 more than they gained.
 
 ## The format of a result
 
