@@ -72,7 +72,7 @@ Each mismatch was read in etcd's source, at the tags named. None could be run.
 | A member below the cluster's series ends at each start, which its node took for damage | `mustDetectDowngrade` in 3.4.23, 3.5.16 and 3.6.5 | No node goes back a series, and an unproven one needs the lowest that its peers have run |
 | 3.6 believes the store's table of members. After a restore on 3.4 that listed six for three nodes. | `UnsafeLoad` in 3.6.5 | Before a start on 3.6, the table must be as the log has it at some point |
 | 3.6.0 to 3.6.3 can fail at a start that replays a promotion | The changelog of 3.6.4 | 3.6 is accepted from 3.6.5 |
-| A leader of 3.6 keeps about 5,000 entries, which a large fetch outlasts | `compactRaftLog` in 3.6.5 | It is told to keep 15,000, by a variable that other series ignore |
+| A leader of 3.6 keeps about 5,000 entries, which a large fetch outlasts | `compactRaftLog` in 3.6.5 | It is told to keep 15,000 |
 
 The first design took the cluster's series from the store's own note. That has no checksum, and 3.4 is one bit from 3.5, so one damaged store would have kept every restarted node out.
 The versions that members have run are in checksummed records, and the cluster's series is never above the lowest of them. Looking only at the peers in sight was not enough for 3.6 either: an absent

@@ -15,6 +15,7 @@ import psutil
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.policy.address import ETCD, PEER, Address, Member
+from fabricsearch.service.node.policy.report import Version
 from fabricsearch.service.system.files import sync
 from fabricsearch.store.tls import Tls
 
@@ -43,13 +44,16 @@ ENVIRONMENT = {
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",  # The default from 3.5 on.
     # All calls wait while a step rewrites its pages. Much smaller steps would not keep up.
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "500",
-    # 3.6 would keep 5,000 for a member that lags. Earlier series keep up to 15,000 by themselves.
-    "ETCD_SNAPSHOT_CATCHUP_ENTRIES": "15000",
 }
 """Not flags, since etcd ignores a variable that its version lacks, but refuses such a flag.
 
 Nothing is inherited, since a stray ETCD_ or proxy variable would change what etcd does.
 """
+
+
+def environment(version: Version) -> dict[str, str]:
+    """3.6 would keep 5,000 entries for a member that lags. Earlier series keep up to 15,000."""
+    return ENVIRONMENT | ({"ETCD_SNAPSHOT_CATCHUP_ENTRIES": "15000"} if version >= (3, 6) else {})
 
 
 def find_program(*names: str) -> str:

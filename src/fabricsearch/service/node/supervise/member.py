@@ -500,7 +500,8 @@ class MemberKeeper:
         await asyncio.to_thread(self.disk.vouch)
         self._is_outrun = self._has_served = False
         self._short_logs, self._refetching = set(), None
-        self._etcd = children.spawn_relayed(command, self._lock, etcd_command.ENVIRONMENT)
+        environment = etcd_command.environment(self.disk.etcd_version)
+        self._etcd = children.spawn_relayed(command, self._lock, environment)
         if not takes_copy:
             self.disk.gate.shut(self._etcd.pid)
 
