@@ -1,43 +1,48 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test and the cost.
-480 are fixed, and 30 are open.
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 504 are fixed, 6 are open,
+and 5 are limits that the manual states.
+
+## The decisions of 0.6.0
+
+- [Re-checking for the buyer's question](challengers.md)
+- [Changes on slow disks](changes-on-slow-disks.md)
+- [Checking what is saved](checking-what-is-saved.md)
+- [Closing the last losses, and freezing recovery](closing-the-last-losses.md)
+- [The traffic of current models](current-models.md)
+- [Cursors: naming a prefix by its digest](cursors.md)
+- [The drained placement](drained-placement.md)
+- [An explicit reading of a vendor's file](explicit-reading.md)
+- [Marking before acknowledging](marking-before-acknowledging.md)
+- [One release at a time](one-release-at-a-time.md)
+- [Pairing a NIC's ports by position](ports-by-position.md)
+- [A later question on a page](questions-on-a-page.md)
+- [Reducing within and between servers at once, over two flows a pair](reducing-at-once.md)
+- [Trusting workers, and nodes' disks](trusting-workers.md)
+- [A quick fine stage, and a final stage for the few](two-levels-of-re-check.md)
+- [Two places where the screen and the fine stage differed](where-the-stages-differed.md)
 
 ## Open bugs
 
 | Kind | Bug |
 | --- | --- |
-| Loss | [Of five nodes, three copies of one damaged store can outvote the whole one](bugs/copies-confirm-each-other.md) |
-| Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
-| Loss | [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md) |
-| Loss | [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md) |
-| Loss | [Five nodes can lose results to two old disks, if the node that has them boots late](bugs/two-old-disks-outvote-a-late-node.md) |
-| Wrong answer | [A row is taken for one cable where only its language or its order says otherwise](bugs/a-row-s-number-of-cables-is-guessed.md) |
-| Wrong answer | [After a wrong `cluster trust`, a deposed leader's last writes take positions that were given out](bugs/deposed-leader-reuses-a-position-after-trust.md) |
-| Wrong answer | [Faster GPUs make a step longer where it mostly waits for pipeline sends](bugs/faster-gpus-lengthen-a-step-of-sends.md) |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
-| Wrong answer | [A backup of a deposed leader's disk gives positions again](bugs/from-disk-reuses-positions.md) |
-| Wrong answer | [A lone node believes a key that changes between a crash and its next start, if it was written just before](bugs/lone-node-s-last-keys-have-no-note.md) |
-| Wrong answer | [A list that has lost rows is priced too low](bugs/lost-rows-are-not-missed.md) |
-| Wrong answer | [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
-| Wrong answer | [Under a power filter, the pick can miss a better wiring that was only screened](bugs/power-filter-misses-screened-wirings.md) |
-| Wrong answer | [Fine steps miss their tolerance of 0.5%](bugs/short-cuts-miss-their-tolerance.md) |
-| Wrong answer | [With `pp` before `dp`, or on servers of 36, the fine step is far from the screen's](bugs/stages-disagree-side-by-side.md) |
-| Wrong answer | [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md) |
-| Wrong answer | [Spines whose withdrawal is formed as a sound file is can still be bought](bugs/withdrawn-spines-are-bought.md) |
-| Security | [A first token that is revoked while a node of 0.4.0 is down works on that node again](bugs/first-token-outlives-revoking-on-an-absent-old-node.md) |
-| Security | [A removed node's folder still holds the first tokens](bugs/removed-folder-keeps-some-access.md) |
-| Security | [A worker's token can read every team's running campaigns, and save invented scores in them](bugs/worker-token-reads-and-writes-all.md) |
+| Wrong answer | [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md) |
+| Wrong answer | [Where unlike rounds of neighbouring stages meet, the screen is far too fast](bugs/stages-disagree-side-by-side.md) |
+| Broken promise | [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md) |
+| Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
+
+## Stated limits
+
+| Kind | Bug |
+| --- | --- |
+| Loss | [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md) |
+| Wrong answer | [Faster GPUs make a step longer where it mostly waits for pipeline sends](bugs/faster-gpus-lengthen-a-step-of-sends.md) |
 | Hang | [A campaign never ends while each of its breeders dies before it has read the log](bugs/breeders-that-die-before-reading-the-log.md) |
-| Hang | [On slow disks, a change takes longer than its caller waits](bugs/clients-stall-after-a-loss-of-power.md) |
 | Hang | [With one of three nodes gone, another that is behind all logs waits for it or for `cluster trust`](bugs/far-behind-node-waits-for-the-third.md) |
 | Hang | [With one of three nodes gone, a reboot of another stops the cluster until `cluster trust`](bugs/majority-waits-for-ever.md) |
-| Broken promise | [Some sound files that 0.4.0 read need a mapping](bugs/some-sound-files-are-still-refused.md) |
-| Broken promise | [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md) |
-| Broken promise | [Unused summaries stay until their campaign is archived](bugs/unused-summaries-stay-until-archiving.md) |
-| Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Fixed bugs
 
@@ -49,6 +54,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A backup replaces the only backup of another cluster](bugs/backup-replaces-another-clusters.md)
 - [A backup replaces the last copy of what an old disk forgot](bugs/backup-replaces-what-an-old-disk-forgot.md)
 - [After a loss of power, a lagging node copies a changed place in the log](bugs/changed-place-is-copied-to-a-lagging-node.md)
+- [Of five nodes, three copies of one damaged store can outvote the whole one](bugs/copies-confirm-each-other.md)
 - [A node with one changed bit acknowledges results that no other has](bugs/damaged-assignment-loses-results.md)
 - [A damaged key on one node gets results overwritten on all](bugs/damaged-key-overwrites-results.md)
 - [Deleting a campaign from a full store takes a cancelled quote's names with it](bugs/deleting-in-a-full-store-loses-names.md)
@@ -83,17 +89,21 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Two `cluster replace` in a row left one voter](bugs/replace-twice-leaves-one-voter.md)
 - [A restored cluster relayed requests to the old cluster's servers](bugs/restored-cluster-relays-to-old.md)
 - [`run` resumed without saved results when one bit of SQLite's log was damaged](bugs/run-resumes-without-saved-results.md)
+- [With all its disks replaced, a restored cluster can come back as itself, on the old backup](bugs/seed-afresh-after-lost-disks.md)
 - [A restored cluster's seed started it afresh, and the nodes that held the results gave them up](bugs/seed-starts-cluster-afresh.md)
+- [A disk rolled back to a snapshot of its last 0.1 s passes as current](bugs/snapshot-of-the-last-moment-passes.md)
 - [With etcd 3.5 or 3.6, a sound store's place is set back too far](bugs/sound-place-is-set-back-too-far.md)
 - [A node that had stalled gives up the only whole store for a leader's damage and its copy](bugs/stalled-node-gives-up-the-only-whole-store.md)
 - [`cluster trust` of a node that is alone is accepted, and later lets an old disk in](bugs/trust-of-a-running-node-needs-no-majority.md)
 - [`cluster trust` started a disk that the node could know was old](bugs/trust-starts-a-disk-known-to-be-old.md)
 - [In a cluster of five, two nodes alone acknowledged results](bugs/two-of-five-acknowledge.md)
+- [Five nodes can lose results to two old disks, if the node that has them boots late](bugs/two-old-disks-outvote-a-late-node.md)
 - [What a node fetched from one peer alone could outvote the whole store](bugs/unchecked-fetch-outvotes-the-whole-store.md)
 - [`cluster up` on a copy of a running cluster's folder succeeded, and handed over the original](bugs/up-on-a-copy-runs-the-original.md)
 
 ### Wrong answers
 
+- [A row is taken for one cable where only its language or its order says otherwise](bugs/a-row-s-number-of-cables-is-guessed.md)
 - [Archiving on a service drops a pick that is off the front](bugs/archiving-drops-a-pick-off-the-front.md)
 - [An audit passes a damaged archive](bugs/audit-passes-a-damaged-archive.md)
 - [A sound workbook with bands or a filter is refused, and a filter hides that rows are struck out](bugs/banded-or-filtered-workbooks-are-refused.md)
@@ -128,6 +138,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A run of GPUs with no live port all borrow one neighbour's](bugs/dead-gpus-all-borrow-one-port.md)
 - [Under `max_watts`, a dear protocol on offer could raise a bill](bugs/dear-protocol-hides-cooler-parts.md)
 - [A filter with a decimal comma is read as a thousand times its figure](bugs/decimal-comma-in-a-filter.md)
+- [After a wrong `cluster trust`, a deposed leader's last writes take positions that were given out](bugs/deposed-leader-reuses-a-position-after-trust.md)
 - [A switch with and without its domain is bought twice](bugs/domain-name-makes-a-second-switch.md)
 - [DOT's invisible edges are bought, and an edge's count is ignored](bugs/dot-layout-edges-become-cables.md)
 - [An edge's speed in DOT is ignored](bugs/dot-speed-ignored.md)
@@ -159,6 +170,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One flipped bit in the kernel cache gets wrong scores saved](bugs/flipped-kernel-bit-saves-wrong-scores.md)
 - [After `cluster trust` of an old disk, a returning node served a store of its own](bugs/follower-keeps-lost-results.md)
 - [Forked processes that share a client get each other's answers](bugs/forked-client-swaps-answers.md)
+- [A backup of a deposed leader's disk gives positions again](bugs/from-disk-reuses-positions.md)
 - [GB/s is read as Gb/s](bugs/gigabytes-read-as-gigabits.md)
 - [A search gives a wiring up by a margin that is smaller than the gap between the stages](bugs/given-up-within-the-gap.md)
 - [A stalled disk gets a sound wiring saved as failed](bugs/hang-limit-fails-sound-wiring.md)
@@ -180,7 +192,9 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A lone node starts on a store whose revisions jump, or whose role is garbled](bugs/lone-node-does-not-check-its-tables.md)
 - [A lone node gives a key that changes as it runs, until it next looks](bugs/lone-node-gives-a-changed-key-for-a-while.md)
 - [A lone node gave a changed position or key as if it were right](bugs/lone-node-misses-a-changed-position.md)
+- [A lone node believes a key that changes between a crash and its next start, if it was written just before](bugs/lone-node-s-last-keys-have-no-note.md)
 - [One step of over 60 s gets a sound wiring saved as failed](bugs/long-step-fails-sound-wiring.md)
+- [A list that has lost rows is priced too low](bugs/lost-rows-are-not-missed.md)
 - [One missing cable makes resilience count all 256 GPUs as cut off, where 8 are](bugs/lost-servers-overcounted.md)
 - [A management host is scored as a GPU server](bugs/manager-becomes-rank-zero.md)
 - [A mapping that ends in `.yml` is ignored](bugs/mapping-yml-ignored.md)
@@ -194,10 +208,12 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A wiring that barely beats a proposal hides a much cheaper one that ties](bugs/narrow-win-hides-a-cheaper-tie.md)
 - [A leader's copy that the majority needs confirms the leader's damage](bugs/needed-copy-confirms-the-leader-s-damage.md)
 - [The NetBox and DOT exports read back as another wiring](bugs/netbox-reads-back-as-another-wiring.md)
+- [A round trip through NetBox loses ranks and spoils names](bugs/netbox-round-trip-loses-ranks.md)
 - [A new quote drops results that no worker could price again, and says that they no longer fit](bugs/new-quote-drops-what-no-worker-could-price.md)
 - [`run --from` took a folder whose store lacked results, and said that all were reused](bugs/new-quote-from-stale-store-says-all-reused.md)
 - [A new quote of a campaign that was still moving said `settled`](bugs/new-quote-hides-late-finds.md)
 - [A new quote said `settled` after one screen of its own](bugs/new-quote-settled-without-survey.md)
+- [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md)
 - [Lucky seeds clear a proposal with useless cables](bugs/nothing-beats-it-by-noise.md)
 - [A quantity in a cell's number format was ignored](bugs/number-format-not-read.md)
 - [The mapping that is offered for NICs named by bus address has the wrong order](bugs/offered-nics-in-the-wrong-order.md)
@@ -217,6 +233,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A range of ports is one cable](bugs/port-range-read-as-one-cable.md)
 - [Of the port keys `400` and `400.00`, the last wins](bugs/port-speed-given-twice.md)
 - [A row whose ports stand under other titles was bought as one cable](bugs/ports-under-other-titles.md)
+- [Under a power filter, the pick can miss a better wiring that was only screened](bugs/power-filter-misses-screened-wirings.md)
 - [A cheaper, hotter part on offer removed wirings that can keep `max_watts`](bugs/power-limit-refuses-buildable-wirings.md)
 - [A small `price_per_watt` is rounded without a word](bugs/price-of-power-is-rounded.md)
 - [Prices that are quoted in millions print as 1 and 0](bugs/prices-in-millions-lose-their-figures.md)
@@ -243,6 +260,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Four digits of a key export another wiring](bugs/short-key-exports-another-wiring.md)
 - [A wiring's family says "side links" where it has none](bugs/side-links-that-are-none.md)
 - [The SimAI file drops the campaign's GPU, host link and spraying](bugs/simai-file-describes-another-cluster.md)
+- [The SimAI export misses two settings](bugs/simai-notes-miss-two-settings.md)
 - [A proposal that is exported by its key has other names, in silence](bugs/site-names-lost-by-key.md)
 - [A worker with too little memory gets sound wirings saved as failed](bugs/small-worker-saves-failed.md)
 - [Rows were bought though they were red among bands, or their text was struck out within the cell](bugs/some-marks-of-removed-rows-are-missed.md)
@@ -270,6 +288,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Trays that are named before their rack are dealt into wrong racks](bugs/tray-first-names-mix-racks.md)
 - [Twin ports were read at twice the speed, or as half the cables](bugs/twin-ports-misread.md)
 - [The ports `swp1s0-1` are read as one cable](bugs/two-lanes-read-as-one-cable.md)
+- [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md)
 - [Spare GPUs with no cable take a share of the failures](bugs/uncabled-spares-lower-the-stops.md)
 - [An unknown field in a design is ignored](bugs/unknown-field-in-a-design-ignored.md)
 - [A filter that cannot be read is ignored](bugs/unreadable-filter-is-ignored.md)
@@ -282,6 +301,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A verdict advises scoring a proposal where that is refused](bugs/verdict-advises-scoring-where-it-is-refused.md)
 - [The last column of What was asked is clipped](bugs/what-was-asked-is-clipped.md)
 - [Rows that are whited or blacked out are read as cables](bugs/whited-out-rows-are-read.md)
+- [Spines whose withdrawal is formed as a sound file is can still be bought](bugs/withdrawn-spines-are-bought.md)
 - [Fine resilience is too high where the screen ranks the worst failure too low](bugs/worst-failure-never-tried.md)
 - [A study's last row hides the GPUs that a switch cuts off](bugs/worst-switch-row-hides-the-cut-off.md)
 - [After a checksum error, a server serves a wrong front](bugs/wrong-front-after-a-checksum-error.md)
@@ -292,6 +312,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After `cluster up`, any local user could read and change the store with no token](bugs/cluster-up-etcd-open.md)
 - [One changed bit makes a token another team's](bugs/damaged-token-opens-another-team.md)
 - [A first token that is revoked during an upgrade still works on nodes of 0.4.0](bugs/first-token-outlives-revoking-in-an-upgrade.md)
+- [A first token that was revoked while a node of 0.4.0 was down worked on that node again](bugs/first-token-outlives-revoking-on-an-absent-old-node.md)
 - [The first admin and worker tokens are not listed, and cannot be revoked](bugs/first-tokens-not-revocable.md)
 - [Callers with no token can hold up a server's event loop](bugs/handshakes-hold-up-a-server.md)
 - [A removed node's key still opens the store](bugs/node-key-never-withdrawn.md)
@@ -299,12 +320,14 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [One token can take all of a server's room for uploads](bugs/one-token-takes-all-upload-room.md)
 - [The reading of an upload has no limit on memory or time, and outlives its caller](bugs/parsing-has-no-limits.md)
 - [Callers with no token can fill a server's log](bugs/refused-callers-flood-the-log.md)
+- [A removed node's folder still held the first tokens](bugs/removed-folder-keeps-some-access.md)
 - [A worker's token still works after a revocation that had to be repeated](bugs/repeated-revocation-returns-early.md)
 - [A revoked admin token can still make a new one, through a request whose body comes late](bugs/revoked-admin-token-makes-a-new-one.md)
 - [A revoked worker goes on for up to 10 s, or for as long as the store does not answer](bugs/revoked-worker-goes-on.md)
 - [Connections that send nothing are kept until a server can take no other caller](bugs/silent-connections-stop-a-server.md)
 - [Valid tokens are written to the node's log](bugs/token-written-to-the-log.md)
 - [A worker can end another worker's task, or answer for it](bugs/worker-ends-another-workers-task.md)
+- [A worker's token could read every team's running campaigns, and save invented scores unseen](bugs/worker-token-reads-and-writes-all.md)
 
 ### Hangs
 
@@ -316,6 +339,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [After a loss of power, one changed bit in the newest log keeps all three nodes down](bugs/changed-kind-in-a-log-stops-all-nodes.md)
 - [After a loss of power, a lagging node takes a store whose place in the log has changed](bugs/changed-place-in-the-log-stops-all-nodes.md)
 - [`chmod -R` on one node's data stopped a cluster for as long as a third node was away](bugs/chmod-stops-the-cluster-for-ever.md)
+- [On slow disks, a change takes longer than its caller waits](bugs/clients-stall-after-a-loss-of-power.md)
 - [One damaged batch stops every team's campaigns](bugs/damaged-batch-stops-all-teams.md)
 - [A campaign with a damaged batch or input stays running for ever](bugs/damaged-campaign-runs-for-ever.md)
 - [After a loss of power, one damaged store kept all three nodes down](bugs/damaged-file-after-an-outage.md)
@@ -343,6 +367,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A node that is far behind can fill its log from a forked peer](bugs/log-is-filled-from-a-fork.md)
 - [A lone node waits for nodes that were removed in a full store](bugs/lone-node-waits-for-removed-nodes.md)
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
+- [A worker's report could make a campaign's notes too large to write, or unreadable](bugs/long-report-fails-its-owner-for-ever.md)
 - [A node whose list of withdrawn keys is lost refuses every new caller](bugs/lost-list-of-keys-shuts-everybody-out.md)
 - [A node whose revision once jumped stops comparing its store](bugs/mended-node-stops-comparing.md)
 - [A new quote of a campaign with over 12,500 users' results stays queued](bugs/new-quote-outgrows-a-transaction.md)
@@ -350,6 +375,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A node that is upgraded while it rejoins stays out, and advises a restore](bugs/node-upgraded-while-rejoining-stays-out.md)
 - [Servers of two releases keep taking a partition from each other](bugs/old-and-new-servers-fight-over-a-partition.md)
 - [One cut link keeps a rebooted node out](bugs/one-cut-link-keeps-a-rebooted-node-out.md)
+- [One new or emptied node with etcd 3.6 stops a cluster of 3.4](bugs/one-later-etcd-stops-the-cluster.md)
 - [One lost disk during another node's rejoin took the cluster down for good](bugs/one-lost-disk-during-a-rejoin.md)
 - [A loss of power just after a promotion left the nodes waiting for ever](bugs/outage-after-a-promotion.md)
 - [A loss of power just after `cluster remove` left the nodes waiting for ever](bugs/outage-during-a-removal.md)
@@ -380,6 +406,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Campaigns stall while no worker reaches both their breeder and every partition](bugs/two-cut-workers-stall-every-campaign.md)
 - [Two members that keep ending are restarted for ever beside a sound third](bugs/two-failing-members-restart-for-ever.md)
 - [In an upgrade, a lost node's partitions can get no owner](bugs/two-releases-plan-partitions-differently.md)
+- [One undecodable result made a campaign's owner fail for ever](bugs/undecodable-result-fails-its-owner-for-ever.md)
 - [A worker that stays up takes no work from a lone node that has been rolled back](bugs/worker-ignores-a-rolled-back-node.md)
 - [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md)
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
@@ -515,6 +542,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [A small budget ended `done` without the textbook builds](bugs/small-budget-drops-textbook.md)
 - [Four small faults of the commands and the client](bugs/small-faults-of-the-clients.md)
 - [Five small faults that were first only suspected](bugs/small-faults-that-were-leads.md)
+- [Some sound files that 0.4.0 read need a mapping](bugs/some-sound-files-are-still-refused.md)
 - [Some sound files that 0.4.0 read were refused until a mapping answered a question](bugs/sound-files-need-a-mapping.md)
 - [Sound files that 0.4.0 read were asked about](bugs/sound-files-taken-for-slips.md)
 - [Spines called backbone1 are refused](bugs/spines-by-another-name-refused.md)
@@ -530,6 +558,7 @@ looked into for 0.5.0: who found it, how it showed, its cause, the fix, the test
 - [Routes without a query ignore any parameter](bugs/unknown-query-parameter-ignored.md)
 - [An export whose leaves had one uplink with no port did not read back](bugs/unnamed-uplinks-do-not-read-back.md)
 - [A quote of a quote does not say that a user's wiring without a name is missing](bugs/unnamed-wiring-lost-from-a-second-quote.md)
+- [Unused summaries stayed until their campaign was archived](bugs/unused-summaries-stay-until-archiving.md)
 - [`cluster up` refuses its own `--port`, and ignores a new `--quota-mib` in silence](bugs/up-misjudges-its-options.md)
 - [After a container restarted, `cluster up` took one node's process for another's](bugs/up-takes-one-node-for-another.md)
 - [`cluster up` waits out its time on a folder whose copy has gone on](bugs/up-waits-on-old-disks.md)
