@@ -34,9 +34,29 @@ Replaying finished campaigns against scores of all their likely wirings showed t
 - **Challengers have the source `user`, and a flag.** A stopped campaign admits only users' results, and a new source would break scripts that know four. Without the flag, hundreds of wirings would be "yours".
 - **A failed draw is saved as a failed result.** If it were only reported, the same wiring would be asked for again by every question.
 
+## Results
+
+`validation.regret`, with 2,000 screens and 40 questions a campaign. Each question starts from the log as the campaign left it, with its own question settled. Times are of a busy machine.
+
+| Campaign | Worst regret | With no later scoring | With challengers alone | Core-seconds a question: median, most |
+| --- | --- | --- | --- | --- |
+| `256-hashed` | 0.08% | 0.32% | 0.32% | 9, 18 |
+| `512-experts` | 0 | 0 | 0 | 3, 8 |
+| Team 02 | 0 | Two over 0.5%, and at worst no pick at all | 0 | 9, 23 |
+| `1152-racks` | 0.01% | 0.01% | 0.01% | 1, 3 |
+| `1016-tenants` | 0.07% | Not run | Not run | 3, 6 |
+| `384-pipelines` | 0.04% | Not run | Not run | 1, 5 |
+| `288-forwarding` | 0.11% | Not run | Not run | 4, 9 |
+
+So the challengers mend coverage, and the finalists mend luck. These searches are small, and their waves had re-checked a large share of them, so this is a weak test.
+To stand in for a whole budget, the first four were run again with a cap of 6 challengers, which is the same share of the screens. No worst regret changed.
+
+**Failed:** replacing a borderline challenger once it had broken the filter. Team 02 has many wirings just short of a resilience of 0.98, and one question took 13 rounds of
+re-checks and 40 of two finalists, 276 scores in all. They now keep their places, and those nearest to passing have places of their own. The most rounds for a question on three campaigns is 5.
+
 ## What it costs
 
-A breeder works out each screen's time lost to failures, 30 µs a result. A campaign ends with two or more further rounds of re-checks.
+A breeder works out each screen's time lost to failures, 30 µs a result. A server's first question about 100,000 results took 7 s to read them on four busy cores, and each later plan 0.8 s. A campaign ends with two or more further rounds of re-checks.
 
 Those rounds exposed a fault in sharing. A team with a share of one evaluator held one re-check at a time, and another team's long task took the evaluator between any two.
 In the simulation a small campaign took 20.3 s beside a large one on two evaluators, against 9.8 s alone on one. Holding a second quick re-check made that 13 s.
