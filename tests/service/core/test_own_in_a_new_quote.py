@@ -29,7 +29,7 @@ async def score_named(world, campaign, count):
     for number in range(count):
         line = await api_of(world).evaluate(None, campaign, CableList(str(number)), "screen")
         saved.append(json.loads(line))
-        await users.propose(world, campaign, saved[-1], f"vendor {number}")
+        await users.propose(world, campaign, saved[-1], f"vendor {number}", checked=True)
     return saved
 
 

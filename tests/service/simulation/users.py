@@ -144,12 +144,12 @@ async def ask(world, campaign):
     return standing
 
 
-async def propose(world, campaign, result, name):
+async def propose(world, campaign, result, name, checked=None):
     def note(api):
         call = SimpleNamespace(
             team=None, idempotency_key=None, id=campaign, backend=SimpleNamespace(store=api._store)
         )
-        return note_proposal(call, json.dumps(result).encode(), name, checked=True)
+        return note_proposal(call, json.dumps(result).encode(), name, checked)
 
     await world.call(note)
 
