@@ -14,7 +14,15 @@ from fabricsearch.report.exports.formats import export
 from tests.fabric.campaigns import campaign, switch
 from tests.importing.corpus.odd_files import IN_HALVES, halves
 from tests.importing.hall import AT_400, DOWN, PORTS, QUESTION, ROWS, TWO_SPEEDS, UP
-from tests.importing.readings import built, confirmed, design_of, plain, plain_with, refusal_of
+from tests.importing.readings import (
+    built,
+    confirmed,
+    design_of,
+    plain,
+    plain_with,
+    refusal_of,
+    sheet,
+)
 from tests.importing.workbooks import as_csv, as_workbook
 from tests.report.test_site_names import ends_in_dot, exported
 
@@ -185,3 +193,9 @@ def test_another_known_format_is_refused_by_name(name, tmp_path):
     (tmp_path / "fabric").write_text(NOT_READ[name])
     with pytest.raises(InputError, match=name):
         read_design(str(tmp_path / "fabric"), QUESTION)
+
+
+def test_the_default_view_of_netbox_is_refused_with_the_export_that_works():
+    header = ["ID", "Label", "Termination A", "Termination B", "Status", "Type"]
+    rows = [[at, "", row[1], row[3], "Connected", "AOC"] for at, row in enumerate(ROWS)]
+    assert "All Data" in refusal_of(sheet(rows, header))

@@ -283,3 +283,30 @@ def test_a_mistake_is_named(data, mapping, message):
 def test_a_file_past_a_limit_is_refused(monkeypatch, module, limit, message):
     monkeypatch.setattr(module, limit, 1)
     assert message in refusal_of(sheets.SAME["sheets"])
+
+
+def test_names_that_mix_the_pods_are_asked_about():
+    def name(host):
+        return f"su{host // 2 % 2}-pod{host // 4}-n{host % 2}"
+
+    down = [[name(g // 4), PORTS[g % 4], f"lf{g // 8}", g % 8] for g in range(48)]
+    up = [[f"lf{n // 4}", 10 + n % 4, f"sp{n // 8}", n % 8] for n in range(24)]
+    up += [[f"sp{n // 4}", 10 + n % 4, f"core{n % 2}", n] for n in range(12)]
+    meant = [f"gpu{g},lf{g // 8},400" for g in range(48)] + [f"{r[0]},{r[2]},400" for r in up]
+    data = sheet(down + up)
+    assert "rank order" in refusal_of(data)
+    wanted = built(CableList("\n".join(["a,b,gbps", *meant])))
+    assert built(design_of(data, confirmed(data))) == wanted
+
+
+def test_a_revision_is_asked_what_the_first_file_settled_unasked():
+    first = draft(sheet())
+    halves = [[*row[:2], f"lf{g // 12 * 2 + g % 4 // 2}", 20 + g] for g, row in enumerate(DOWN)]
+    again = draft(sheet([["Uplinks are 200G"], *halves, *UP]), first.mapping)
+    assert not first.questions
+    assert [each.key for each in again.questions] == ["file", "gbps", "nics"]
+
+
+def test_a_part_that_is_slower_than_its_rows_speed_is_asked_about():
+    rows = [[*row, "400G", "AOC 200G" if row in UP else "DAC 400G"] for row in ROWS]
+    assert "Does its link run at 400G?" in refusal_of(sheet(rows, [*HEADER, "Speed", "Part"]))

@@ -230,3 +230,27 @@ def test_ports_that_stock_nccl_would_pair_otherwise_are_named():
 
     assert "Swap the cables of n1:gpu1p0 and n1:gpu1p1." in planes(crossed=5)
     assert "Swap" not in planes(crossed=None)
+
+
+@pytest.mark.parametrize(
+    "footer",
+    [
+        [["Note 1:", "Lengths are estimates"]],
+        [["", "Note:", "Lengths are estimates"]],
+        [["Prepared by", "J. Doe", "Approved by", "A. Smith"]],
+        [["Total", 96, "Switches", 10], [], ["Legend"], ["Blue", "", "Compute"]],
+    ],
+)
+def test_a_footer_of_several_cells_is_a_note_and_cables_below_an_empty_row_are_cables(footer):
+    rows = [HEADER, *ROWS[:-3], [], *ROWS[-3:], [], *footer]
+    for data in as_csv(rows), as_workbook({"Links": rows}):
+        assert built(design := design_of(data)) == built(CableList(plain()))
+        assert str(footer[0][1]) in " ".join(inferred(design))
+    assert "names a device" in refusal_of(sheet([*ROWS, [], ["Note", "", "Drop sp1", "in May"]]))
+
+
+@pytest.mark.parametrize("cell", ["H100", 4])
+def test_a_column_of_the_gpus_model_or_number_is_not_read(cell):
+    design = design_of(with_columns(["GPU"], lambda at: [cell if at < 48 else ""]))
+    assert built(design) == built(CableList(plain()))
+    assert "Not read: the column 'GPU'." in inferred(design)

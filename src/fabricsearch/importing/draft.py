@@ -60,7 +60,11 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
             raise
         problem = str(error)
     if not mapping.confirmed:
-        reading.questions[:0] = _unconfirmed(file, reading)
+        reading.questions[:0] = _asked_under(Mapping(), file, reading)
+    if is_revised:  # The earlier file may have settled these unasked, and counts cannot check them.
+        unsettled = msgspec.structs.replace(mapping, hosts=(), nics=(), gbps=())
+        asked = _asked_under(unsettled, file, reading)
+        reading.questions += [each for each in asked if each.key in ("hosts", "nics", "gbps")]
     is_confirmed = mapping.confirmed and not reading.questions
     proposed = reading.proposed.answered("file", digest).answered("confirmed", is_confirmed)
     values = {key: each for key, each in msgspec.to_builtins(proposed).items() if each != ()}
@@ -70,9 +74,9 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
     return Draft(text, values, questions, [*map(printable, reading.notes)], problem)
 
 
-def _unconfirmed(file: bytes | str, reading: Reading) -> list[Question]:
-    """The questions that an earlier draft has answered, but the user has not."""
-    bare = Reading(Mapping(), reading.campaign)
+def _asked_under(mapping: Mapping, file: bytes | str, reading: Reading) -> list[Question]:
+    """The further questions that a mapping with fewer answers would raise."""
+    bare = Reading(mapping, reading.campaign)
     with suppress(Unbuildable):
         read(file, bare)
     return [question for question in bare.questions if question not in reading.questions]

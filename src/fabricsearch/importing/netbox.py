@@ -55,6 +55,11 @@ def rewrite_netbox(rows: list[list[str]], contents: Contents) -> None:
         if layout := next((each for each in _LAYOUTS if set(each) <= set(titles)), None):
             _rewrite(rows[top:], top + 1, titles, [*map(titles.index, layout)], contents)
             return
+        if {"id", *_LAYOUTS[1][1::2]} <= set(titles) and not any("device" in t for t in titles):
+            raise refusal(
+                "it is NetBox's list of cables without the columns Device A and Device B. Export "
+                "it with `All Data` in place of `Current View`"
+            )
 
 
 def _rewrite(

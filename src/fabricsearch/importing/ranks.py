@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator, Mapping
 from functools import cache
 from itertools import groupby, product
 from typing import NamedTuple
@@ -68,7 +68,9 @@ def numberings(cables: list[Cable], hosts: set[str], reading: Reading) -> Iterat
     for (title, is_stated), numbers in found.items():
         column, values = Numbering(title, is_stated, numbers), set(numbers.values())
         own = column.of_hosts()
-        if own.keys() == hosts and len(numbers) == len(rows):
+        if is_stated and len(values) == 1 and min(values) > 1:  # A model or a count, as H100 is.
+            reading.unread.append(f"the column {shown(title)}")
+        elif own.keys() == hosts and len(numbers) == len(rows):
             if is_stated or (min(values) <= 1 and max(values) - min(values) < len(values)):
                 yield column
         elif is_stated and own.keys() == hosts and all(len(each) == 1 for each in own.values()):
@@ -90,10 +92,10 @@ def likely_order(hosts: list[str], plugs: Plugs, in_server: int) -> tuple[list[s
     """
     named = sorted(hosts, key=natural)
     links = {host: frozenset(plugs[host].items()) for host in hosts}
-    kinds = len(set(links.values()))
+    kinds, pods = len(set(links.values())), _pods(hosts, plugs)
 
     def keeps_together(order: list[str]) -> bool:
-        return kinds < len(hosts) and sum(1 for _ in groupby(order, links.get)) == kinds
+        return kinds < len(hosts) and _are_runs(order, links) and _are_runs(order, pods)
 
     places = varying(hosts) or []
     numbers = [natural(host)[places[0]] for host in named] if len(places) == 1 else []
@@ -110,7 +112,23 @@ def likely_order(hosts: list[str], plugs: Plugs, in_server: int) -> tuple[list[s
         return named, True
     if keeps_together(hosts) or kinds == len(hosts):
         return hosts, False
-    return [host for kind in groups(named, links.get) for host in kind], False
+    by_leaves = [host for kind in groups(named, links.get) for host in kind]
+    return [host for pod in groups(by_leaves, pods.get) for host in pod], False
+
+
+def _pods(hosts: list[str], plugs: Plugs) -> dict[str, frozenset[str]]:
+    """Each host's spines, if those part the hosts into pods that share none."""
+    own = set(hosts)
+    spines_of = cache(lambda leaf: frozenset(peer for peer, _ in plugs[leaf].values()) - own)
+    above = cache(lambda leaves: frozenset[str]().union(*map(spines_of, leaves)))
+    pods = {host: above(frozenset(leaf for leaf, _ in plugs[host].values())) for host in hosts}
+    each = set(pods.values())
+    are_apart = sum(map(len, each)) == len(frozenset[str]().union(*each))
+    return pods if are_apart else dict.fromkeys(hosts, frozenset())
+
+
+def _are_runs(order: list[str], kinds: Mapping[str, Hashable]) -> bool:
+    return sum(1 for _ in groupby(order, kinds.get)) == len(set(kinds.values()))
 
 
 def _parts_evenly(hosts: list[str], place: int, size: int) -> bool:

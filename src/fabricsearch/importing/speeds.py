@@ -83,11 +83,11 @@ def ask_about_slow_rows(cables: list[Cable], speeds: list[int], reading: Reading
 
 def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
     """A stated speed may be a cage's or a lane's, if an unread column has a lower one or lanes."""
-    parts, may_hint = _parts(reading), not reading.mapping.is_complete
+    parts, has_hints = _parts(reading), not reading.mapping.is_complete
     for rows in groups(zip(cables, speeds, strict=True), lambda each: each[0].table):
         header = rows[0][0].table.header
-        for column in header.having("unread"):
-            title = header.name(column)
+        for column in header.having("unread", "label"):
+            title, may_hint = header.name(column), has_hints and header.roles[column] == "unread"
             cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
             for (cell, gbps), cable in cells.items():
                 said = {parts[n]} if (n := reading.name(cell)) in parts else speeds_in(cell)

@@ -1,7 +1,7 @@
 """Sort every row of a sheet into a table of cables, or among the notes."""
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import combinations
@@ -12,12 +12,14 @@ from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of
 from fabricsearch.importing.columns import Header, header_of_format, headers_in
 from fabricsearch.importing.mapping import Mapping
+from fabricsearch.importing.names import shape
 
 ROWS_BEFORE_HEADER = 100
 MOST_CELLS = 2**25
 
 _DIGIT = re.compile(r"[0-9]")
 _MOST_COLUMNS = 256
+_LONGEST_FOOTER = 20
 
 Edge = tuple[str, str, str, str, dict[str, str]]
 """Two devices, each with its port, and a cable's other attributes."""
@@ -102,9 +104,11 @@ def tables_in(
     tables: list[Table] = []
     current: list[Table] = []
     loose: list[Line] = []
-    heading = ""
+    heading, gaps = "", defaultdict[Table, set[int]](set)
     for number, cells in enumerate(rows, 1):
         if not (filled := [cell for cell in cells if cell and not cell.isspace()]):
+            if len(current) == 1:
+                gaps[current[0]].add(len(current[0].lines))
             continue
         if len(filled) > _MOST_COLUMNS and current:
             raise refusal(f"line {number}{of_sheet} has more than {_MOST_COLUMNS} cells")
@@ -122,7 +126,27 @@ def tables_in(
         else:
             for table in current:
                 table.lines.append(line)
+    for table, starts in gaps.items():
+        end = _footer_start(table, starts)
+        loose += table.lines[end:]
+        del table.lines[end:]
     return [table for table in tables if table.lines], loose
+
+
+def _footer_start(table: Table, gaps: set[int]) -> int:
+    """A footer is a few last rows, below an empty one, with no end formed like a cable's."""
+    lines, ends = table.lines, table.header[1:3]
+
+    def shapes(some: list[Line]) -> set[str]:
+        cells = {line.cell(at).partition(":")[0] for line in some for at in ends}
+        return {shape(plain_name(cell)) for cell in cells} - {""}
+
+    starts = sorted(at for at in gaps if 0 < len(lines) - at <= min(_LONGEST_FOOTER, at))
+    above = shapes(lines[: starts[0]]) if starts else set()
+    for start in starts:
+        if shapes(lines[start:]).isdisjoint(above | shapes(lines[starts[0] : start])):
+            return start
+    return len(lines)
 
 
 def _is_note(line: Line, tables: list[Table]) -> bool:
