@@ -17,10 +17,11 @@ from fabricsearch.fabric.needs import Band, Needs
 from fabricsearch.importing.notes import NOTE_MARK, checked_note
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
-from fabricsearch.report.overview import Overview
+from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.report.point import points
+from fabricsearch.report.records import Proposal
 from fabricsearch.report.shortlist import shortlist
 from fabricsearch.service.reuse.requote import changes_to_scores
 from tests.report import samples
@@ -323,3 +324,24 @@ def test_a_finalists_card_says_how_many_gpus_have_no_cable():
     checked = CableList(f'"{NOTE_MARK}{checked_note(1, 56)}"\na,b,gbps\n')
     own = msgspec.structs.replace(own, source="user", design=checked)
     assert "(yours; 8 GPUs with no cable)" in front_page(overview([own])).parts["shortlist"]
+
+
+@pytest.mark.parametrize("price", [{}, {"gpu_price": 30}])
+def test_praise_of_a_searched_wiring_does_not_pass_to_an_unchecked_list_that_equals_it(price):
+    best, dear = result(1, 100, 1.0, 0.5), result(2, 200, 1.0, 0.5, known_as="fat-tree")
+    seen = overview([best], [msgspec.structs.replace(best, source="user"), dear], **price)
+    seen = dataclasses.replace(seen, proposals=[Proposal(best.key, "acme.csv", 1, False)])
+    assert pick_section(seen).title == "Recommended: 00000001"
+    assert "The counts of acme.csv are not checked" in words(seen)
+    own, textbook = benchmark_sections(seen)
+    assert "acme.csv; counts not checked" in own.title and "beats it" not in own.sentences[0]
+    assert textbook.table.rows[0][-2] == "00000001"
+    [mark] = (mark for mark in front_page(seen).marks if mark.key == best.key)
+    assert mark.name == "00000001" and "acme.csv; counts not checked" in mark.cells[0]
+
+
+def test_an_unchecked_list_displaces_no_contender():
+    short = result(1, 90, 1.0, 0.5, design=CableList("a,b,gbps"), source="user")
+    sound = [result(2, 100, 1.0, 0.5), result(3, 200, 1.0, 0.5)]
+    kept = samples.ranking([short, *sound]).contenders()
+    assert [point.key for point in kept] == [short.key, sound[0].key]

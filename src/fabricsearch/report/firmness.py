@@ -133,7 +133,11 @@ def _field(overview: Overview, filters: Filters) -> Ranking:
     behind = takewhile(lambda point: point is not was, reversed(fine.order))
     ratio = pick.step_time_s / was.step_time_s
     others = [_slowed(point, ratio) for point in behind if point.key not in known]
-    return fine.of(overview.points([*(point.result for point in decided.wirings), *others]))
+    return fine.of(_named(overview, [*(point.result for point in decided.wirings), *others]))
+
+
+def _named(overview: Overview, results: list[Result]) -> list[Point]:
+    return [point.as_an_offer() for point in overview.points(results)]
 
 
 def _ranking_then(overview: Overview, field: Ranking, trial: Trial, moved: list[Result]) -> Ranking:
@@ -142,7 +146,7 @@ def _ranking_then(overview: Overview, field: Ranking, trial: Trial, moved: list[
     [was], [now] = points([tried[moved[0].key]]), points(moved[:1])
     ratio = now.step_time_s / was.step_time_s
     others = [_slowed(point, ratio) for point in field.wirings if point.key not in tried]
-    wirings = overview.points([*moved, *others])
+    wirings = _named(overview, [*moved, *others])
     if field is overview.ranking:
         return Ranking(trial.varied, wirings)
     return field.of(wirings, trial.varied)

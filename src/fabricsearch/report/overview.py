@@ -93,12 +93,12 @@ class Overview:
 
     def offers(self, results: Iterable[Result]) -> list[Point]:
         """Those of them that a verdict may favour."""
-        return [point for point in self.points(results) if not point.is_unchecked]
+        return [point.as_an_offer() for point in self.points(results) if not point.is_unchecked]
 
     def unchecked(self) -> list[Point]:
-        """And this stage's others."""
+        """This stage's wirings that are marked for their counts."""
         results = {r.key: r for r in (*self.front.members, *self.marked)}
-        return [point for point in self.points(results.values()) if point.is_unchecked]
+        return [point for point in self.points(results.values()) if point.counts_mark]
 
     def contest(self) -> Contest:
         """A finished search has re-checked all that could matter, but not users' later wirings."""
@@ -140,7 +140,7 @@ class Overview:
             failed = failed_keys(self.verdicts)
             finals = self.points(result for result in self.verdicts if result.key not in failed)
             offered = {point.key for point in self.ranking.wirings}
-            finals = [point for point in finals if point.key in offered or not point.is_unchecked]
+            finals = [p.as_an_offer() for p in finals if p.key in offered or not p.is_unchecked]
             self._rankings[name] = deciding(self.ranking, self.ranking.of(finals), filters)
         return self._rankings[name]
 
@@ -191,7 +191,7 @@ def benchmark_sections(overview: Overview) -> list[Section]:
     sections = [rivals_section(point, contest) for point in own]
     screen_front = overview.offers(overview.screen_front)
     sections += [elsewhere_section(p, screen_front, overview.gap) for p in overview.own_elsewhere()]
-    if textbook := overview.points(result for result in overview.marked if result.known_as):
+    if textbook := overview.offers(result for result in overview.marked if result.known_as):
         sections.append(textbook_section(textbook, contest))
     return sections
 

@@ -59,6 +59,8 @@ class Mark(Struct, frozen=True):
     """These two and the cost are its `Counts`."""
     training_cost: float | None
     risk: str
+    name: str
+    """What a verdict calls it. Its cells name every proposal that gave it."""
     cells: list[str]
     on_front: bool
     own: bool
@@ -151,7 +153,9 @@ def front_page(overview: Overview) -> FrontPage:
     failed = failed_keys(overview.verdicts)
     for point in overview.points(r for r in overview.front.members if r.key in failed):
         marks.append(replace(_mark(point, ranking, True, False, []), ruled_out=True))
-    for point in (p for p in overview.unchecked() if p.key not in failed & front):
+    for point in (
+        p for p in overview.unchecked() if p.is_unchecked and p.key not in failed & front
+    ):
         mark = _mark(point, ranking, point.key in front, point.key in labelled, [])
         marks.append(replace(mark, ruled_out=True))
     parts = {
@@ -229,6 +233,7 @@ def _screened(overview: Overview, marks: list[Mark]) -> Iterator[Screened]:
 def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles: list[str]) -> Mark:
     result, cut_off = point.result, point.result.gpus_cut_off or 0
     price = ranking.gpu_price
+    name, point = point.name, replace(point, is_on_its_own=False)
     return Mark(
         key=point.key,
         cost=point.cost,
@@ -242,6 +247,7 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         fragility=ranking.counts(point).fragility,
         risk=risk(ranking, point),
         training_cost=None if price is None else ranking.training_cost(point, price),
+        name=name,
         cells=point.cells(),
         on_front=on_front,
         own=result.is_own,

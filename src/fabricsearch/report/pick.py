@@ -51,7 +51,7 @@ def order_with_screened(overview: Overview) -> list[Point]:
         screened = [point for point in screened if not contest.beating_elsewhere(point)]
     if not screened:
         return []
-    wirings = overview.points(point.result for point in (*overview.ranking.wirings, *screened))
+    wirings = overview.offers(point.result for point in (*overview.ranking.wirings, *screened))
     return Ranking(overview.campaign, wirings).order
 
 
@@ -110,7 +110,8 @@ def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
         ]
     finalists = shortlist(ranking, filters)
     [prices] = (finalist.gpu_prices for finalist in finalists if finalist.result.key == pick.key)
-    [value] = overview.points(f.result for f in finalists if BEST_VALUE in f.roles)
+    [best] = (finalist.result.key for finalist in finalists if BEST_VALUE in finalist.roles)
+    [value] = (point for point in ranking.wirings if point.key == best)
     verdict = "At every GPU price some other finalist trains for less."
     if prices:
         verdict = (

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Mapping
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report import text
@@ -30,6 +30,8 @@ class Point(Struct, frozen=True):
     """What users call it."""
     counts_checked: bool | None = None
     """By the proposals that gave it."""
+    is_on_its_own: bool = False
+    """Whether it is named without those proposals, which may have meant another wiring."""
 
     @property
     def key(self) -> str:
@@ -41,7 +43,8 @@ class Point(Struct, frozen=True):
         yours = "yours" if self.result.is_own else None
         if self.given_name:
             yours = f"yours: {self.given_name}"
-        return ", ".join(filter(None, [self.result.known_as, yours])) or None
+        origins = [self.result.known_as, None if self.is_on_its_own else yours]
+        return ", ".join(filter(None, origins)) or None
 
     @property
     def gpus_without_cable(self) -> int:
@@ -60,7 +63,12 @@ class Point(Struct, frozen=True):
     @property
     def counts_mark(self) -> str | None:
         """A wiring that the search has found too is sound, but may not be the one proposed."""
-        return UNCHECKED if self.is_unchecked or self.counts_checked is False else None
+        is_marked = self.is_unchecked or self.counts_checked is False
+        return UNCHECKED if is_marked and not self.is_on_its_own else None
+
+    def as_an_offer(self) -> "Point":
+        """As a verdict names it. Praise of a wiring must not pass to a list that is not checked."""
+        return structs.replace(self, is_on_its_own=True) if self.counts_mark else self
 
     @property
     def name(self) -> str:
@@ -160,7 +168,7 @@ def points(results: Iterable[Result], names: Mapping[str, Given] = {}) -> list[P
 
 def unchecked_notes(wirings: Iterable[Point]) -> list[str]:
     """Why those whose counts are not checked cannot be called the better buy, if there are any."""
-    names = [each.given_name or each.key[:KEY_DIGITS] for each in wirings if each.is_unchecked]
+    names = [each.given_name or each.key[:KEY_DIGITS] for each in wirings if each.counts_mark]
     if not names:
         return []
     listed = text.listed(names[:3] + [f"{len(names) - 3:,} more"] * (len(names) > 3))

@@ -18,6 +18,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import Point
+from fabricsearch.report.proposed import needs_counts
 from fabricsearch.search.front import Points, as_points, non_dominated
 from fabricsearch.search.match import MATCH, Tolerance, matched
 from fabricsearch.simulate.survival import survives_dead_switch
@@ -210,9 +211,14 @@ class Ranking:
 
 
 def contender_table(wirings: Iterable[Point], campaign: Campaign) -> Points:
-    """A row each, of all that the order or a filter looks at. A dominated one is never first."""
-    rows = [(p.cost, useful_step_s(p, campaign), *_bounded(p)) for p in wirings]
-    return np.array(rows, dtype=np.float64).reshape(-1, 5)
+    """A row each, of all that the order or a filter looks at. A dominated one is never first.
+
+    A list that may lack its counts displaces no other wiring, since it may be no candidate.
+    """
+    rows = [
+        (p.cost, useful_step_s(p, campaign), *_bounded(p), needs_counts(p.result)) for p in wirings
+    ]
+    return np.array(rows, dtype=np.float64).reshape(-1, 6)
 
 
 def useful_step_s(point: Point, campaign: Campaign) -> float:

@@ -58,8 +58,8 @@ function successor(old, marks, pick) {
   const dropped = old.on_front && !front.some((mark) => mark.key === old.key);
   const replaced = old.was_pick && pick && pick.key !== old.key;
   const news = [
-    dropped && better && `${old.cells[0]} has left the front: ${better.cells[0]} now beats it.`,
-    replaced && `${old.cells[0]} is no longer recommended: ${pick.cells[0]} is now recommended.`,
+    dropped && better && `${old.cells[0]} has left the front: ${better.name} now beats it.`,
+    replaced && `${old.name} is no longer recommended: ${pick.name} is now recommended.`,
   ].filter(Boolean);
   return news.length ? { key: (replaced ? pick : better).key, news: news.join(" ") } : null;
 }

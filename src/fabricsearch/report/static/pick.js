@@ -60,7 +60,8 @@ function repicked(rows, admits, page, { problem, options }) {
   const titles = ["", ...page.columns.slice(0, 5), "Cost change", "Time change", "Training cost"];
   const row = ([why, mark]) => {
     const changes = [...differences(pick, mark, page.resolution).slice(2, 4), training(mark, pick)];
-    const cells = [why, ...mark.cells.slice(0, 5), ...changes.map((c) => (mark === pick ? "" : c))];
+    const cells = [why, mark.name, ...mark.cells.slice(1, 5)];
+    cells.push(...changes.map((change) => (mark === pick ? "" : change)));
     return line("td", cells.slice(0, 8 + priced), openButtons(mark.key));
   };
   const [, , cost, step] = differences(best, pick, page.resolution);
@@ -68,11 +69,11 @@ function repicked(rows, admits, page, { problem, options }) {
   const notes = [
     pick === best
       ? "The filters do not change the pick."
-      : `Against ${best.cells[0]}, the pick without filters: ${changes}` +
+      : `Against ${best.name}, the pick without filters: ${changes}` +
         (priced ? `, training cost ${training(pick, best)}.` : "."),
-    rival && `${rival.cells[0]} beats it on the front's scores, but loses more time to failures.`,
+    rival && `${rival.name} beats it on the front's scores, but loses more time to failures.`,
     pick.step_time_s > fastest.step_time_s * page.usable_slowdown &&
-      `Its step is ${slower} longer than that of ${fastest.cells[0]}.`,
+      `Its step is ${slower} longer than that of ${fastest.name}.`,
     pick.risk,
     screened && !screened.ahead.some((place) => admits(page.marks[place])) && screened.note,
     provisional,
@@ -85,7 +86,7 @@ function repicked(rows, admits, page, { problem, options }) {
     element("tbody", {}, ...rows.map(row)),
   );
   return [
-    element("h2", {}, `Recommended within the filters: ${pick.cells[0]}`),
+    element("h2", {}, `Recommended within the filters: ${pick.name}`),
     ...notes.map((note) => element("p", {}, note)),
     element("div", { className: "scroll" }, table),
   ];
