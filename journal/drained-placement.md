@@ -52,10 +52,14 @@ bought just enough uplinks for that. The best 300 wirings of two searches of 3,0
 The runners-up of seed 1 lost 3.1% and 5.6% in the first pattern. If trays do fail uniformly, the safer picks train 0.5% and 0.15% dearer.
 That is a small premium against a loss that grows so steeply with a few more trays.
 
+Other sizes then showed a second gap. Eight racks had one tray out, so no draw shifted a rack by two trays. Their pick, whose leaves take
+runs of 26 neighbouring GPUs, lost nothing to one tray and 9.5% to two in one rack. Now at least two racks lose a tray in every draw, and one
+of them loses two. The next pick cost 0.8% more, and lost nothing to any pattern. So a small cluster of racks has three trays out, which is more than 1%.
+
 ## The screen's one draw
 
 A search breeds towards whatever its draw forgives. The screen's draw is stratified: one host in each of so many equal stretches, at
-golden-ratio offsets. Later stages use uniform draws, which also put two trays in one rack. The table has the drained step's distance from
+golden-ratio offsets. Later stages use uniform draws. The table has the drained step's distance from
 the mean of twelve uniform draws, in percent, over 24 wirings within 15% of the fastest of a search of 300 to 600, half of them from its front.
 
 | Campaign | Mean slowdown | The screen's draw: mean, rms | One uniform draw: rms | Screen against fine, rms: packed, drained, drained with a packed job's loads |
@@ -77,7 +81,7 @@ It is never further off than a uniform draw, and has no common sign. A cluster o
 
 The last column holds the screen against the fine stage on the same draw, on twelve of those wirings. A drained job is screened as a
 scattered one is, with its first stage standing for the others. I expected a packed job's loads, with every stage routed alone, to be much
-nearer, since few ranks move. They gain little and cost about a third more to twice as much, so they were not kept. The screen is further off on drained jobs
+nearer, since few ranks move. They gain little and make a screen about 5% dearer again, so they were not kept. The screen is further off on drained jobs
 than on packed ones either way.
 
 ## No route under any draw
@@ -85,6 +89,10 @@ than on packed ones either way.
 One draw cannot show that every draw has its routes. So a wiring is also refused if two GPUs that have the same place in their hosts share no
 island of switches: any host must be able to stand in for any other. A rail for each GPU of a tray or a server still passes without a spine.
 The rule is not quite sufficient, since a GPU may touch several islands and straddling makes new rings. So later stages check their own draws.
+
+Of 600 random small cases, 57 had unjoined GPUs and yet routes for the packed and the scattered job. My first rule and draw refused 41, and 25
+of those were needless: a tensor or expert group filled the server, so a spare would replace it whole and no rank could change rails. Now
+the screen's draw refuses 14 and the rule one more, which 30 further draws do not strand. Nor do they strand any of the 42 that pass.
 
 ## The limit on oversubscription
 
@@ -100,3 +108,49 @@ I expected to have to teach the genome space about it, but refusals are cheap. I
 | 9,216 GB300s, 3 | 886, 908 | 82, 99 | 1,934.3, 1,933.0 | 1,946.1, 1,942.8, in 73 and 84 s |
 
 Refused wirings breed as near misses, as those over a cost do. Without that the results were the same within the seeds' spread.
+
+## What it gives
+
+The picks of whole searches, and what the patterns of `validation.attack.trays` cost their worst workload in the fine stage. The first row
+is by the screen. "Others" is the worst of a middle tray of every 8th rack, two trays of every 16th, one rack's first, and any of every 4th.
+
+| Campaign, evaluations | Pick | First of every 8th rack | Others | Any of every rack (5.6% out) |
+| --- | --- | --- | --- | --- |
+| 9,216 GB300s, 0.5.0's pick | $30.00M, 13.7:1 | +22% | +21% | +51% |
+| The same, 3,000, seed 1, on three nodes | $30.86M, 6.1:1 | +0.3% | +0.3% | +2.8% |
+| Seed 2 | $31.02M, 5.3:1 | +0.2% | +0.2% | +1.1% |
+| Seed 1 with `max_oversubscription: 3` | $31.26M, 3:1 | +0.4% | +0.4% | +3.4% |
+| Seeds 1 and 2 through `run` (\*) | $30.93M, $30.42M | +0.3%, +0.3% | +0.3%, +0.3% | +2.6%, +2.4% |
+| 4,608 GB300s, DeepSeek-V3, hashed, 2,000 (\*) | $17.67M, 6:1 | +1.4% | +1.4% | +2.5% |
+| 2,304 GB300s, Llama 70B, 2,000 (\*) | $5.94M, 13.7:1 | 0 | +0.1% | +0.4% |
+| 1,152 GB200s, Qwen3, 2,000 (\*) | $3.56M, 14:1 | 0 | 0 | 0 |
+| 576 GB300s, DeepSeek-V3, 2,000 | $2.15M, 32:1 | 0 | 0 | 0 |
+
+(\*) Before one rack lost two trays. Both sets of islands are refused. A pick can still be heavily oversubscribed, where its stated jobs do
+not need more. It is then no fabric for other jobs, which is why the ratio stands beside it and has a limit.
+
+## What it costs, and the ten teams
+
+The time is for building and screening the same 20 to 194 wirings of a short search, with `drained_share` 0 and by default, in fresh processes,
+alternately, three times. The machine was busy, and single pairs ranged from 0.82 to 1.22 times. The medians rise by 5% on average. A drained job has as many loads as
+a scattered one, but most of its servers are still alike, so they fold. On the GB300 campaign it is 60 and 62 ms.
+
+The picks are from **short searches**: 1,000 screens with the weight and 1,000 without, on one seed. The best eight of each were re-checked, and the
+least training cost taken under each weight. A pick is given with its oversubscription and what the drained placement adds to its step.
+
+| Team | Screen, ms: without, with | Pick without | Pick with | The first trains dearer by |
+| --- | --- | --- | --- | --- |
+| 01 | 22.9, 25.1 | $68.77M, 1.3:1, +0.0% | The same |  |
+| 02 | 22.1, 23.8 | $55.06M, 3.0:1, +0.2% | The same |  |
+| 03 | 41.3, 42.5 | $79.11M, 1.8:1, +0.9% | The same |  |
+| 04 | 40.9, 44.1 | $69.90M, 1.8:1, +0.5% | $72.21M, 1.5:1, +0.2% | 0.07% |
+| 05 | 30.2, 32.4 | $71.06M, 1.1:1, +0.5% | The same |  |
+| 06 | 52.4, 47.5 | $68.39M, 1.2:1, +0.1% | The same |  |
+| 07 | 31.1, 30.7 | $68.90M, 2.8:1, +0.0% | The same |  |
+| 08 | 54.7, 61.0 | $76.10M, 1.2:1, +0.6% | $70.14M, 1.1:1, +0.0% | 0.19% |
+| 09 | 225.8, 229.3 | Not known | | |
+| 10 | 230.7, 243.1 | Not known | | |
+
+Teams 09 and 10 did not finish their two searches of 400 in ten minutes of one core. Where I looked, they were failing the leaves of a dear wiring, in the search without the
+weight. The other picks hardly move: their leaves are oversubscribed by 3:1 at most, and so short a search may not yet have found the wirings
+that fit one placement. Whole searches of the ten were not run.
