@@ -11,3 +11,5 @@ Fix: Up to 20 last rows below an empty one are notes if none of their ends is fo
 NetBox's default view is refused by name.
 
 Test: `test_a_footer_of_several_cells_is_a_note_and_cables_below_an_empty_row_are_cables` in `tests/importing/test_ordinary_files.py`.
+
+Of 49,152 serial numbers in hexadecimal, 63 had no digit above 0, and were asked about. A value that stands once, and is as long as most labels, is now a label too.

@@ -60,6 +60,9 @@ ORDINARY = {
     "labels and serial numbers": with_columns(
         ["Etikett", "Seriennummer"], lambda at: [f"K-{at:04}", f"MT{at * 7919:06X}"]
     ),
+    "serial numbers that are all letters by chance": with_columns(
+        ["Serial"], lambda at: ["".join(random.Random(at).choices("ABCDEF123", k=6))]
+    ),
     "lengths and racks": with_columns(
         ["Length (m)", "Rack"], lambda at: [3 if at < 48 else 20 + at % 2 * 10, f"A{at // 20 + 1}"]
     ),

@@ -124,6 +124,8 @@ def _columns(cables: list[Cable], reading: Reading) -> Iterator[Trait]:
         cells = [cable.row.cell(at[cable.table]) if cable.table in at else None for cable in cables]
         uses = Counter(cell.casefold() for cell in cells if cell is not None)
         labels = {cell for cell in uses if _NUMBER.search(cell)}
+        for length, _ in Counter(map(len, labels)).most_common(1):  # A serial may be all letters.
+            labels |= {cell for cell, times in uses.items() if times == 1 and len(cell) == length}
         rare = {cell for cell in labels if uses[cell] <= _MOST_USES_OF_A_LABEL}
         if role == "gbps":
             labels = set(filter(reading.port, uses)) or set(uses)

@@ -8,7 +8,7 @@ from tests.cli.support import command as command
 from tests.importing.workbooks import as_workbook
 from tests.report.browser import needs_chromium
 from tests.service.web.test_verdicts import browser as browser
-from tests.service.web.test_verdicts import finished, propose
+from tests.service.web.test_verdicts import cable_list, finished, propose
 from tests.service.web.test_verdicts import page as page
 from tests.service.web.test_verdicts import service as service
 
@@ -79,3 +79,13 @@ def test_a_list_is_marked_on_the_page_until_its_counts_are_given(page, service):
     expect(page.locator("#score .notes")).to_contain_text("Counts checked")
     for place in "#pick", f"#about-{key}":
         expect(page.locator(place)).not_to_contain_text("not checked")
+
+
+def test_a_list_can_be_sent_before_the_front_has_loaded(page, service):
+    finished(page, service, 3)
+    held = []
+    page.route(re.compile("have="), lambda route: held.append(route), times=1)
+    page.reload()
+    key = propose(page, "early.csv", cable_list(8, 2))
+    expect(page.locator(f"#about-{key}")).to_contain_text("early.csv")
+    assert held

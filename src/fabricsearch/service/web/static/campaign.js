@@ -114,7 +114,7 @@ function campaignView(root, signal, id) {
   proposalForm(api, async (design, name) => {
     // The page may move on to fine scores meanwhile, and then the proposal needs one too.
     let result;
-    while (result?.stage !== shown.stage) {
+    while (!result || result.stage !== shown.stage) {
       result = await callJson(`${api}/evaluations`, { json: { design, stage: shown.stage, name } });
       if (result.outcome === "failed") throw new Error(`It could not be scored: ${result.reason}`);
       await refresh();
