@@ -109,10 +109,10 @@ def servers_lost(graph, size, forwarding, failed, by_position=False):
         for down in (None, failed)
     )
     parted = nx.Graph((a // size, b // size) for a, b in before - after)
-    if by_position and not forwarding and not parted:
+    if by_position and not forwarding:
         whole = [own for own in ports_in_order(graph) if all(own)]
         before, after = (_joined_in_position(graph, whole, down) for down in (None, failed))
-        parted = nx.Graph((a // size, b // size) for a, b in before - after)
+        parted.add_edges_from((a // size, b // size) for a, b in before - after)
     return fewest_to_lose(parted)
 
 

@@ -17,6 +17,10 @@ from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.portable import Int32s, loop, scramble, wrap, zero_hashes, zeros
 from fabricsearch.fabric.positions import EMPTY, of_ports, port_rows
 
+_MOST_KINDS = 64
+"""A switch that loses servers anyway, and parts the GPUs in more ways, keeps its count. Trying all
+their pairs could take minutes."""
+
 
 class Crossing(NamedTuple):
     """Two GPUs that share an island, and a position, from 0, whose ports no switches join."""
@@ -45,15 +49,14 @@ def first_crossing(compact: Compact) -> Crossing | None:
 def lost_by_position(compact: Compact, islands: Islands, lost: Integers) -> Integers:
     """The servers `lost` to each switch, with those that only ports of unlike positions would save.
 
-    A switch that loses servers in any case keeps its count. A GPU that has fewer ports than others
-    is left out, since NCCL wraps round and pairs its ports with more than one position.
+    A GPU that has fewer ports than others pairs them freely, since NCCL wraps round.
     """
     if _has_no_choice(compact):
         return lost
     leaf, lost = of_ports(compact.servers.leaf, port_rows(compact, True)), lost.copy()
     suspects = _suspects(leaf.ravel(), leaf.shape[1], islands)
-    for switch in np.flatnonzero((suspects > 0) & (lost == 0)).tolist():
-        lost[switch] = _lost_to(compact, islands, leaf, switch)
+    for switch in np.flatnonzero(suspects).tolist():
+        lost[switch] = _lost_to(compact, islands, leaf, switch, lost[switch])
     return lost
 
 
@@ -62,8 +65,7 @@ def _has_no_choice(compact: Compact) -> bool:
     return len(compact.servers.class_of) == 1 or bool(np.diff(compact.servers.first_row).max() == 1)
 
 
-def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int) -> int:
-    """Of the GPUs that have all their ports in its island."""
+def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int, lost: int) -> int:
     after = islands.of.copy()
     if islands.splits[down] > 0:
         first, peer, *_ = compact.switches
@@ -71,13 +73,19 @@ def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int) -> int
         live = (own != down) & (peer != down)
         after = components(len(after), own[live], peer[live])
     after[down] = EMPTY
-    members = np.flatnonzero((of_ports(islands.of, leaf) == islands.of[down]).all(axis=1))
-    table = after[leaf[members]]
+    before = of_ports(islands.of, leaf)
+    members = np.flatnonzero((before == islands.of[down]).any(axis=1))
+    table = np.hstack((before[members], of_ports(after, leaf[members])))
     kind, example, _ = kinds_of_rows(table.ravel(), table.shape[1])
-    partings = (~((table[example] == own) & (own != EMPTY)).any(axis=1) for own in table[example])
-    rifts = [
-        (members[kind == k], members[row[kind]]) for k, row in enumerate(partings) if row.any()
-    ]
+    if lost and len(example) > _MOST_KINDS:
+        return lost
+    was, now = np.hsplit(table[example], 2)
+    is_whole, rifts = (was != EMPTY).all(axis=1), []
+    for k, own in enumerate(now):
+        in_position = ((now == own) & (own != EMPTY)).any(axis=1)
+        in_any = np.isin(now, own[own != EMPTY]).any(axis=1)
+        if (parted := ~np.where(is_whole & is_whole[k], in_position, in_any)).any():
+            rifts.append((members[kind == k], members[parted[kind]]))
     return Losses(gpu_members(compact), islands.of).least_of(rifts) if rifts else 0
 
 
