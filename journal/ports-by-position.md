@@ -39,7 +39,7 @@ At 16,384 GPUs it takes 0.25 ms. With the checks below, pairing by position adds
 which of two twin leaves is first. On regular wirings it happened to choose alike. With 0.1% of the links between switches missing, 43% of the leaves in half the pods of a 4,096-GPU
 fabric changed places, and their traffic would have gone through the core. So ports are also sorted by *wing*: what is joined without the top tiers. A wing counts only if it parts
 every GPU's leaves with no more colours than the leaves need, since wings that straddle would otherwise give one leaf two positions.
-Such wirings' exports may number a GPU's ports otherwise than 0.5.0 did.
+Under `best` exports know no wings, so stored campaigns keep their port numbers.
 
 Where nothing orders two leaves, the labelling still does, and its hashes include the speeds. So doubling every speed moved three of twelve irregular wirings' steps by up to 2%,
 and the test of that law states `best`. The score is still that of the exported cabling.
@@ -58,7 +58,7 @@ All of connectivity rests on "two GPUs have a route if they share an island". By
 | **Refuse a wiring in which two GPUs share an island and some position does not meet** | One linear pass, and the old rule is then exact while every switch is up. It refused 0 to 4% of the wirings in the pools below. |
 
 A failure can still part two GPUs only by position: a leaf that is first on one and second on the other, or a switch that splits their island. Those few
-switches are tried one by one, and only if they lose no server anyway. So whether a switch loses servers is exact for fully cabled GPUs, and a count above 0 may be low.
+switches are tried one by one. At first that was done only if they lost no server anyway, which [counted too few](bugs/too-few-servers-lost-by-position.md).
 Where no position is left and nothing is refused, the ports pair freely: for GPUs that lack cables, as NCCL's wrapping round nearly does, and under `nic_failover: server`, which is not stock.
 GPUs that forward choose ports by their own routes, and keep `best`. The check for deadlock covers all shortest paths between leaves, so it is unchanged.
 

@@ -115,6 +115,20 @@ def test_planes_that_meet_in_a_core_keep_their_ports_apart_though_links_are_miss
     assert leaves == [[link[1] - 256 for link in own] for own in ports_in_order(graph)]
 
 
+def test_a_stored_campaign_keeps_the_port_numbers_of_its_release():
+    """0.5.0 ordered a GPU's ports by plane and leaf, and knew no wings."""
+    pods = Upper(0, 200, 4, 8, pod_size=32, planes=2)
+    genome = Genome((Attached(200, 4, 2, 8), pods, Upper(1, 200, 2, 2, planes=4, plane_stride=2)))
+    damaged = with_trunks_down(build_graph(genome, 256), 0.01, np.random.default_rng(0))
+    firsts = {}
+    for pairing in "best", "position":
+        question = campaign(256, cluster={"port_pairing": pairing})
+        cables = install(assemble(CableList(cable_list(damaged)), question), question).cables
+        ports = {(link.a, link.a_port): link.b for link in cables}
+        firsts[pairing] = all(ports[gpu, 1] < ports[gpu, 2] for gpu in range(256))
+    assert firsts == {"best": True, "position": False}
+
+
 def test_a_missing_cable_leaves_the_other_ports_in_their_planes():
     four_ports = {"nics": [{"name": "4x200G", "ports": 4, "gbps": 200, "price": 1}]}
     graph = canonical_wiring(build_compact(Genome((Attached(200, 16, 4),)), 16, 8)).graph

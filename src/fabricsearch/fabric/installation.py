@@ -10,7 +10,6 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.cages import Upgrades
 from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, Ports
-from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.devices import tally_ports
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of
 from fabricsearch.fabric.graph import Graph, Integers
@@ -103,7 +102,8 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
         *_device_orders("nic", Counter(card for cards in nics for card in cards)),
         *_cable_orders(runs, cables),
     ]
-    links = _links(compact, runs, [cable.name for cable in cables])
+    of_leaf = leaf_order(compact, campaign.cluster.port_pairing == "position")
+    links = _links(compact.gpus, of_leaf, runs, [cable.name for cable in cables])
     return Installation(devices, links, _lines(orders, catalogue), catalogue.protocol)
 
 
@@ -163,21 +163,21 @@ def _cables(runs: _Runs, catalogue: Catalogue, mix: Mix | None) -> list[Part]:
     return [mixed.get(link, cable) for link, cable in enumerate(usual)]
 
 
-def _links(compact: Compact, runs: _Runs, cables: list[str]) -> list[Link]:
+def _links(gpus: int, of_leaf: Integers, runs: _Runs, cables: list[str]) -> list[Link]:
     a, b, gbps, steps, *_ = runs
-    a_port, b_port = _port_numbers(compact, runs, np.unique(cables, return_inverse=True)[1])
+    a_port, b_port = _port_numbers(gpus, of_leaf, runs, np.unique(cables, return_inverse=True)[1])
     columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
     return list(map(Link, *columns, cables, map(_metres, steps.tolist())))
 
 
-def _port_numbers(compact: Compact, runs: _Runs, cable: Integers) -> list[Integers]:
+def _port_numbers(gpus: int, of_leaf: Integers, runs: _Runs, cable: Integers) -> list[Integers]:
     """A switch's ports go by speed and cable, so that the lanes of a cage adjoin, then by peer.
 
     A GPU has no cages, and its ports go by their `positions`.
     """
     device, peer = np.concatenate((runs.a, runs.b)), np.concatenate((runs.b, runs.a))
-    of_leaf = np.append(np.zeros(compact.gpus, np.int32), leaf_order(compact))
-    kind = np.where(device < compact.gpus, of_leaf[peer], np.tile(cable, 2))
+    of_node = np.append(np.zeros(gpus, np.int32), of_leaf)
+    kind = np.where(device < gpus, of_node[peer], np.tile(cable, 2))
     order = np.lexsort((peer, kind, np.tile(runs.gbps, 2), device))
     port = np.empty_like(order)
     port[order] = np.arange(len(order)) - np.searchsorted(device[order], device[order]) + 1

@@ -17,12 +17,15 @@ _LEAST_WING = 2
 """In tiers."""
 
 
-def leaf_order(compact: Compact) -> Int32s:
-    """For each leaf, the key by which a GPU sorts those of its ports that have one speed."""
+def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
+    """For each leaf, the key by which a GPU sorts those of its ports that have one speed.
+
+    Wings count only if ports pair `by_position`, so stored campaigns keep their cabling.
+    """
     planes, switches = islands_of(compact, compact.switches).of, compact.switch_count
     first_row, leaf = compact.servers.first_row, compact.servers.leaf
     of_plane, of_leaf = (_colours(first_row, own, switches) for own in (planes[leaf], leaf))
-    colours, has_wings = int(of_leaf.max()) + 1, compact.tier.max() > _LEAST_WING
+    colours, has_wings = int(of_leaf.max()) + 1, by_position and compact.tier.max() > _LEAST_WING
     of_wing = _wing_colours(compact, colours) if has_wings and of_plane.max() + 1 < colours else 0
     keys: Int32s = (of_plane[planes] * colours + of_wing) * colours + of_leaf
     return keys
