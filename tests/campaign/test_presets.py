@@ -85,6 +85,7 @@ def test_naming_a_preset_changes_scores_only_through_its_values():
     [
         (["gpu: h100"], 8, 0.45),
         (["gpu: gb300"], 4, 0.45),
+        (["gpus_per_server: 72"], 4, 0.45),
         (["gpus_per_server: 8", "scattered_share: 0.8"], 8, 0.2),
         (["gpus_per_server: 16", "scattered_share: 1"], 8, 0),
     ],

@@ -17,7 +17,7 @@ from fabricsearch.campaign.fields import (
     Watts,
     derived,
 )
-from fabricsearch.campaign.presets import GPUS, TRAY_GPUS, GpuName
+from fabricsearch.campaign.presets import GPUS, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
 
 MAX_GPUS = 131_072
 MAX_PARTS = 64
@@ -28,7 +28,8 @@ Protocol = Annotated[Name, AnyCase] | None
 
 
 def _host_gpus(given: dict[str, Any]) -> int:
-    server, most = given.get("gpus_per_server", 1), TRAY_GPUS.get(given.get("gpu", ""), 8)
+    server = given.get("gpus_per_server", 1)
+    most = TRAY_GPUS if given.get("gpu") in RACKS or server % RACK_GPUS == 0 else 8
     return max(size for size in range(1, most + 1) if server % size == 0)
 
 
@@ -50,7 +51,7 @@ class Cluster(Section):
     gpus_per_server: Annotated[int, Field(ge=1, le=1024)] = 8
     """One scale-up (NVLink) domain."""
     gpus_per_host: Annotated[int, Field(ge=1, le=1024)] = Field(default_factory=_host_gpus)
-    """GPUs that go out of use together. Default: a server of up to 8, or a gb200's tray of 4."""
+    """GPUs that go out of use together. Default: a server of up to 8, or a rack's tray of 4."""
     scale_up_gbps: Gbps = 3600
     """Scale-up bandwidth of a GPU, each direction."""
     gpu_tflops: Tflops = 500

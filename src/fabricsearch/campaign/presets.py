@@ -31,8 +31,8 @@ GPUS: Presets = {
     "gb300": _gpu(1250, 72, 7200, 2 * PCIE5_GBPS) | _WHOLE_RACK,
 }
 
-TRAY_GPUS = {"gb200": 4, "gb300": 4}
-"""GPUs in one host of a rack-scale system."""
+RACKS, RACK_GPUS, TRAY_GPUS = ("gb200", "gb300"), 36, 4
+"""Rack-scale systems, whose domains are multiples of so many GPUs, and the GPUs in one host."""
 
 _LLAMA3 = {"seq_len": 8192, "gated": True, "vocab": 128_256}
 MODELS: Presets = {
