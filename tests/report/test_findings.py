@@ -28,13 +28,21 @@ def section(dossier, title):
     return next(each for each in dossier.findings if each.title == title)
 
 
-def test_traffic_within_servers_is_not_booked_as_computation():
+def test_traffic_within_servers_is_booked_neither_as_computation_nor_as_bubble():
     hidden, exposed = (
         study(campaign({"tp_overlap": share}), RAILS).explanation.workloads["dense"]
         for share in (1, 0)
     )
     assert exposed.parts.compute_s == hidden.parts.compute_s
-    assert exposed.parts.bubble_s > hidden.parts.bubble_s
+    assert exposed.parts.bubble_s == hidden.parts.bubble_s
+    assert exposed.parts.within_servers_s > hidden.parts.within_servers_s
+
+
+def test_an_all_reduce_within_servers_is_no_bubble():
+    question = campaign({"parallel": {}, "dp_overlap": 0})
+    [job] = study(question, RAILS).explanation.workloads.values()
+    assert job.parts.bubble_s == pytest.approx(0, abs=1e-12)
+    assert job.parts.within_servers_s > 0.01 * job.step_s
 
 
 @pytest.mark.parametrize("design", [RAILS, CLOS, TWO_PLANES])

@@ -28,6 +28,7 @@ STEP_PARTS = (
     "Pipeline traffic",
     "Gradient traffic",
     "Context traffic",
+    "Traffic within servers",
 )
 """The fields of `StepParts`, in order."""
 
@@ -74,7 +75,7 @@ def breakdown_section(explanation: Explanation) -> Section:
         "Where the time goes",
         [
             "By the screen, on packed servers. Traffic counts only where computation does not hide "
-            "it. The bubble includes traffic within servers."
+            "it, and traffic over the fabric only where it outlasts that within servers."
         ],
         Table(["Part", *explanation.workloads], rows, total=total),
     )

@@ -47,12 +47,14 @@ class StepParts(Struct, frozen=True):
     compute_s: float
     """On the busiest stage."""
     bubble_s: float
-    """The pipeline's bubble, and traffic within servers."""
+    """The pipeline's."""
     expert_s: float
     pipeline_s: float
     data_s: float
     """Gradients and weights."""
     context_s: float
+    within_servers_s: float
+    """What the scale-up links add, even on an infinitely fast fabric."""
 
 
 class WorkloadExplanation(Struct, frozen=True):

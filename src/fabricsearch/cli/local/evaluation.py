@@ -21,7 +21,7 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.explanation import Explanation
 from fabricsearch.simulate.result import Result, Stage
 
-_PARTS = ["Workload", "Step, s", "Compute", "Bubble", "Experts", "Pipeline", "Gradients", "Context"]
+_PARTS = ["Compute", "Bubble", "Experts", "Pipeline", "Gradients", "Context", "Within servers"]
 
 
 class Evaluation(NamedTuple):
@@ -46,11 +46,12 @@ class Evaluation(NamedTuple):
             [name, *(f"{s:.3f}" for s in (each.step_s, *msgspec.structs.astuple(each.parts)))]
             for name, each in self.breakdown.workloads.items()
         ]
+        breakdown = Table(["Workload", "Step, s", *_PARTS], parts)
         lengths = [text.MISSING if links is None else f"{links:.5f}" for links in self.paths]
         return sections_view(
             [
                 Section(f"{self.result.stage.capitalize()} scores", [], scores),
-                Section("Step time on packed servers, by the screen", [], Table(_PARTS, parts)),
+                Section("Step time on packed servers, by the screen", [], breakdown),
                 Section("Mean path lengths", [], Table([*self.paths._fields], [lengths], words=())),
             ]
         )

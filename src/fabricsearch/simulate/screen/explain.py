@@ -1,5 +1,6 @@
 """Break a wiring's screen scores down for a reader."""
 
+import math
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import get_args
@@ -21,6 +22,7 @@ from fabricsearch.simulate.screen.busiest import busiest_resources
 from fabricsearch.simulate.screen.failures.jobs import Failure, few_unlike
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.step import Moment
 
 _FAILURES_SHOWN = 5
@@ -78,9 +80,11 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     costs, stages = program.kinds[0].costs, program.step.stages
     by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
     compute_s = program.micro_batches * float(by_stage_s.max())
-    bubble_s, context_s, *others_s = (max(0.0, b - a) for a, b in pairwise([compute_s, *steps_s]))
-    expert_s, pipeline_s, data_s = others_s
-    return StepParts(compute_s, bubble_s, expert_s, pipeline_s, data_s, context_s)
+    no_links = program.kinds[0].cluster.model_copy(update={"scale_up_gbps": math.inf})
+    silent_s = min(place_job(job.workload, no_links).program.least_s, steps_s[0])
+    parts_s = (max(0.0, b - a) for a, b in pairwise([compute_s, silent_s, *steps_s]))
+    bubble_s, within_s, context_s, expert_s, pipeline_s, data_s = parts_s
+    return StepParts(compute_s, bubble_s, expert_s, pipeline_s, data_s, context_s, within_s)
 
 
 def _bottlenecks(screen: Screen, job: ScreenedJob) -> Iterator[Bottleneck]:
