@@ -1,6 +1,8 @@
 """What is known to be wrong with the scores of earlier simulators."""
 
+from fabricsearch.campaign.model import Campaign
 from fabricsearch.simulate.result import SIMULATOR
+from fabricsearch.simulate.scores import placement_shares
 
 _FAULTS = {
     2: "Some of its step times are far off, such as an all-reduce on racks that is 25 times too "
@@ -29,3 +31,17 @@ def outdated_notes(simulator: str) -> list[str]:
         " Before you order, start a new campaign --from this one's ID or folder, or afresh if you"
         " have only its archive."
     ]
+
+
+def lenient_notes(campaign: Campaign) -> list[str]:
+    """A warning if it is kinder to wirings than the defaults, as those of old releases are."""
+    cluster, assumed = campaign.cluster, []
+    if "drained" not in placement_shares(cluster) and cluster.scattered_share < 1:
+        assumed.append("no host is ever out of use (see cluster.drained_share)")
+    if cluster.port_pairing == "best" and any(nic.ports > 1 for nic in campaign.hardware.nics):
+        assumed.append("ports pair freely, unlike in stock NCCL (see cluster.port_pairing)")
+    return [
+        f"The campaign assumes that {', and that '.join(assumed)}. A pick can rest on that, and be"
+        " much slower once built. Campaigns that 0.5.0 or earlier stored are read so, but the"
+        " files that you wrote for them are not."
+    ] * bool(assumed)

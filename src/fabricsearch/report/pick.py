@@ -4,7 +4,7 @@ from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
-from fabricsearch.report.outdated import outdated_notes
+from fabricsearch.report.outdated import lenient_notes, outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.point import COLUMNS, Point, unchecked_notes
@@ -24,7 +24,7 @@ def cautions(overview: Overview) -> list[str]:
     """Why not to order any pick yet."""
     status = overview.status
     notes = outdated_notes(overview.front.simulator) or [trust_sentence(status)]
-    notes += archived_notes(status, overview.every_result)
+    notes += lenient_notes(overview.campaign) + archived_notes(status, overview.every_result)
     return [*notes, status.message] if status.message and not status.active else notes
 
 

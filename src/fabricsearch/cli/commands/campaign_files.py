@@ -34,6 +34,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     from fabricsearch.cli.derived import cluster_line, workload_lines
     from fabricsearch.fabric.baselines import families_that_fit, named_baseline
     from fabricsearch.fabric.feasibility import feasibility_problems
+    from fabricsearch.report.outdated import lenient_notes
     from fabricsearch.simulate.textbook import unrouted_families
     from fabricsearch.simulate.workload.summary import summarize
 
@@ -53,6 +54,8 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
             say(f"A search may find nothing to build. For one, {refusal}.")
     for family, problem in unrouted.items():
         say(f"On plain {family}, {problem}. The search also tries its other builds.")
+    for note in lenient_notes(campaign):
+        say(note)
     say(cluster_line(campaign.cluster))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
