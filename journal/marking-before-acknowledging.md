@@ -47,6 +47,10 @@ These are single runs of `benchmarks.service table ten --scale 0.08`, with three
 
 The rates vary by a quarter with what else the machine does, so only the last two columns show much.
 
+The aim is 95% of the rate of `ten`, with a median acknowledgement at most 15 ms longer, on 32 idle cores. On these four it was missed. Three alternating pairs of the finished code,
+on a machine that was busier still, gave 1,056, 1,360 and 1,170 results a second at 33 to 34 ms without the wait, and 879, 1,222 and 985 at 49 to 59 ms with it.
+The supervisors took 0.2 of a core more, which is a twentieth of four. If an idle machine misses too, try `REST_S` in `supervise/marker.py`, which trades their time against the wait, and then the design below.
+
 Not built: asking only one's own supervisor, which would gather the others' marks. It needs under half the messages with 35 servers, but adds a hop,
 and one busy supervisor would stall its node's servers. It is the next step if the supervisors become the limit.
 
@@ -57,6 +61,7 @@ and one busy supervisor would stall its node's servers. It is the next step if t
 | A node dies or is paused | Another is asked within 40 ms. In `benchmarks.recovery`, writes stalled for 0.9 to 1.1 s at a leader's death or pause, with marks and without. |
 | A machine loses power with a question open | Nothing would ever show it, as the question was received. So it is sent again every 0.25 s, and the unconfirmed packet closes the connection. |
 | Starved machines | The first version gave the status 2 s, as other calls have. A slower member would never have been marked, and no write acknowledged. It now has 120 s, and a caller's wait grows with the marks' own times. |
+| The leader's links lose 20% and take 200 ms | All partitions saved again after 6, 9, 29 and 29 s before, and after 16, 25, 27 and 33 s with marks. One run with small campaigns took 88 s. That node keeps the lead, so all commits crawl, as they did in 0.5.0. |
 | Slow disks | A follower applies an entry only after its sync. While it is waited for, moves are an eighth of that wait apart, so they add little and cost little. |
 
 The price is that a majority's supervisors must now run, and not only their members. A supervisor's death already ended its member.
