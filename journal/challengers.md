@@ -51,6 +51,8 @@ Replaying finished campaigns against scores of all their likely wirings showed t
 So the challengers mend coverage, and the finalists mend luck. These searches are small, and their waves had re-checked a large share of them, so this is a weak test.
 To stand in for a whole budget, the first four were run again with a cap of 6 challengers, which is the same share of the screens. No worst regret changed.
 
+Team 05, with 8,000 screens, was stopped after 29 of its questions. Its worst regret was 0.17%, and a question took 23 to 188 core-seconds.
+
 **Failed:** replacing a borderline challenger once it had broken the filter. Team 02 has many wirings just short of a resilience of 0.98, and one question took 13 rounds of
 re-checks and 40 of two finalists, 276 scores in all. They now keep their places, and those nearest to passing have places of their own. The most rounds for a question on three campaigns is 5.
 
