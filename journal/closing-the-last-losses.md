@@ -89,6 +89,21 @@ ends, and while neither has one, the newer keeps its member stopped. A node's fo
 That was run against real nodes of 0.5.0, upgraded one at a time by the old manual. The first upgraded node ended and left the others serving. With the second, the last old one ended, and again when it was restarted.
 Clusters of 0.3.0, 0.4.0 and 0.5.0, of one or three nodes, served 4 to 13 s after all were stopped and upgraded together.
 
+## Under the fault harness
+
+Each group ran once, with seed 31, on two cores of a busy machine unless noted. The runs of `disks` and `nodes` came before marks were awaited.
+
+| Group | Three nodes | Five nodes |
+| --- | --- | --- |
+| `disks`, `nodes`, `members` | Kept every promise | Kept every promise |
+| `power` | Kept every promise | **Broke `resumes`.** It kept every promise on four cores of its own. |
+| `slow` | **Broke `resumes`:** [a lossy leader keeps the lead](bugs/lossy-leader-keeps-the-lead.md) | Kept every promise, on four cores |
+
+In the failed run of `power`, other fault runs had been started on the same two cores. The last node voted 108 s after all lost power, and the harness allows 120 s for their servers too.
+Both failed runs ended without some campaigns' final logs, so the checker called those results lost. In each, every acknowledged result was in each log's last reading, unless it was acknowledged later.
+
+`python -m validation.disks --nodes 5 --rounds 14` lost none of 1,529 writes, and no round needed an operator.
+
 ## The packages
 
 48 flat modules became eight packages in layers. The one circle, between the donor and the member's keeper, became a protocol. Names of history entries had been parsed by hand in six modules of three packages,
