@@ -108,6 +108,7 @@ def test_every_way_to_name_a_wiring_gives_the_same_result(file, command, stage):
     assert command("export", file, saved, "--format", "cables", "--out", cables).status == 0
     for design in (saved, cables):
         again = command("evaluate", file, design, "--stage", stage, "--json").json
+        assert again.pop("counts_checked", None) is (False if design is cables else None)
         assert again | {"design": None} == named.json | {"design": None}
 
 

@@ -136,7 +136,7 @@ def test_gpus_that_no_workload_needs_may_lack_a_cable_and_the_name_says_so():
     assert (key, bill) == read(fewer + "gpu*,,none\n")
     scores = {"cost": bill.cost, "step_time_s": 1.0, "resilience": 1.0, "needs": bill.needs}
     result = Result(key=key, stage="screen", simulator="", design=CableList(fewer), **scores)
-    assert points([result])[0].name.endswith("(2 GPUs with no cable)")
+    assert points([result])[0].name.endswith("; 2 GPUs with no cable)")
     with pytest.raises(Unbuildable, match="3 GPUs"):
         read(with_ports(DOWN[:29] + UP), roomy)
     with pytest.raises(Unbuildable, match="2 GPUs"):
