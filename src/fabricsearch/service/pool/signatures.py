@@ -24,6 +24,7 @@ from fabricsearch.fabric.portable import Int32s, Int64s
 from fabricsearch.simulate.fine.routes.bundles import no_bundles
 from fabricsearch.simulate.fine.routes.stand_ins import stand_in
 from fabricsearch.simulate.proof import proof_digest, small_evaluator
+from fabricsearch.simulate.routing.ports import turns_of
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.alike import write_remainder_keys
 from fabricsearch.simulate.screen.failures.districts import bound_district, find_districts
@@ -105,6 +106,7 @@ def call_every_kernel() -> None:
         find_circles,
         find_districts,
         bound_district,
+        turns_of,
     ]
     for kernel in seldom:
         *hints, _ = get_type_hints(kernel.py_func).values()
