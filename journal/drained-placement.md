@@ -125,6 +125,11 @@ is by the screen. "Others" is the worst of a middle tray of every 8th rack, two 
 | 2,304 GB300s, Llama 70B, 2,000 (\*) | $5.94M, 13.7:1 | 0 | +0.1% | +0.4% |
 | 1,152 GB200s, Qwen3, 2,000 (\*) | $3.56M, 14:1 | 0 | 0 | 0 |
 | 576 GB300s, DeepSeek-V3, 2,000 | $2.15M, 32:1 | 0 | 0 | 0 |
+| 5,184 GB300s, DeepSeek-V3 with `ep: 128`, 1,500 (†) | $20.08M, 6.75:1 | **+2.4%** | **+2.9%** | **+9.2%** |
+| 2,304 GB300s, Qwen3; 1,440, Llama 70B, hashed, no spares; 3,456, six sharded tenants; 1,500 each (†) | | 0 | 0 | 0 |
+
+(†) Tried later, on sizes and jobs that the rule was not made on. The first is a miss. The screen gives that wiring +0.3%, +0.3% and +3.5% on the same
+cable lists, so the search did not see the loss. The final stage does: the pick comes with a drained step 1.4% longer, and still trains 1.6% cheaper than the best textbook design.
 
 (\*) Before one rack lost two trays. Both sets of islands are refused. A pick can still be heavily oversubscribed, where its stated jobs do
 not need more. It is then no fabric for other jobs, which is why the ratio stands beside it and has a limit.

@@ -15,6 +15,7 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import ALL_STAGES
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import stranded
+from fabricsearch.simulate.textbook import unrouted_families
 from validation.attack.trays import losses, patterns
 from validation.fine.cases import small_campaign
 from validation.screen.cases import is_accepted, random_case
@@ -118,6 +119,13 @@ def test_rails_need_no_spine_if_a_tensor_group_fills_the_server_that_loses_a_hos
     workload = {"model": "llama3-70b", "gpus": gpus, "parallel": {"tp": 8}, "global_batch": 64}
     campaign = small_campaign(64, workload, gpus_per_host=4)
     assert scored(campaign, Genome((Attached(400, 8, stride=8),)), "fine").outcome == "scored"
+
+
+@pytest.mark.parametrize(("fields", "unrouted"), [({}, ["rail-only"]), ({"drained_share": 0}, [])])
+def test_check_leaves_out_rails_on_which_only_a_drained_job_has_no_route(fields, unrouted):
+    workload = {"model": "llama3-70b", "global_batch": 64}
+    campaign = small_campaign(64, workload, gpus_per_host=4, **fields)
+    assert list(unrouted_families(campaign, ["rail-only"])) == unrouted
 
 
 def test_a_drained_step_never_counts_as_faster_than_the_packed_one():

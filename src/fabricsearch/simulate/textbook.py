@@ -8,7 +8,11 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.baselines import small_baselines
+from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.simulate.scores import placement_shares
+from fabricsearch.simulate.workload.drained import shift_unit
 from fabricsearch.simulate.workload.job import place_job
 
 _UNJOINED = "rail-only"
@@ -20,15 +24,26 @@ def unrouted_families(campaign: Campaign, families: Collection[str]) -> dict[str
     cluster = campaign.cluster
     if _UNJOINED not in families or cluster.nic_failover == "server":
         return {}
-    if all(_keeps_to_rails(workload, cluster) for workload in campaign.workloads):
+    design = next(small_baselines(_UNJOINED, campaign)).candidate.design
+    shifts = "drained" in placement_shares(cluster)
+    if all(
+        _keeps_to_rails(workload, cluster)
+        and not (shifts and shift_unit(workload, cluster) % _rails(design))
+        for workload in campaign.workloads
+    ):
         return {}  # This spares most campaigns the compiling of the evaluator's kernels.
     from fabricsearch.simulate.evaluator import Evaluator
 
     try:
-        Evaluator(campaign).prepare(next(small_baselines(_UNJOINED, campaign)).candidate.design)
+        Evaluator(campaign).prepare(design)
     except Unbuildable as error:
         return {_UNJOINED: str(error)}
     return {}
+
+
+def _rails(design: Design) -> int:
+    assert isinstance(design, Genome)
+    return max(tier.stride for tier in design.tiers if isinstance(tier, Attached))
 
 
 def _keeps_to_rails(workload: Workload, cluster: Cluster) -> bool:
