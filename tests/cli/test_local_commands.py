@@ -120,7 +120,8 @@ def test_the_parts_that_evaluate_shows_add_up_to_the_step(tmp_path, command):
     [row] = (line.split()[1:] for line in lines if line.startswith("long"))
     step_s, *parts_s = map(float, row)
     assert sum(parts_s) == pytest.approx(step_s, abs=0.004)
-    assert parts_s[-1] > 0.01
+    *_, context_s, _ = parts_s
+    assert context_s > 0.01
 
 
 def test_the_bill_adds_up_to_the_cost(file, command):
