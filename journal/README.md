@@ -244,6 +244,7 @@ and 5 are limits that the manual states.
 - [A cell that names several switches is bought as one](bugs/range-of-switches-read-as-one.md)
 - [A workbook's placeholder zeros are read as quantities](bugs/recalculation-flag-spelled-true.md)
 - [Rows that are marked as gone are bought](bugs/removed-rows-are-bought.md)
+- [`audit --rescore` blamed honest workers once a later question had been settled](bugs/rescoring-blames-honest-challengers.md)
 - [The filter that is advised against stops doubles them](bugs/resilience-filter-doubles-stops.md)
 - [Under ECMP, fine resilience is far noisier than the report allows for](bugs/resilience-has-no-error.md)
 - [`reuse` says that a result no longer fits when a user scored it first](bugs/reuse-gives-the-wrong-reason.md)

@@ -12,7 +12,7 @@ from tests.fixtures.make import HERE
 
 @pytest.fixture(scope="module")
 def honest(tmp_path_factory):
-    """The folder of a new quote, which has reused results, new ones and a user's own."""
+    """The folder of a new quote, which has reused results, new ones and users' own."""
     folder = tmp_path_factory.mktemp("rescore")
     with service_in(folder) as service:
         first = service.client.submit(small(30))
@@ -22,6 +22,7 @@ def honest(tmp_path_factory):
         requote["hardware"]["cables"][1]["max_m"] = 2
         second = service.client.submit(requote, reuse=first.id)
         second.wait()
+        second.pick(max_cost=second.front().members[0].cost)
         second.archive(folder / "a.zip")
     shutil.unpack_archive(folder / "a.zip", folder / "files")
     return folder / "files"
@@ -30,6 +31,7 @@ def honest(tmp_path_factory):
 def test_honest_results_are_the_same_to_the_bit(command, honest):
     found, saved = command("audit", honest, "--rescore", "--json").json, Saved(honest)
     assert found["ok"] and "reused" in {result.source for result in saved.front().members}
+    assert any(result.challenger for result in saved.verdicts())
     assert found["rescored"] >= sum(each["front_size"] for each in found["stages"].values())
     assert "same to the bit" in command("audit", honest, "--rescore").out
 

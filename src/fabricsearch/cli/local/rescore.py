@@ -74,7 +74,7 @@ def _claims(result: Result) -> dict[str, object]:
     """A reused result may have its cable lengths in other bands, which give the same bill."""
     fields, needs = asdict(result), unpacked(result.needs)
     fields["needs"] = needs and (needs._replace(bands=()), sum(band.cables for band in needs.bands))
-    del fields["position"], fields["source"], fields["design"]
+    del fields["position"], fields["source"], fields["challenger"], fields["design"]
     return fields
 
 
