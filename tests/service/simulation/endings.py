@@ -33,7 +33,7 @@ async def upgrade(world, finished, running):
 
 
 async def leak_a_summary(world, campaign, lanes=1):
-    """As 0.3.0 could."""
+    """As 0.3.0 could. Two leaks must differ, or an echo of the first's deletion hits the second."""
     leaked = await Blob.of(encode(Tally.empty(lanes)))
     world.store.apply(Transaction(puts=leaked.puts(campaign)))
 
