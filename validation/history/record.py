@@ -19,9 +19,8 @@ UNKNOWN = (0, 503, FULL)
 
 class Record:
     def __init__(self, path, spans_an_upgrade=False):
-        """A later release may add fields. So across an upgrade, only the earlier one's count."""
         self.spans_an_upgrade, self.first = spans_an_upgrade, None
-        self.inputs = {}
+        self.inputs, self.later_answers = {}, {}
         self.file, self.began, self.variants, self.count = (
             path.open("w", buffering=1),
             time.monotonic(),
@@ -38,18 +37,17 @@ class Record:
 
     def comparable_input(self, campaign, got):
         first = self.inputs.setdefault(campaign, got)
-        return with_fields_of(first, got) if self.spans_an_upgrade else got
+        return self._comparable(campaign, first, got) if self.spans_an_upgrade else got
 
     def number(self, result):
         result = {name: value for name, value in result.items() if name != "cursor"}  # A stream's.
+        name = result["key"], result["stage"], result["position"]
         if self.spans_an_upgrade:
             self.first = self.first or result
             scores = next(iter(self.first["workloads"].values()))
             shape = self.first | {"workloads": dict.fromkeys(result["workloads"], scores)}
-            result = with_fields_of(shape | {"design": None}, result)
-        variants = self.variants.setdefault(
-            (result["key"], result["stage"], result["position"]), []
-        )
+            result = self._comparable((*name, result["source"]), shape | {"design": None}, result)
+        variants = self.variants.setdefault(name, [])
         for number, earlier in variants:
             if earlier == result:
                 return number
@@ -57,6 +55,12 @@ class Record:
         variants.append((self.count, result))
         self.add({"op": "result", "n": self.count, "result": result})
         return self.count
+
+    def _comparable(self, name, earlier, answer):
+        """A later release may add fields. They are left out for as long as they do not change."""
+        less = with_fields_of(earlier, answer)
+        is_steady = less == answer or self.later_answers.setdefault(name, answer) == answer
+        return less if is_steady else answer
 
 
 def with_fields_of(earlier, later):
