@@ -7,6 +7,7 @@ import httpx
 import pytest
 
 from fabricsearch.client import Filters, Question, Saved
+from fabricsearch.report.pages import front_page
 from fabricsearch.report.point import points
 from tests.cli.support import service_in, small, spawn, write_campaign
 
@@ -68,6 +69,61 @@ def test_files_alone_give_a_provisional_pick(folder, command):
     assert recommended(outcome) and "provisional" in outcome.err
     assert f"`fabricsearch shortlist NEW{options}`" in outcome.err
     assert "provisional" not in command("shortlist", folder).out
+
+
+@pytest.mark.xdist_group("questions")
+def test_the_final_stage_gives_the_settled_pick(folder, command):
+    options = frugal_question(Saved(folder)).options().split()
+    by_final = command("shortlist", folder, *options, "--stage", "final", "--json")
+    assert "settling the pick" in by_final.err
+    assert by_final.json == command("shortlist", folder, *options, "--json").json
+
+
+@pytest.mark.xdist_group("questions")
+def test_a_question_that_is_ended_while_it_writes_leaves_a_folder_that_reads(
+    folder, command, monkeypatch
+):
+    def interrupted(*_):
+        raise KeyboardInterrupt
+
+    question = frugal_question(Saved(folder))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("fabricsearch.cli.local.run.write_records", interrupted)
+        Saved(folder).settle(question)
+    assert command("audit", folder).status == 0
+    assert Saved(folder).status().state == "done" and Saved(folder).standing(question).settled
+
+
+@pytest.mark.xdist_group("questions")
+def test_the_report_follows_a_pick_that_a_later_question_moves(folder, monkeypatch):
+    picks = iter([["before"], ["after"]])
+    monkeypatch.setattr("fabricsearch.cli.local.run._own_pick", lambda _: next(picks))
+    (folder / "report.html").write_text("outdated")
+    assert Saved(folder).settle(frugal_question(Saved(folder))).settled
+    assert "Recommended" in (folder / "report.html").read_text()
+
+
+def test_a_later_proposal_leaves_the_pick_provisional_until_it_is_weighed(
+    tmp_path, command, monkeypatch
+):
+    with service_in(tmp_path) as service:
+        monkeypatch.setenv("FABRICSEARCH_SERVERS", service.url)
+        monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
+        campaign = service.client.submit(PRICED)
+        campaign.wait()
+        assert front_page(campaign.overview()).settled
+        rechecked = {result.key for result in campaign.results("fine")}
+        screened = points(r for r in campaign.results("screen") if r.key not in rechecked)
+        campaign.score(screened[0].result.design, "fine", name="vendor")
+        assert not campaign.standing().settled and not front_page(campaign.overview()).settled
+        assert "provisional" in command("wait", campaign.id).out
+        assert campaign.bill().notes == [] and campaign.standing().settled
+        assert "provisional" not in command("wait", campaign.id).out
+        assert front_page(campaign.whole_overview()).settled
+
+        dearest = screened[-1].key
+        assert "Nothing found" not in command("score", campaign.id, dearest, "--stage", "final").out
+        assert dearest in {result.key for result in campaign.marked()}
 
 
 def test_a_service_settles_a_question_and_archives_all_that_it_took(tmp_path):

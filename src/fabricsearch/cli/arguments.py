@@ -127,6 +127,7 @@ def open_saved(
     from msgspec.structs import replace
 
     from fabricsearch.cli.client.source import with_role
+    from fabricsearch.report.filters import UNFILTERED
     from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.provisional import provisional_notes
 
@@ -140,13 +141,13 @@ def open_saved(
         kept = holder.contenders(stage) if status.archived else []
         for warning in (*unfinished_notes(status, stage), *archived_notes(status, kept)):
             note(warning)
-        if question:
-            overview = answered(holder, question, stage)
-            for warning in provisional_notes(overview, question.filters):
-                note(warning)
-            result = with_role(overview, key[2], question.filters)
-            return holder, replace(result, design=holder.complete(result.design))
-    return holder, holder.named(key[2], stage=stage)
+        overview = answered(holder, question, stage) if question else holder.own_answer(stage)
+        filters = question.filters if question else UNFILTERED
+        for warning in provisional_notes(overview, filters):
+            note(warning)
+        result = with_role(overview, key[2], filters)
+        return holder, replace(result, design=holder.complete(result.design))
+    return holder, holder.named(key[2])
 
 
 def answered(source: "Source", question: "Question", stage: StageName) -> "Overview":

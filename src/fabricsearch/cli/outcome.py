@@ -20,7 +20,7 @@ def show_outcome(
     else:
         from fabricsearch.report.terminal import outcome_view, status_view
 
-        show(outcome_view(campaign.overview(), firmness))
+        show(outcome_view(campaign.own_answer(), firmness))
         say("")
         show(status_view(status))
     if status.state != "done":

@@ -1,5 +1,6 @@
 """The HTML that report.html and the service's pages share."""
 
+import dataclasses
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
@@ -182,7 +183,7 @@ def front_page(overview: Overview) -> FrontPage:
         USABLE_SLOWDOWN,
         cautions(overview),
         is_settled(overview),
-        provisional_note(overview, " OPTIONS"),
+        provisional_note(dataclasses.replace(overview, standing=None), " OPTIONS"),
         status.active,
         status.state == "done",
         status.archived,

@@ -9,14 +9,23 @@ from fabricsearch.report.overview import Overview
 
 
 def is_settled(overview: Overview, filters: Filters = UNFILTERED) -> bool:
-    """Unless it has been worked out, only a finished campaign's own question is known to be."""
+    """Unless it has been worked out, only the question that a campaign ended on is known to be."""
     if overview.standing:
         return overview.standing.settled
     status = overview.status
     is_whole = status.state == "done" and not (status.search and status.search.left_out)
-    if not is_whole or Question(overview.gpu_price, filters) != Question():
+    if not is_whole or has_grown(overview) or Question(overview.gpu_price, filters) != Question():
         return False
     return all(point.result.stage == "final" for point in overview.ranking_for().wirings[:1])
+
+
+def has_grown(overview: Overview) -> bool:
+    """Whether a finished campaign has results or proposals that its end may not have weighed."""
+    status, weighed = overview.status, {result.key for result in overview.verdicts}
+    return status.state == "done" and (
+        overview.front.upto > (status.final_position or 0)
+        or not weighed.issuperset(proposal.key for proposal in overview.proposals)
+    )
 
 
 def standing_notes(overview: Overview, filters: Filters = UNFILTERED) -> list[str]:

@@ -159,6 +159,8 @@ class Campaigns(Readers):
             design = await self.store_design(team, campaign, design)
         if found := await self._find(campaign, Wanted.design(stage, design)):
             return found
+        if stage == "final":  # Plots and verdicts know a wiring by its fine scores.
+            await self.evaluate(team, campaign, design, "fine")
         key = await self.score(campaign, Task(stage, design, "user"))
         if found := await self._find(campaign, Wanted.key(stage, key)):
             return found

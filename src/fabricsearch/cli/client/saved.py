@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import heapq
+import os
 import re
 import zipfile
 import zlib
@@ -36,6 +37,7 @@ from fabricsearch.simulate.result import (
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
+    from fabricsearch.report.overview import Overview
 
 T = TypeVar("T")
 Create = Callable[[str], AbstractContextManager[IO[bytes]]]
@@ -46,6 +48,8 @@ STORE = "store.sqlite"
 RESULTS = "results.jsonl"
 FORMAT, _OWN_FORMAT = "format.json", 2
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
+REWRITING = "writing the files again"
+"""The message of a finished run's status, while a question's scores are added to its files."""
 MARKED = "marked.json"
 PROPOSALS = "proposals.json"
 FRONTS: dict[Stage, str] = {stage: f"front-{stage}.json" for stage in ALL_STAGES}
@@ -55,6 +59,10 @@ LOGS: dict[str, tuple[Stage, ...]] = {RESULTS: STAGES}
 LOGS |= {_EXTRA_RESULTS.format(stage): (stage,) for stage in EXTRA_STAGES}
 """The stages in each file of results. Scripts that read the first meet none that is new."""
 _ZIP_ERRORS = zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeDecodeError
+
+
+class _Rewritten(InputError):
+    """The folder was written again while it was read."""
 
 
 class Saved(Source):
@@ -96,9 +104,13 @@ class Saved(Source):
             raise self._damaged(INPUT, " ".join([*map(str, first["loc"]), first["msg"]])) from None
 
     def status(self) -> Status:
-        data = self._read(STATUS)
+        data = self._lasting_status()
         self._keep_to(data, strictly=self._as_one and self._has_given_records)
         return self._decode(STATUS, data, Status)
+
+    def written_status(self) -> Status:
+        """The status as its file has it now, for whoever holds the folder's lock."""
+        return self._decode(STATUS, self._read(STATUS), Status)
 
     def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
         _check_stage(stage)
@@ -172,6 +184,14 @@ class Saved(Source):
             return msgspec.structs.replace(standing, problem=str(refusal))
         finally:
             self._status, self._has_given_records = None, False
+
+    def answer(
+        self, question: Question, stage: Stage = "fine", tell: Tell = lambda _: None
+    ) -> "Overview":
+        """Another's question may write the folder meanwhile, and then this is asked again."""
+        while True:
+            with contextlib.suppress(_Rewritten):
+                return super().answer(question, stage, tell)
 
     def has_results(self) -> bool:
         return all((self._root / name).is_file() for name in map(FRONTS.__getitem__, STAGES))
@@ -247,10 +267,20 @@ class Saved(Source):
         except _ZIP_ERRORS as error:
             raise self._damaged(name, error) from None
 
+    def _lasting_status(self) -> bytes:
+        """Wait for whoever adds later results to the files, and take over if that was ended."""
+        while self._decode(STATUS, data := self._read(STATUS), Status).message == REWRITING:
+            from fabricsearch.cli.local.run import finish_rewriting
+
+            if not (self._has_store() and os.access(self._path, os.W_OK)):
+                break
+            finish_rewriting(self._path)
+        return data
+
     def _check_whole(self, *, strictly: bool) -> None:
         if not (self._path / STATUS).is_file():  # An archive is written in one step.
             return
-        data = self._read(STATUS)
+        data = self._lasting_status()
         if self._decode(STATUS, data, Status).active:
             raise InputError(
                 f"The run in {self._path} is unfinished, so its files lack what it has saved."
@@ -263,7 +293,7 @@ class Saved(Source):
         before, self._status = self._status, status
         if strictly and before not in (None, status):
             self._has_given_records = False
-            raise InputError(f"{self._path} was written again while it was read. Try again.")
+            raise _Rewritten(f"{self._path} was written again while it was read. Try again.")
 
     def _read(self, name: str) -> bytes:
         with self._open(name) as file:

@@ -79,11 +79,20 @@ class Source(ABC):
         self, question: Question, stage: Stage = "fine", tell: Tell = lambda _: None
     ) -> "Overview":
         """An overview for one question, whose pick has been settled if that can be done."""
-        is_current = self.front(stage).simulator == SIMULATOR[stage]
-        can_tell = stage == "fine" and is_current and not self.status().archived
+        stage = _picking(stage)
+        can_tell = _has_standing(self.status(), self.front(stage))
         standing = self.settle(question, tell) if can_tell else None
         overview = dataclasses.replace(self.overview(stage), standing=standing)
         return overview.at_gpu_price(question.gpu_price)
+
+    def own_answer(self, stage: Stage = "fine") -> "Overview":
+        """An overview for the campaign's own question. This scores nothing."""
+        from fabricsearch.report.provisional import has_grown
+
+        overview = self.overview(_picking(stage))
+        if _has_standing(overview.status, overview.front) and has_grown(overview):
+            return dataclasses.replace(overview, standing=self.standing())
+        return overview
 
     def pick(self, gpu_price: float | None = None, **filters: float | None) -> "Recommendation":
         """The recommended wiring and the shortlist, as `shortlist` gives them.
@@ -98,10 +107,16 @@ class Source(ABC):
     def bill(self, wiring: Result | str = "recommended") -> "BillOfMaterials":
         """The bill of materials of a result, of a key's first digits, or of a shortlist's role."""
         from fabricsearch.report.as_saved import saved_notes
+        from fabricsearch.report.provisional import provisional_notes
         from fabricsearch.report.recommendation import bill_of_materials
 
-        result = self.named(wiring if isinstance(wiring, str) else wiring.key)
-        return bill_of_materials(self.input(), result, saved_notes(result, self.proposals()))
+        name, notes = wiring if isinstance(wiring, str) else wiring.key, []
+        if not _is_key(name):
+            overview = self.answer(OWN_QUESTION)
+            name, notes = with_role(overview, name, UNFILTERED).key, provisional_notes(overview)
+        result = self.named(name)
+        notes += saved_notes(result, self.proposals())
+        return bill_of_materials(self.input(), result, notes)
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""
@@ -152,8 +167,8 @@ class Source(ABC):
         )
 
     def whole_overview(self, stage: Stage = "fine") -> "Overview":
-        """The same with the text of its cable lists, which a report needs to study them."""
-        return self.completed(self.overview(stage))
+        """The own answer with the text of its cable lists, which a report needs to study them."""
+        return self.completed(self.own_answer(stage))
 
     def completed(self, overview: "Overview") -> "Overview":
         """One of its overviews, with the text of its cable lists filled in."""
@@ -178,10 +193,10 @@ class Source(ABC):
         stage: Stage = "fine",
     ) -> Result:
         """The result with that key or role, and its whole design. The options are a shortlist's."""
-        if set(name) <= set(string.hexdigits):
+        if _is_key(name):
             result = self._find(name.lower())
         else:
-            overview = self.overview(stage).at_gpu_price(gpu_price)
+            overview = self.overview(_picking(stage)).at_gpu_price(gpu_price)
             result = with_role(overview, name, filters or UNFILTERED)
         return replace(result, design=self.complete(result.design))
 
@@ -233,6 +248,19 @@ def with_role(overview: "Overview", role: str, filters: Filters) -> Result:
     if not found:
         raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")
     return found[0]
+
+
+def _picking(stage: Stage) -> Stage:
+    """Finalists alone may lack a question's best. Fine overviews rank by final scores too."""
+    return "fine" if stage == "final" else stage
+
+
+def _has_standing(status: Status, front: Front) -> bool:
+    return front.simulator == SIMULATOR["fine"] and not status.archived
+
+
+def _is_key(name: str) -> bool:
+    return set(name) <= set(string.hexdigits)
 
 
 def _words(role: str) -> list[str]:

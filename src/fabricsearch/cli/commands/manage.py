@@ -1,5 +1,7 @@
 """Commands that start, change and end campaigns on a service."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,6 +12,7 @@ from fabricsearch.cli.arguments import (
     CampaignFile,
     DesignArgument,
     IdArgument,
+    StageName,
     StageOption,
     file_to_write,
     open_design,
@@ -87,27 +90,35 @@ def score(
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
     from fabricsearch.cli.client.remote import Remote, default_name
+    from fabricsearch.simulate.result import Result
 
     if not name and Path(design).is_file():
         name = default_name(Path(design))
     campaign = open_source(target)
     wanted = open_design(design, campaign.input(), campaign)
+    scored: Callable[[StageName], Result]
     if isinstance(campaign, Remote):
-        result = campaign.score(wanted, stage, name=name)
+        scored = partial(campaign.score, wanted, name=name)
     else:
         from fabricsearch.cli.local.run import score_in
         from fabricsearch.service.system.resources import usable_cores
 
-        result = score_in(Path(target), wanted, name, usable_cores())[stage]
+        scored = score_in(Path(target), wanted, name, usable_cores()).__getitem__
         campaign = open_source(target)
+    result = scored(stage)
     if json:
         print_json(result)
     if result.outcome == "failed":
         raise Failure(f"Wiring {result.key} could not be scored: {result.reason}")
     if not json:
+        from fabricsearch.report.point import points
         from fabricsearch.report.terminal import rivals_view
 
-        show(rivals_view(result, campaign.overview(stage)))
+        if stage == "final":  # Too few wirings have final scores to judge it by those.
+            [point] = points([result])
+            say("Final scores: a step of {}, and a resilience of {}.".format(*point.cells()[3:5]))
+            result = scored("fine")
+        show(rivals_view(result, campaign.overview(result.stage)))
 
 
 @app.command()

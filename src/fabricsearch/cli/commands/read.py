@@ -117,7 +117,10 @@ def shortlist(
         _note_if_outdated(overview.front.simulator)
         status = overview.status
         kept = overview.every_result
-        for warning in (*unfinished_notes(status, stage), *archived_notes(status, kept)):
+        for warning in (
+            *unfinished_notes(status, overview.front.stage),
+            *archived_notes(status, kept),
+        ):
             note(warning)
         for warning in provisional_notes(overview, filters):
             note(warning)

@@ -139,7 +139,7 @@ def check_nothing_lost(folder: Path) -> View | None:
 
 def _status_in(folder: Path) -> Status | None:
     with contextlib.suppress(InputError):  # A run writes its status afresh.
-        return Saved(folder).status()
+        return Saved(folder).written_status()
     return None
 
 

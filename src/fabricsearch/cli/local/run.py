@@ -16,7 +16,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client.remote import Remote
-from fabricsearch.cli.client.saved import INPUT, STATUS, STORE, Saved, write_records
+from fabricsearch.cli.client.saved import INPUT, REWRITING, STATUS, STORE, Saved, write_records
 from fabricsearch.cli.client.source import Tell
 from fabricsearch.cli.local.folder import (
     FRONT_CSV,
@@ -87,7 +87,7 @@ def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict
     """Add a wiring to a finished run, at every stage, and write the run's files again."""
     _check_takes_results(folder, " Use `evaluate`.")
     assemble(design, Saved(folder).input())  # Refuse it before starting anything.
-    with _reopened(folder, cores) as finished:
+    with locked(folder), _reopened(folder, cores) as finished:
         results = {stage: finished.score(design, stage, name=name) for stage in ALL_STAGES}
         finished.settle()
         _write_files(finished, folder, cores)
@@ -97,14 +97,30 @@ def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict
 def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
     """Score what a question's pick lacks in a finished run, and write the run's files again.
 
-    The report answers the campaign's own question, so any other leaves it as it is.
+    The report answers the campaign's own question, so any other leaves it, unless that pick moves.
     """
     _check_takes_results(folder)
-    with _reopened(folder, cores := usable_cores(), _TURN_S) as finished:
+    with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores()) as finished:
+        written, before = Saved(folder).written_status(), _own_pick(finished)
+        is_behind = written.active or finished.status().all_saved != written.all_saved
         standing = finished.settle(question, tell)
-        if finished.status().all_saved != Saved(folder).status().all_saved:
-            _write_files(finished, folder, cores, with_report=question == Question())
+        if is_behind or finished.status().all_saved != written.all_saved:
+            with_report = is_behind or question == Question() or _own_pick(finished) != before
+            _write_files(finished, folder, cores, REWRITING, with_report)
     return standing
+
+
+def finish_rewriting(folder: Path) -> None:
+    """Wait until a finished run's files are written again, or write them if nobody is at it."""
+    with locked(folder, _TURN_S):
+        if Saved(folder).written_status().message == REWRITING:
+            note(f"Writing the files of {folder} again, since that was interrupted.")
+            with _reopened(folder, cores := usable_cores()) as finished:
+                _write_files(finished, folder, cores, REWRITING)
+
+
+def _own_pick(campaign: Remote) -> list[str]:
+    return [point.key for point in campaign.overview().ranking_for().order[:1]]
 
 
 def _check_takes_results(folder: Path, advice: str = "") -> None:
@@ -115,18 +131,17 @@ def _check_takes_results(folder: Path, advice: str = "") -> None:
 
 
 @contextlib.contextmanager
-def _reopened(folder: Path, cores: int, wait_s: float = 1) -> Iterator[Remote]:
-    """A finished run's campaign, on a service whose worker is ready."""
-    with locked(folder, wait_s):
-        stored = check_nothing_lost(folder)
-        if stored:
-            _check_simulators(stored.header.simulators, folder)
-        if not stored or stored.control.state != "done" or not (folder / STATUS).exists():
-            raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
-        prepare_to_write(folder)
-        with local_service(folder / STORE, folder / LOG, cores) as service:
-            service.wait_for_worker()
-            yield service.client.campaign(stored.campaign)
+def _reopened(folder: Path, cores: int) -> Iterator[Remote]:
+    """A finished run's campaign, on a service whose worker is ready. Hold the lock first."""
+    stored = check_nothing_lost(folder)
+    if stored:
+        _check_simulators(stored.header.simulators, folder)
+    if not stored or stored.control.state != "done" or not (folder / STATUS).exists():
+        raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
+    prepare_to_write(folder)
+    with local_service(folder / STORE, folder / LOG, cores) as service:
+        service.wait_for_worker()
+        yield service.client.campaign(stored.campaign)
 
 
 def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgress) -> None:
@@ -170,7 +185,11 @@ def _load_for_the_report() -> None:
 
 
 def _write_files(
-    campaign: Remote, folder: Path, workers: int, with_report: bool = True
+    campaign: Remote,
+    folder: Path,
+    workers: int,
+    message: str = "writing the files",
+    with_report: bool = True,
 ) -> tuple[Status, Section | None]:
     from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.report.front_csv import front_csv
@@ -180,7 +199,7 @@ def _write_files(
         write_atomically(folder / FRONT_CSV, front_csv(overview.front, overview.proposals).encode())
 
     overview, firmness = dataclasses.replace(campaign.whole_overview(), argument=str(folder)), None
-    unfinished = replace(overview.status, state="running", message="writing the files")
+    unfinished = replace(overview.status, state="running", message=message)
     write_atomically(folder / STATUS, pretty_json(unfinished))
     if with_report:
         firmness = write_report_file(overview, folder / REPORT, workers, meanwhile=write_the_rest)
@@ -197,7 +216,7 @@ def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Pat
     stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
     copy = None
     if earlier and not (folder / STATUS).exists():
-        copy = stored.pop(Saved(earlier).status().id, None)
+        copy = stored.pop(Saved(earlier).written_status().id, None)
     if copy:
         copy.cancel()
     elif earlier:
@@ -232,7 +251,9 @@ def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:
 
 def _close_outdated(folder: Path, simulators: Simulators, cores: int) -> None:
     """Refuse to search on, but first write the files of a run that was interrupted."""
-    if (status := Saved(folder).status()).active:  # Otherwise its own release can still extend it.
+    if (
+        status := Saved(folder).written_status()
+    ).active:  # Otherwise its own release can still extend it.
         prepare_to_write(folder)
         with local_service(folder / STORE, folder / LOG, workers=0) as service:
             old = service.client.campaign(status.id)

@@ -16,12 +16,11 @@ class Answers {
    */
   to(question, page) {
     const query = question && String(new URLSearchParams(question));
-    const own = page.marks.filter((mark) => mark.own).map((mark) => mark.key);
-    const state = page.running ? page.version : [page.budget, page.archived, ...own.sort()].join();
-    const isNew = query !== this.query;
-    if (isNew || (state !== this.state && !(page.running && this.doing))) {
+    const [{ version }, isNew] = [page, query !== this.query];
+    // Anything that anyone saves may change the answer.
+    if (isNew || (version !== this.version && !this.isBusy)) {
       this.asking?.abort();
-      Object.assign(this, { query, state }, isNew && { answer: null });
+      Object.assign(this, { query, version, isBusy: Boolean(question) }, isNew && { answer: null });
       this.doing = question && "Asking the service…";
       if (question) this.ask(query, (this.asking = new AbortController()).signal);
     }
@@ -47,9 +46,9 @@ class Answers {
         ({ problem } = await this.settle(query, signal, (doing) => tell({ doing })));
         await fetchAnswer();
       }
-      tell({ doing: problem && `The pick could not be settled: ${problem}` });
+      tell({ isBusy: false, doing: problem && `The pick could not be settled: ${problem}` });
     } catch (error) {
-      if (!signal.aborted) tell({ doing: error.message });
+      if (!signal.aborted) tell({ isBusy: false, doing: error.message });
     }
   }
 
