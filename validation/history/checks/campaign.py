@@ -103,10 +103,6 @@ class Campaign:
     def size(self, position):
         return bisect_right(self.positions, position)
 
-    def counts_at(self, position):
-        index = bisect_right(self.positions, position)
-        return self.counts[self.positions[index - 1] if index else 0]
-
     def front(self, stage, position):
         """Each is made from the nearest earlier one."""
         size = bisect_right(self.positions, position)

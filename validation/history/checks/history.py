@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from validation.history.checks.campaign import Campaign
 from validation.history.record import ok
 
-STATUS_OPS = ("status", "submit", "cancel", "extend", "archive")
+STATUS_OPS = ("status", "submit", "cancel", "extend", "archive", "close")
 
 
 def same(a, b):
@@ -66,6 +66,11 @@ class History:
             if not (c := self.campaigns.get(line.get("campaign"))):
                 continue
             c.lines[op].append(line)
+            if ok(line) and op in ("pick", "verdicts", "contenders"):
+                shown = (self.table[n]["position"] for n in line["got"])
+                positions[c.id].append((line["t1"], max(shown, default=0)))
+            elif ok(line) and op in ("standing", "settle"):
+                positions[c.id].append((line["t1"], line["got"]["upto"]))
             if not ok(line) or op not in ("stream", "marked", "front", "lookup", "evaluate"):
                 continue
             numbers = line["got"]["members"] if op == "front" else line["got"]

@@ -132,6 +132,42 @@ def lonely_answer(lines):
     )
 
 
+def settled(lines, op):
+    """An answer to a question with a price, of a campaign whose whole log was read at the end."""
+
+    def fits(x):
+        if not ok(x) or x["campaign"] in gone(lines) or not x["question"].get("gpu_price"):
+            return False
+        return x["settled"] and x["got"] if op == "pick" else x["got"]["settled"]
+
+    return pick(lines, op, fits)
+
+
+def worse_pick(lines):
+    line = settled(lines, "pick")
+    line["got"].reverse()
+
+
+def unscored_finalists(lines):
+    line = settled(lines, "pick")
+    standing = {"settled": True, "problem": None, "gap": 0.01, "beyond": 0}
+    results = {x["n"]: x["result"] for x in lines if x["op"] == "result"}
+    upto = results[line["got"][0]]["position"] - 1
+    lines.append(line | {"op": "standing", "t0": 0, "got": standing | {"upto": upto}})
+
+
+def saves_while_closed(lines):
+    line = early(lines, "status", lambda x: x["got"]["state"] == "running")
+    close = {
+        "op": "close",
+        "for_s": 10**6,
+        "t0": 0,
+        "t1": 0,
+        "got": line["got"] | {"state": "done"},
+    }
+    lines.append(line | close)
+
+
 LIES = [
     ("durable", "a result at another position", changed_position),
     ("durable", "the end of a log is lost", lost_tail),
@@ -251,6 +287,24 @@ LIES = [
         "a sound wiring is given up",
         lambda r: status(r)["got"].update(left_out=[{}]),
     ),
+    ("true_cursors", "a status has another cursor", lambda r: status(r)["got"].update(cursor="1")),
+    (
+        "true_cursors",
+        "a false cursor is taken",
+        lambda r: refused(r, "forged", 409).update(status=204),
+    ),
+    (
+        "true_cursors",
+        "a true cursor is refused",
+        lambda r: later(r, early(r, "stream", lambda x: "cursor" in x), status=409),
+    ),
+    ("closing", "a closed campaign saves", saves_while_closed),
+    ("picks", "another wiring is picked", worse_pick),
+    ("picks", "a filter is broken", lambda r: settled(r, "pick")["question"].update(max_cost=1)),
+    ("challengers", "settled before the winner is scored", unscored_finalists),
+    ("settled", "a stale standing", lambda r: settled(r, "standing")["got"].update(upto=1)),
+    ("verdicts", "no verdicts", lambda r: later(r, early(r, "verdicts", bool), got=[])),
+    ("bills", "a bill lacks a line", lambda r: pick(r, "bill", ok)["got"]["lines"].pop()),
     ("rechecked", "the front is not re-checked", no_rechecks),
     ("baselines", "textbook builds are not re-checked", no_rechecks),
 ]

@@ -2,7 +2,7 @@
 
 import math
 
-from validation.history.record import FUTURE, STAGES, ok
+from validation.history.record import FUTURE, ok
 
 
 def log(history, c):
@@ -111,8 +111,8 @@ def fronts(history, c):
                 "following", upto != line["held"], "no 304, though nothing had been saved", line
             )
         right = [r for r in c.front(stage, upto) if r["position"] > after]
-        number = STAGES.index(stage)
-        saved, failed = c.counts_at(upto)[number], c.counts_at(upto)[2 + number]
+        outcomes = [r["outcome"] for r in c.upto(upto, stage)]
+        saved, failed = len(outcomes), outcomes.count("failed")
         keys, costs = sorted(r["key"] for r in members), [r["cost"] for r in members]
         holds = (
             keys == sorted(r["key"] for r in right)
@@ -203,7 +203,8 @@ def marked(history, c):
         missing = [
             r["key"]
             for r in c.upto(c.known.before(line["t0"]), line["stage"])
-            if (r["known_as"] or r["source"] == "user") and r["key"] not in got
+            if (r["known_as"] or (r["source"] == "user" and not r.get("challenger")))
+            and r["key"] not in got
         ]
         history.expect(
             "fresh_reads", not missing, "a stale list of marked results", line, missing=missing[:3]

@@ -5,7 +5,7 @@ import re
 
 from validation.history.record import FUTURE, UNKNOWN, ok
 
-WRITES = ("submit", "evaluate", "cancel", "extend", "archive", "token_create")
+WRITES = ("submit", "evaluate", "cancel", "extend", "archive", "close", "settle", "token_create")
 
 
 def submissions(history):
@@ -147,7 +147,8 @@ def answers(history):
             403: op == "token_use",
             404: op in ("lookup", "outsider", "token_revoke", "token_use", "submit")
             or (c and c.sent("delete", line["t1"])),
-            409: op in ("submit", "archive")
+            409: op in ("submit", "archive", "forged")
+            or (op in ("evaluate", "settle") and c.sent("close", line["t1"]))
             or "is scored by" in line.get("error", "")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),
             422: future,

@@ -1,6 +1,6 @@
 """Run every check on a record, and prove that the checks can fail."""
 
-from validation.history.checks import backups, quotes, results, service, states
+from validation.history.checks import backups, cursors, picks, quotes, results, service, states
 from validation.history.checks.history import History
 from validation.history.checks.lies import LIES
 
@@ -20,6 +20,16 @@ OF_A_CAMPAIGN = (
     states.inputs,
     quotes.quotes,
     backups.restored,
+    cursors.names,
+    cursors.offers,
+    cursors.restored,
+    cursors.closings,
+    picks.picks,
+    picks.standings,
+    picks.own_question,
+    picks.while_running,
+    picks.verdicts,
+    picks.bills,
 )
 OF_THE_SERVICE = (
     quotes.scores,

@@ -2,11 +2,13 @@
 
 import asyncio
 import json
+from urllib.error import HTTPError
 
 from validation.history.rig.cluster import Cluster
 
 PAUSE_S = 12
 RESTORES = 3
+OFFER_STEP = 7
 
 
 async def back_up(clients):
@@ -31,7 +33,21 @@ def restore_some(clients, options):
                 else _log(restored, clients.record, status["id"])
                 for status in json.loads(restored.call("/v1/campaigns"))
             }
-        clients.record.add(line | {"op": "restored", "logs": logs})
+            offers = {
+                c.id: [(at, _offer(restored, c, cursor)) for at, cursor in c.cursors[::OFFER_STEP]]
+                for c in clients.campaigns
+                if logs.get(c.id) is not None
+            }
+        clients.record.add(line | {"op": "restored", "logs": logs, "offers": offers})
+
+
+def _offer(cluster, c, cursor):
+    """The status with which it answers a reader who resumes from there."""
+    try:
+        cluster.call(f"{c.path}/results?stage=final&after={cursor}")
+    except HTTPError as error:
+        return error.code
+    return 200
 
 
 def _log(cluster, record, campaign):

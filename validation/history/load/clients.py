@@ -31,9 +31,11 @@ class Campaign:
     budget: int
     born: float
     removed: bool = False
+    state: str = "queued"
     seen: list = field(default_factory=list)
     fronts: dict = field(default_factory=dict)
     followed_to: int = 0
+    cursors: list = field(default_factory=list)
 
     @property
     def path(self):
@@ -85,6 +87,7 @@ class Clients:
         headers = {
             "Authorization": f"Bearer {secret or self.tokens[team]}",
             "Accept-Encoding": coding,
+            **self.dice.choice([{}, {"Prefer": "processing"}]),
             **(headers or {}),
         }
         line = {
@@ -157,7 +160,13 @@ class Clients:
             rows = data.splitlines() if line["whole"] else data.split(b"\n")[:-1]
             results = [json.loads(row) for row in rows]
             line["got"] = list(map(number, results))
+            named = {(r["position"], r["cursor"]) for r in results if "cursor" in r}
+            line["cursors"] = sorted(named)
             return {"results": results}
+        if op == "settle":
+            data = data.splitlines()[-1]
+        if op == "forged" and not line.get("forgiving"):
+            return {}
         if op == "cables":
             line["got"] = hashlib.sha256(data).hexdigest()
             return {}
@@ -166,8 +175,16 @@ class Clients:
             got.pop("inferred", None)
             line["got"] = number(got)
             return {"results": [got]}
-        if op == "marked":
+        if op == "pick":
+            shown = [got["pick"], *(each["result"] for each in got["choices"] + got["shortlist"])]
+            line |= {name: got[name] for name in ("settled", "gpu_price")}
+            line["got"] = list(map(number, shown)) if got["pick"] else []
+            line["training_cost"] = got["pick"] and got["choices"][0]["training_cost"]
+            return {"key": got["pick"] and got["pick"]["key"]}
+        if op in ("marked", "verdicts", "contenders"):
             line["got"] = list(map(number, got))
+        elif op == "forged":
+            line["got"] = {"after": got.get("after")}
         elif op == "front":
             members, got["members"] = got["members"], list(map(number, got["members"]))
             return {"results": members}
@@ -180,7 +197,7 @@ class Clients:
             line["name"] = got["name"]
         elif op == "token_create":
             return {"secret": got.pop("secret")}
-        elif op in ("list", "status", "submit", "cancel", "extend", "archive"):
+        elif op in ("list", "status", "submit", "cancel", "extend", "archive", "close"):
             for status in got if op == "list" else [got]:
                 status["left_out"] = (status.pop("search", None) or {}).get("left_out")
         return {}
@@ -200,6 +217,10 @@ class Clients:
         line = await send(op, method, c.path + tail, team or c.team, campaign=c.id, **options)
         if (results := line.get("results")) and len(c.seen) < 3000:
             c.seen += self.dice.sample(results, min(5, len(results)))
+        if op in ("status", "archive") and line["status"] == 200 and "got" in line:
+            c.state = "archived" if line["got"]["archived"] else line["got"]["state"]
+        if cursors := line.get("cursors"):
+            c.cursors += [self.dice.choice(cursors), cursors[-1]]
         return line
 
     def spawn(self, work):

@@ -159,21 +159,30 @@ async def download(clients, c):
 async def retire(clients, c, delay):
     await asyncio.sleep(delay)
     plan = clients.dice.choice(["", "archive", "archive", "archive delete", "delete"])
+    if "archive" in plan and not clients.cluster.release and clients.dice.random() < 0.6:
+        await close(clients, c, 900)
+        await clients.about(c, "status", "GET")
+        await asyncio.sleep(clients.dice.uniform(0, 4))
     for _ in range(4 if "archive" in plan else 0):
         if not (positions := await download(clients, c)):
             break
         upto = (
             positions[-2] if len(positions) > 1 and clients.dice.random() < 0.3 else positions[-1]
         )
+        body = {"upto": clients.dice.choice([upto, dict(c.cursors).get(upto, upto)])}
         if (
-            await clients.about(
-                c, "archive", "POST", "/archive", once=False, body={"upto": upto}, upto=upto
-            )
+            await clients.about(c, "archive", "POST", "/archive", once=False, body=body, upto=upto)
         )["status"] != 409:
             await asyncio.sleep(clients.dice.uniform(0, 8))
             break
     if "delete" in plan:
         await delete(clients, c)
+
+
+async def close(clients, c, for_s):
+    await clients.about(
+        c, "close", "POST", "/close", once=False, body={"for_s": for_s}, for_s=for_s
+    )
 
 
 async def delete(clients, c):

@@ -3,8 +3,10 @@
 import asyncio
 
 from validation.history.load.clients import TEAMS
+from validation.history.load.cursors import use_cursor
 from validation.history.load.inputs import cable_list
 from validation.history.load.owners import submit
+from validation.history.load.questions import buy
 from validation.history.record import FUTURE, STAGES, every_stage
 
 
@@ -54,6 +56,8 @@ async def read(clients, c):
         "outsider": 3,
         "resubmit": 1,
         "early_archive": 0.3,
+        "cursor": 12,
+        "buy": 0 if clients.record.spans_an_upgrade else 4,
     }
     [kind] = dice.choices(list(kinds), list(kinds.values()))
     if kind == "front":
@@ -65,6 +69,10 @@ async def read(clients, c):
                 ["now", "now", "upto", "after", "etag", "both", "now", "after", "upto", "future"]
             ),
         )
+    elif kind == "cursor":
+        await use_cursor(clients, c)
+    elif kind == "buy":
+        await buy(clients, c, tries=dice.choice([0, 1]))
     elif kind == "status":
         await clients.about(c, "status", "GET")
     elif kind == "list":
@@ -192,7 +200,7 @@ async def evaluate(clients, c):
         result = dice.choice(genomes)
         design, label, expected = result["design"], result["key"], result["key"]
     stage, name = (
-        dice.choice(["screen", "screen", "screen", "fine"]),
+        dice.choice(["screen"] * 6 + ["fine"] * 2 + ["final"] * (not clients.cluster.release)),
         dice.choice(["", "", f"offer {next(clients.numbers)}"]),
     )
     lines = await asyncio.gather(

@@ -8,9 +8,12 @@ from validation.history.load.backups import back_up
 from validation.history.load.clients import TEAMS
 from validation.history.load.commands import use_commands
 from validation.history.load.owners import make_room, own
+from validation.history.load.questions import buy_on, put
 from validation.history.load.readers import read_on
 from validation.history.load.tokens import mind_tokens
 from validation.history.record import STAGES, every_stage
+
+BUYERS = 3
 
 
 def begin(clients):
@@ -18,6 +21,8 @@ def begin(clients):
         for slot in range(slots * (14 if clients.shape == "many" else 1)):
             clients.spawn(own(clients, team, slot))
     clients.spawn(read_on(clients))
+    for _ in range(0 if clients.record.spans_an_upgrade else BUYERS):
+        clients.spawn(buy_on(clients))
     clients.spawn(mind_tokens(clients))
     clients.spawn(use_commands(clients))
     clients.spawn(back_up(clients))
@@ -80,6 +85,9 @@ async def read_everything(clients, server):
             stage=None,
             **options,
         )
+        if not clients.record.spans_an_upgrade:
+            await put(clients, c, "standing", {}, **options)
+            await put(clients, c, "pick", {"gpu_price": 35_000}, **options)
         for stage in STAGES:
             await clients.about(c, "front", "GET", f"/front?stage={stage}", stage=stage, **options)
             await clients.about(
