@@ -129,7 +129,8 @@ def answers(history):
         if status == 200 and line.get("bytes", 0) > 1024 and line["coding"] != "identity":
             history.expect(
                 "compression",
-                line["coded"] == line["coding"] or (op, line["coding"]) == ("stream", "gzip"),
+                line["coded"] == line["coding"]
+                or (op in ("stream", "settle") and line["coding"] == "gzip"),
                 "a long answer is not compressed",
                 line,
             )
