@@ -130,6 +130,7 @@ is by the screen. "Others" is the worst of a middle tray of every 8th rack, two 
 
 (†) Tried later, on sizes and jobs that the rule was not made on. The first is a miss. The screen gives that wiring +0.3%, +0.3% and +3.5% on the same
 cable lists, so the search did not see the loss. The final stage does: the pick comes with a drained step 1.4% longer, and still trains 1.6% cheaper than the best textbook design.
+The cause is [in the screen's staggering](bugs/screen-underrates-missing-trays.md), and not in the draw.
 
 (\*) Before one rack lost two trays. Both sets of islands are refused. A pick can still be heavily oversubscribed, where its stated jobs do
 not need more. It is then no fabric for other jobs, which is why the ratio stands beside it and has a limit.

@@ -26,7 +26,7 @@ ISLANDS = Genome((LEAVES,))
 THIN, FULL = (Genome((LEAVES, Upper(0, 200, uplinks, 1, planes=2))) for uplinks in (1, 24))
 
 
-def racks(limits=(), job_gpus=512, **cluster):
+def racks(limits=(), job_gpus=512, parallel=(), **cluster):
     workload = {"name": "moe", "model": "deepseek-v3", "gpus": job_gpus, "global_batch": 1024}
     hardware = {
         "switches": [
@@ -40,7 +40,7 @@ def racks(limits=(), job_gpus=512, **cluster):
         "name": "racks",
         "cluster": {"gpus": 576, "gpu": "gb300", **cluster},
         "hardware": hardware,
-        "workloads": [workload | {"parallel": {"pp": 2, "ep": 64}}],
+        "workloads": [workload | {"parallel": {"pp": 2, "ep": 64, **dict(parallel)}}],
         "routing": "spray",
         "limits": dict(limits),
     }
@@ -75,6 +75,21 @@ def test_a_wiring_that_bears_one_tray_out_of_a_rack_but_not_two_is_charged_for_i
     assert one < 0.01 and two > 0.05
     score = scored(racks(), runs, "fine").workloads["moe"]
     assert score.drained_s > 1.05 * score.packed_s
+
+
+NOT_HELD_UP = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the screen has no all-to-all wait for the weights' gather: 1.1% for 3.3%",
+)
+
+
+@pytest.mark.parametrize("stage", [pytest.param("screen", marks=NOT_HELD_UP), "fine"])
+def test_missing_trays_make_wide_all_to_alls_meet_the_gather_on_the_uplinks(stage):
+    campaign = racks(parallel={"ep": 128, "virtual_stages": 2})
+    design = Genome((LEAVES, Upper(0, 200, 6, 1, planes=2)))
+    [loss] = losses(campaign, design, [{1: [0], 6: [0]}], stage)
+    assert loss == pytest.approx(0.033, abs=0.01)
 
 
 def test_islands_are_refused_unless_ranks_never_shift():
