@@ -12,4 +12,4 @@ A page also asks again whenever anything has been saved. It used to do so only f
 
 Left as it was: the service cannot work out an archived campaign's standing. If that one had grown, its pick is provisional there, and the archive's file tells.
 
-Test: `test_a_later_proposal_leaves_the_pick_provisional_until_it_is_weighed` in `tests/cli/test_questions.py`.
+Tests: `test_a_later_proposal_leaves_the_pick_provisional_until_it_is_weighed` in `tests/cli/test_questions.py`, and the page's in `tests/service/web/test_picks.py`.

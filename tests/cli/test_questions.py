@@ -149,6 +149,7 @@ def test_a_service_settles_a_question_and_archives_all_that_it_took(tmp_path):
         campaign.archive(tmp_path / "a.zip")
         archive = Saved(tmp_path / "a.zip")
         assert archive.standing(question).settled and archive.verdicts() == campaign.verdicts()
+        assert archive.pick().settled and "shortlist FILE`" in " ".join(campaign.pick().notes)
         for source in archive, campaign:
             assert source.named("recommended", question.filters, question.gpu_price) == pick
             assert "archive" in source.settle(Question(5, Filters(min_resilience=0.3))).problem

@@ -55,7 +55,11 @@ def provisional_note(overview: Overview, options: str) -> str:
     if standing and standing.left:
         why = f"{standing.stage} scores are missing for {text.count(standing.left, 'wiring')}"
     name, first = shlex.quote(overview.argument or status.id), ""
-    if outdated_notes(overview.front.simulator) or status.archived or overview.is_only_files:
+    is_outdated = outdated_notes(overview.front.simulator)
+    if status.archived and has_grown(overview) and not is_outdated:
+        check = f"fabricsearch shortlist FILE{options}"
+        return f"The pick is provisional here. Its archive's FILE may settle it: run `{check}`."
+    if is_outdated or status.archived or overview.is_only_files:
         name, first = "NEW", "run its campaign file again as NEW, and then "
     elif status.active:
         first = "wait for the campaign to end, and then "

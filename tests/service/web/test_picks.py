@@ -121,6 +121,11 @@ def test_a_page_settles_a_question_and_an_archive_calls_it_provisional(service, 
     cards = page.locator(".finalist").evaluate_all("cards => cards.map(c => c.dataset.key)")
     assert cards == [finalist["result"]["key"] for finalist in answer["shortlist"]]
 
+    # A proposal with only screen scores is no mark on the plot, and yet a challenger.
+    with page.expect_response("**/answer?*"):
+        campaign.score({"kind": "cables", "csv": cable_list(4, 3)}, "screen")
+    expect(page.locator("#doing")).to_be_hidden()
+
     page.get_by_label("GPU price").fill("20.000")
     expect(page.locator("#doing")).to_contain_text("20000")
     page.get_by_label("GPU price").fill("")
