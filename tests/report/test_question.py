@@ -59,10 +59,11 @@ class World:
 
     def overview(self, question):
         fine = [result for result in self.log if result.stage == "fine"]
+        front = samples.front(front_of(fine))
         overview = Overview(
             self.campaign,
-            samples.status(),
-            samples.front(front_of(fine)),
+            samples.status(final_position=front.upto),
+            front,
             marked=[],
             every_result=fine,
             verdicts=[result for result in self.log if result.is_verdict],
