@@ -5,6 +5,8 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TYPE_CHECKING
 
+from msgspec import structs
+
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
@@ -143,6 +145,45 @@ class Overview:
             finals = [p.as_an_offer() for p in finals if p.key in offered or not p.is_unchecked]
             self._rankings[name] = deciding(self.ranking, self.ranking.of(finals), filters)
         return self._rankings[name]
+
+    def as_of(self, standing: Standing, proposals: Sequence[Proposal]) -> "Overview":
+        """With a standing that was worked out from those proposals, before this was read.
+
+        A settled one vouches only for its own prefix of the log, so later results are left out.
+        If that prefix is not all here, as when the campaign runs again, the pick is provisional.
+        """
+        from fabricsearch.search.front import front_of
+
+        if not standing.settled:
+            return replace(self, standing=standing)
+        if not weighs_all(self.status, self.front.stage) or self.front.upto < standing.upto:
+            return replace(self, standing=Standing(settled=False))
+
+        def covered(results: Sequence[Result]) -> list[Result]:
+            return [result for result in results if result.position <= standing.upto]
+
+        front, results = self.front, covered(self.every_result)
+        if front.upto > standing.upto:
+            failed = sum(result.outcome == "failed" for result in results)
+            counts = {"saved": len(results), "failed": failed}
+            front = structs.replace(
+                front, upto=standing.upto, cursor=None, members=front_of(results), **counts
+            )
+        return replace(
+            self,
+            front=front,
+            marked=covered(self.marked),
+            other_marked=covered(self.other_marked),
+            proposals=proposals,
+            every_result=results,
+            verdicts=covered(self.verdicts),
+            standing=standing,
+        )
+
+    def newest_position(self) -> int:
+        """Its parts are read one by one, so some may be newer than its front."""
+        results = *self.marked, *self.every_result, *self.verdicts
+        return max([self.front.upto, *(result.position for result in results)])
 
     def at_gpu_price(self, price: float | None) -> "Overview":
         """As if the campaign had stated that price. With none, its own holds."""

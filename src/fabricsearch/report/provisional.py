@@ -23,7 +23,7 @@ def has_grown(overview: Overview) -> bool:
     """Whether a finished campaign has results or proposals that its end may not have weighed."""
     status, weighed = overview.status, {result.key for result in overview.verdicts}
     return status.state == "done" and (
-        overview.front.upto > (status.final_position or 0)
+        overview.newest_position() > (status.final_position or 0)
         or not weighed.issuperset(proposal.key for proposal in overview.proposals)
     )
 

@@ -12,7 +12,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.filters import Question
 from fabricsearch.report.question import Evidence, Plan
-from fabricsearch.report.records import Standing
+from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.search.task import Task
 from fabricsearch.service.campaigns import Campaigns
 from fabricsearch.service.common.errors import Conflict, NoWorker
@@ -44,14 +44,21 @@ class Questions:
 
     async def standing(self, team: str | None, campaign: str, question: Question) -> Standing:
         """What the saved results leave to be scored. A running campaign's pick is never settled."""
+        standing, _ = await self.standing_and_proposals(team, campaign, question)
+        return standing
+
+    async def standing_and_proposals(
+        self, team: str | None, campaign: str, question: Question
+    ) -> tuple[Standing, list[Proposal]]:
+        """The same, with the proposals that it was worked out from."""
         status = await self._campaigns.status(team, campaign)
         if status.active:
-            return _RUNNING
+            return _RUNNING, []
         try:
-            plan, _ = await self._plan(status.team, campaign, question, {})
+            plan, _, proposals = await self._plan(status.team, campaign, question, {})
         except Archived as refusal:
-            return Standing(settled=False, problem=str(refusal))
-        return plan.standing()
+            return Standing(settled=False, problem=str(refusal)), []
+        return plan.standing(), proposals
 
     async def settle(
         self,
@@ -79,7 +86,7 @@ class Questions:
 
         try:
             while True:
-                plan, evidence = await self._plan(owner, campaign, question, problems)
+                plan, evidence, _ = await self._plan(owner, campaign, question, problems)
                 standing, keys = replace(plan.standing(), scored=standing.scored), iter(plan.keys)
                 if standing.settled:
                     break
@@ -102,11 +109,11 @@ class Questions:
 
     async def _plan(
         self, team: str, campaign: str, question: Question, unscorable: dict[str, str]
-    ) -> tuple[Plan, Evidence]:
+    ) -> tuple[Plan, Evidence, list[Proposal]]:
         proposals = await read_proposals(self._store, campaign)
         evidence = await self._evidence(team, campaign)
         plan = await self._compute(team, Evidence.plan, evidence, question, proposals, unscorable)
-        return plan, evidence
+        return plan, evidence, proposals
 
     async def _evidence(self, team: str, campaign: str) -> Evidence:
         """It covers all that was saved before the call."""

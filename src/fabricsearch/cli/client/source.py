@@ -28,6 +28,7 @@ Tell = Callable[[Standing], object]
 """Is told how the settling of a question goes."""
 OWN_QUESTION = Question()
 _WHOLE_KEY, _KEYS_LISTED = 32, 5
+_STANDING_TRIES = 5
 
 
 class Source(ABC):
@@ -80,9 +81,10 @@ class Source(ABC):
     ) -> "Overview":
         """An overview for one question, whose pick has been settled if that can be done."""
         stage = _picking(stage)
-        can_tell = _has_standing(self.status(), self.front(stage))
-        standing = self.settle(question, tell) if can_tell else None
-        overview = dataclasses.replace(self.overview(stage), standing=standing)
+        if _has_standing(self.status(), self.front(stage)):
+            overview = self._overview_as_of(lambda: self.settle(question, tell))
+        else:
+            overview = self.overview(stage)
         return overview.at_gpu_price(question.gpu_price)
 
     def own_answer(self, stage: Stage = "fine") -> "Overview":
@@ -91,7 +93,7 @@ class Source(ABC):
 
         overview = self.overview(_picking(stage))
         if _has_standing(overview.status, overview.front) and has_grown(overview):
-            return dataclasses.replace(overview, standing=self.standing())
+            return self._overview_as_of(self.standing)
         return overview
 
     def pick(self, gpu_price: float | None = None, **filters: float | None) -> "Recommendation":
@@ -206,6 +208,20 @@ class Source(ABC):
             return CableList(csv=self.cable_list(design.sha256))
         return design
 
+    def _overview_as_of(self, take_standing: Callable[[], Standing]) -> "Overview":
+        """The fine overview of the results and proposals that a new standing has weighed.
+
+        A standing does not name its proposals, so it is taken again if they changed meanwhile.
+        """
+        proposals = self.proposals()
+        for _ in range(_STANDING_TRIES):
+            before, standing, proposals = proposals, take_standing(), self.proposals()
+            if not standing.settled or _as_weighed(before) == _as_weighed(proposals):
+                break
+        else:
+            standing = Standing(settled=False)
+        return self.overview().as_of(standing, proposals)
+
     def _argument(self) -> str:
         """What commands call it, if not by its ID."""
         return ""
@@ -257,6 +273,11 @@ def _picking(stage: Stage) -> Stage:
 
 def _has_standing(status: Status, front: Front) -> bool:
     return front.simulator == SIMULATOR["fine"] and not status.archived
+
+
+def _as_weighed(proposals: list[Proposal]) -> set[tuple[str, bool]]:
+    """A standing depends on neither their names nor their times."""
+    return {(proposal.key, bool(proposal.counts_checked)) for proposal in proposals}
 
 
 def _is_key(name: str) -> bool:

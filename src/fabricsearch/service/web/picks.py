@@ -1,6 +1,5 @@
 """The pick at a GPU price and within filters, for programs and for a page."""
 
-import dataclasses
 from collections.abc import Callable
 
 import msgspec
@@ -9,7 +8,7 @@ from aiohttp import web
 from fabricsearch.report import pages
 from fabricsearch.report.filters import Filters, Question
 from fabricsearch.report.overview import Overview
-from fabricsearch.report.records import Standing
+from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.service.api.call import Call, reply
 from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.question_routes import QUESTIONS, question_in
@@ -24,10 +23,10 @@ async def answer(call: Call, view: View) -> web.Response:
     question, app = question_in(call.query(QuestionQuery)), call.request.app
 
     async def work() -> bytes:
-        # First, so that `settled` vouches for the results that are read.
-        standing = await app[QUESTIONS].standing(call.team, call.id, question)
+        # First, so that the results that are read include all that it has weighed.
+        weighed = await app[QUESTIONS].standing_and_proposals(call.team, call.id, question)
         sources = await read_sources(call.backend, app[LOGS], call.id, "fine")
-        arguments = view, sources, question, None if sources.status.archived else standing
+        arguments = view, sources, question, *weighed
         return await call.backend.offload.run_for(call.grant.team, _encoded, *arguments)
 
     return reply(await while_wanted(call.request, work()))
@@ -37,6 +36,10 @@ async def page_answer(request: web.Request) -> web.Response:
     return await answer(Call(request), pages.page_answer)
 
 
-def _encoded(view: View, sources: Sources, question: Question, standing: Standing | None) -> bytes:
-    overview = dataclasses.replace(sources.overview(), standing=standing)
+def _encoded(
+    view: View, sources: Sources, question: Question, standing: Standing, proposals: list[Proposal]
+) -> bytes:
+    overview = sources.overview()
+    if not sources.status.archived:
+        overview = overview.as_of(standing, proposals)
     return msgspec.json.encode(view(overview.at_gpu_price(question.gpu_price), question.filters))
