@@ -17,7 +17,8 @@ def lacking(steps: Iterable[scenarios.Scenario]) -> str:
         return "clocks cannot jump without libfaketime: install faketime"
     if wanted & slow_syncs and not STRACE:
         return "syncs cannot be delayed without strace: install it"
-    if wanted & {scenarios.lossy_network, scenarios.lossy_minority} and not os.access(TUN, os.W_OK):
+    lossy = {scenarios.lossy_network, scenarios.lossy_minority, scenarios.lossy_leader}
+    if wanted & lossy and not os.access(TUN, os.W_OK):
         return f"packets cannot be delayed without access to {TUN}"
     if wanted & set(scenarios.GROUPS["power"]) and not can_mount():
         return "power cannot be cut without root, mkfs.ext4 and loop devices"

@@ -290,6 +290,20 @@ async def lossy_minority(rig: Rig) -> None:
     await _endure_lossy(rig, name, await rig.minority(), quality)
 
 
+async def lossy_leader(rig: Rig) -> None:
+    """Too little is lost for an election, so the lead moves only if the node hands it over."""
+    leader = await rig.leader()
+    rig.network.degrade(hosts([leader]), Quality(0.2, 0.02))
+
+    async def handed_over() -> None:
+        async with rig.patience("another leader"):
+            while await rig.leader() is leader:
+                await asyncio.sleep(1)
+        await rig.saving()
+
+    await rig.endure("200 ms and 2% loss to the leader", handed_over())
+
+
 async def _endure_lossy(rig: Rig, name: str, nodes: list[Node], quality: Quality) -> None:
     lossy = rig.network.degrade(hosts(nodes), quality)
 
@@ -470,7 +484,7 @@ GROUPS: dict[str, tuple[Scenario, ...]] = {
     "slow": (slow_disks, stall_leader_disk, lossy_network, lossy_minority),
     "pieces": lost_pieces.SCENARIOS,
 }  # fmt: skip
-_UNGROUPED = storm, change_under_faults, hound_breeders, calm, keep_killing_workers
+_UNGROUPED = storm, change_under_faults, hound_breeders, calm, keep_killing_workers, lossy_leader
 SCENARIOS = GROUPS | {
     scenario.__name__: (scenario,) for scenario in (*chain(*GROUPS.values()), *_UNGROUPED)
 }

@@ -46,6 +46,7 @@ RUNS = {
     "three members": "change_under_faults --seed=10",
     "clocks": "clocks --seed=7",
     "power": "power_and_disk power_while_rejoining power_on_slow_disks lossy_network --seed=8",
+    "lossy leader": "lossy_leader --seed=12",
 }
 
 

@@ -111,7 +111,7 @@ def test_a_starved_node_goes_round_less_often(upkeep, tmp_path, monkeypatch):
         async def reports(*_, **__):
             return {}
 
-        site, remote = SimpleNamespace(address=None), SimpleNamespace(reports=reports)
+        site, remote = SimpleNamespace(name="", address=None), SimpleNamespace(reports=reports)
         run = {
             "presence": lambda: presence.Presence(site, remote).run(counted([])),
             "old logs": lambda: old_logs.OldLogs(tmp_path).run(counted(False)),

@@ -6,7 +6,6 @@ from itertools import combinations, product
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.service.node.peers.leadership import successor
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.decide import (
     CATCHING_UP_S,
@@ -403,22 +402,6 @@ def test_two_members_that_keep_ending_are_mended_beside_a_sound_third():
 def test_a_member_that_keeps_ending_does_not_keep_a_held_one_out():
     nodes = paused("a", failing=True), paused("b"), held("c")
     assert steps_of(*nodes)[2] == Vouch(member("c"))
-
-
-@pytest.mark.parametrize(
-    ("syncs_s", "expected"),
-    [
-        ([0.4, 0.003, 0.002, 0.004, 0.3], "c"),
-        ([0.4, 0.003, 0.002, 0.3, 0.3], None),
-        ([0.04, 0.001, 0.001, 0.001, 0.001], None),
-        ([0.4, 0.2, 0.2, 0.2, 0.2], None),
-    ],
-)
-def test_a_slow_leader_yields_only_if_a_majority_is_much_quicker(syncs_s, expected):
-    me, *peers = (
-        serving(name, FIVE, sync_s=sync_s) for name, sync_s in zip("abcde", syncs_s, strict=True)
-    )
-    assert successor(me, peers) == (expected and member(expected))
 
 
 def test_positions_go_forward_over_jumps_whose_clocks_went_back():

@@ -1,29 +1,42 @@
-"""Hand etcd's lead away from a slow disk. A slow follower delays nobody, but a leader all."""
+"""Hand etcd's lead away from a slow disk or link, since every commit waits for the leader."""
 
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Iterable
 
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.report import SLOW_SYNC_S, Report
+from fabricsearch.service.node.policy.report import SLOW_S, Report, is_much_longer
 from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
 
 ROUND_S = 0.5
 TRIES, RETRY_S = 5, 0.1
+BACKOFF_S, REMEMBERED_S = 10.0, 3600.0
 log = logging.getLogger(__name__)
 
 
 def successor(me: Report, peers: Iterable[Report]) -> Member | None:
-    """The voter with the quickest disk, if a majority of much quicker ones would then commit."""
+    """The quickest voter, if a majority of much quicker ones would then commit.
+
+    The leader at its best is held against each peer at its worst, so noise moves nothing. Disk and
+    links count as one sum, so two nodes cannot each be the slower.
+    """
     voters = {voter.peer_url: voter for voter in me.roster.voters}
-    quicker = [p for p in peers if p.led and p.peer_url in voters and me.is_much_slower_than(p)]
+    voting = (peer for peer in peers if peer.led and peer.peer_url in voters)
+    quicker = [peer for peer in voting if is_much_longer(me.best_commit_s, peer.worst_commit_s)]
     if len(quicker) < me.roster.majority:
         return None
-    return me.roster.find(min(quicker, key=lambda peer: peer.sync_s).name)
+    return me.roster.find(min(quicker, key=lambda peer: peer.worst_commit_s).name)
+
+
+def may_yield(yielded_ago_s: Iterable[float]) -> bool:
+    """Each recent handover doubles the wait for the next, as leading may be what slows a node."""
+    recent = [ago_s for ago_s in yielded_ago_s if ago_s < REMEMBERED_S]
+    return not recent or min(recent) >= BACKOFF_S * 2 ** (len(recent) - 1)
 
 
 async def change_leader(remote: Remote, agreement: Agreement, peers: Iterable[Report]) -> None:
@@ -50,7 +63,7 @@ async def _end_term(remote: Remote, agreement: Agreement, peers: Iterable[Report
         return
     ready = sorted(
         (peer for peer in peers if peer.serving or peer.led),
-        key=lambda x: (not x.serving, x.sync_s > SLOW_SYNC_S, x.address != agreement.via),
+        key=lambda x: (not x.serving, x.best_commit_s > SLOW_S, x.address != agreement.via),
     )
     heirs = (roster.find(peer.name) for peer in ready)
     heir = next((each for each in heirs if each and each.id != status.leader), None)
@@ -62,17 +75,23 @@ async def _end_term(remote: Remote, agreement: Agreement, peers: Iterable[Report
 
 async def yield_while_slow(site: Site, remote: Remote, report: Callable[[], Report]) -> None:
     """Until the process ends."""
+    yielded_at: dict[int, float] = {}
     while True:
         await STRAIN.rest(ROUND_S)
-        if (me := report()).led and me.sync_s > SLOW_SYNC_S:
+        if (me := report()).led and me.best_commit_s > SLOW_S:
             with contextlib.suppress(Unavailable):
-                await _yield(site, remote, me)
+                await _yield(site, remote, me, yielded_at)
 
 
-async def _yield(site: Site, remote: Remote, me: Report) -> None:
+async def _yield(site: Site, remote: Remote, me: Report, yielded_at: dict[int, float]) -> None:
+    """`yielded_at` goes by the term, so a handover that fails is tried again at once."""
     status = await remote.status(site.nearest)
-    if status.leader == status.header.member_id:
+    term, now = status.header.raft_term, time.monotonic()
+    ago_s = [now - at for earlier, at in yielded_at.items() if earlier != term]
+    if status.leader == status.header.member_id and may_yield(ago_s):
         peers = await remote.reports(v.address for v in me.roster.voters if v.name != me.name)
         if member := successor(me, peers.values()):
-            log.warning("a sync takes %.2f s here, so %s is to lead", me.sync_s, member.name)
+            words = "a sync takes %.2f s here and reaching a majority %.2f s, so %s is to lead"
+            log.warning(words, me.sync_s, min(me.reach_s), member.name)
+            yielded_at[term] = now
             await remote.hand_lead_over(site.nearest, member)

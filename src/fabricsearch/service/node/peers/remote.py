@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from http import HTTPStatus
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
@@ -123,7 +123,10 @@ class Remote:
         await self._gateway.close()
 
     async def reports(
-        self, addresses: Iterable[Address], caller: Address | None = None
+        self,
+        addresses: Iterable[Address],
+        caller: Address | None = None,
+        on_answer: Callable[[Report], None] = lambda _: None,
     ) -> dict[Address, Report]:
         """What each supervisor that answers says, if it is of this cluster and release."""
         found: dict[Address, Report] = {}
@@ -142,6 +145,7 @@ class Remote:
                 if report.address == address:
                     found[address] = report
                     in_reach.add(address)
+                    on_answer(report)
             self.other_releases.pop(address, None)
 
         await asyncio.gather(*map(ask, addresses))

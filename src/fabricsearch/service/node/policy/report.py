@@ -7,7 +7,7 @@ import msgspec
 from fabricsearch.service.node.policy.address import Address, Member
 from fabricsearch.service.node.policy.eras import Era
 
-SLOW_SYNC_S = 0.05
+SLOW_S = 0.05
 
 Version = tuple[int, ...]
 
@@ -47,6 +47,10 @@ class Roster(msgspec.Struct, frozen=True):
 
 def majority_of(count: int) -> int:
     return count // 2 + 1
+
+
+def is_much_longer(time_s: float, other_s: float) -> bool:
+    return time_s > max(SLOW_S, 4 * other_s)
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -104,6 +108,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     joining: bool = False
     """It is fetching, and about to start its member."""
     sync_s: float = 0.0
+    reach_s: tuple[float, float] = 0.0, 0.0
+    """The least and the most that it has lately taken to hear from a majority of the voters."""
     awaiting: str = ""
     short_of_disk: bool = False
     wants_defragmenting: bool = False
@@ -118,5 +124,15 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
         """Whether its log is known to have lost entries."""
         return self.log is not None and self.log.position < self.reached
 
+    @property
+    def best_commit_s(self) -> float:
+        """What its own disk and links would add to each commit if it led, at their recent best."""
+        return self.sync_s + min(self.reach_s)
+
+    @property
+    def worst_commit_s(self) -> float:
+        return self.sync_s + max(self.reach_s)
+
     def is_much_slower_than(self, other: "Report") -> bool:
-        return self.sync_s > max(SLOW_SYNC_S, 4 * other.sync_s)
+        """Of their disks."""
+        return is_much_longer(self.sync_s, other.sync_s)

@@ -129,6 +129,7 @@ class MemberKeeper:
             led=led,
             joining=self._recovery.is_at_work,
             sync_s=self._timer.sync_s,
+            reach_s=self.presence.reach_s(disk.roster),
             awaiting=self._awaiting or ("" if led else "its member has no leader"),
             short_of_disk=disk.is_short(),
         )

@@ -1,0 +1,165 @@
+"""When a leader hands the lead over for its slow disk or links, and when it must not."""
+
+import asyncio
+import contextlib
+import random
+from itertools import pairwise
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.service.node.peers import leadership, presence
+from fabricsearch.service.node.peers.leadership import may_yield, successor
+from fabricsearch.service.node.peers.presence import TIMED_ROUNDS, Presence, Round
+from fabricsearch.service.system.strain import STRAIN
+from fabricsearch.store.base import Unavailable
+from tests.service.node.model import member
+from tests.service.node.test_decide import FIVE, THREE, roster, serving
+from tests.service.simulation.loop import run_virtually
+
+QUICK, LOSSY = (0.001, 0.004), (0.13, 2.0)
+
+
+def heir_of(reaches_s, syncs_s=(0.001,) * 5):
+    """The first leads."""
+    names = "abcde"[: len(reaches_s)]
+    me, *peers = (
+        serving(name, roster(names), reach_s=reach_s, sync_s=sync_s)
+        for name, reach_s, sync_s in zip(names, reaches_s, syncs_s, strict=False)
+    )
+    return (heir := successor(me, peers)) and heir.name
+
+
+@pytest.mark.parametrize(
+    ("syncs_s", "expected"),
+    [
+        ([0.4, 0.003, 0.002, 0.004, 0.3], "c"),
+        ([0.4, 0.003, 0.002, 0.3, 0.3], None),
+        ([0.04, 0.001, 0.001, 0.001, 0.001], None),
+        ([0.4, 0.2, 0.2, 0.2, 0.2], None),
+    ],
+)
+def test_a_slow_leader_yields_only_if_a_majority_is_much_quicker(syncs_s, expected):
+    assert heir_of([QUICK] * 5, syncs_s) == expected
+
+
+@pytest.mark.parametrize(
+    ("reaches_s", "expected"),
+    [
+        pytest.param([LOSSY, QUICK, (0.001, 0.002)], "c", id="a lossy leader"),
+        pytest.param([LOSSY, LOSSY, QUICK, (0.001, 0.002), QUICK], "d", id="and a follower"),
+        pytest.param([LOSSY, LOSSY, LOSSY, QUICK, QUICK], None, id="a lossy majority"),
+        pytest.param([QUICK, LOSSY, QUICK], None, id="a lossy follower"),
+        pytest.param([(0.2, 0.3)] * 3, None, id="all are far apart"),
+        pytest.param([(0.001, 2.0), QUICK, QUICK], None, id="the leader had a bad moment"),
+        pytest.param([LOSSY, (0.001, 0.5), (0.001, 0.5)], None, id="the peers had a good one"),
+        pytest.param([(0.04, 0.04), QUICK, QUICK], None, id="too little to gain"),
+        pytest.param([LOSSY, QUICK], None, id="every commit needs both"),
+    ],
+)
+def test_a_leader_yields_only_if_a_majority_reach_each_other_much_sooner(reaches_s, expected):
+    assert heir_of(reaches_s) == expected
+
+
+def test_only_voters_that_have_a_leader_count():
+    me, b, c = serving("a", reach_s=LOSSY), serving("b"), serving("c")
+    assert successor(me, [b, c])
+    assert not any(successor(me, [b, other]) for other in (replace(c, led=False), serving("d")))
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_whatever_the_disks_and_links_an_heir_keeps_the_lead(count):
+    dice, names, handovers = random.Random(count), "abcde"[:count], 0
+
+    def drawn():
+        return 10 ** dice.uniform(-4, 0.5)
+
+    for _ in range(2000):
+        nodes = {
+            name: serving(name, roster(names), sync_s=drawn(), reach_s=(drawn(), drawn()))
+            for name in names
+        }
+        if heir := successor(nodes["a"], [nodes[name] for name in names[1:]]):
+            handovers += 1
+            assert not successor(nodes.pop(heir.name), nodes.values())
+    assert handovers > 20
+
+
+@pytest.mark.parametrize("members", [THREE, FIVE])
+@pytest.mark.parametrize("usual_s", [0.01, 0.1, 1.0])
+def test_nodes_that_are_all_starved_keep_their_leader(members, usual_s):
+    """Each call waits for both of its nodes, whose waits vary a hundredfold."""
+    dice, names = random.Random(1), [voter.name for voter in members.voters]
+
+    def majority_s(me):
+        waits_s = {name: usual_s * 10 ** dice.uniform(-1, 1) for name in names}
+        answers_s = {name: (waits_s[me] + waits_s[name]) * (name != me) for name in names}
+        return Round(answers_s, max(answers_s.values())).majority_s(members)
+
+    for _ in range(1000):
+        times_s = [[majority_s(name) for _ in range(TIMED_ROUNDS)] for name in names]
+        assert not heir_of([(min(each), max(each)) for each in times_s])
+
+
+def test_a_round_is_as_long_as_the_quickest_majority_of_voters_took():
+    assert Round({"a": 0, "b": 0.3, "c": 0.01}, 0.3).majority_s(THREE) == 0.01
+    assert Round({"a": 0, "b": 0.3, "c": 0.01}, 2).majority_s(FIVE) == 0.3
+    assert Round({"a": 0, "d": 0.01}, 2).majority_s(roster("abc", learner="d")) == 2
+
+
+def test_only_several_slow_rounds_in_a_row_make_a_node_slow(monkeypatch):
+    delays_s, seen = [0.3] * TIMED_ROUNDS + [0.01], []
+
+    async def reports(_, caller=None, on_answer=None):
+        if caller:
+            seen.append(node.reach_s(THREE))
+            await asyncio.sleep(delays_s.pop(0) if delays_s else 100)
+            on_answer(serving("b"))
+        return {}
+
+    site = SimpleNamespace(name="a", address=member("a").address)
+    node = Presence(site, SimpleNamespace(reports=reports))
+    run_for(60, node.run(list), presence, monkeypatch)
+    expected_s = [0] * TIMED_ROUNDS + [0.3, 0.01]
+    assert [least_s for least_s, _ in seen] == pytest.approx(expected_s)
+    assert seen[-1][1] == pytest.approx(0.3)
+
+
+def test_old_handovers_are_forgotten():
+    assert may_yield([])
+    assert not may_yield([15, 100])
+    assert may_yield([15, 4000])
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_node_that_is_slow_whenever_it_leads_yields_ever_more_rarely(fails, monkeypatch):
+    """The lead comes straight back, in a later term. A handover that fails has moved nothing."""
+    header, tried_at = SimpleNamespace(member_id=1, raft_term=2), []
+
+    class Remote:
+        async def status(self, _):
+            return SimpleNamespace(leader=1, header=header)
+
+        async def reports(self, _):
+            return {name: serving(name) for name in "bc"}
+
+        async def hand_lead_over(self, *_):
+            tried_at.append(asyncio.get_running_loop().time())
+            if fails:
+                raise Unavailable("the call was lost")
+            header.raft_term += 2
+
+    site, me = SimpleNamespace(nearest=None), serving("a", reach_s=LOSSY)
+    run_for(200, leadership.yield_while_slow(site, Remote(), lambda: me), leadership, monkeypatch)
+    gaps_s = [later - earlier for earlier, later in pairwise(tried_at)]
+    assert gaps_s[:4] == pytest.approx([0.5] * 4 if fails else [10, 20, 40, 80], abs=0.6)
+
+
+def run_for(seconds, work, module, monkeypatch):
+    """In virtual time, which is also the module's."""
+    clock = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
+    monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(STRAIN, "stretch", lambda: 1)
+    with contextlib.suppress(TimeoutError):
+        run_virtually(asyncio.wait_for(work, seconds))
