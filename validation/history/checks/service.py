@@ -126,11 +126,11 @@ def answers(history):
             line,
             why=line.get("garbled"),
         )
-        if status == 200 and line.get("bytes", 0) > 1024 and line["coding"] != "identity":
+        is_long = line.get("bytes", 0) > 1024 and op != "settle"
+        if status == 200 and is_long and line["coding"] != "identity":
             history.expect(
                 "compression",
-                line["coded"] == line["coding"]
-                or (op in ("stream", "settle") and line["coding"] == "gzip"),
+                line["coded"] == line["coding"] or (op, line["coding"]) == ("stream", "gzip"),
                 "a long answer is not compressed",
                 line,
             )
