@@ -279,7 +279,8 @@ def removals(history, c):
             )
         if status["archived"]:
             upto = max(
-                (a["upto"] for a in c.lines["archive"] if may_act(a, -1, line["t1"])), default=-1
+                (_covered(c, a) for a in c.lines["archive"] if may_act(a, -1, line["t1"])),
+                default=-1,
             )
             history.expect(
                 "archives",
@@ -291,6 +292,14 @@ def removals(history, c):
                 id=c.id,
                 upto=upto,
             )
+
+
+def _covered(c, archive):
+    """A bare position need not cover the search's own final results, which stay as verdicts."""
+    later = c.log[c.size(archive["upto"]) :]
+    are_kept = all(r["stage"] == "final" and r["source"] != "user" for r in later)
+    is_enough = later and are_kept and not archive.get("cursor")
+    return later[-1]["position"] if is_enough else archive["upto"]
 
 
 def inputs(history, c):

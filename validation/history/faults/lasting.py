@@ -55,6 +55,16 @@ async def lose_leader_s_link(striker):
     return await _outlast(striker, cluster.network.cut([leader.host], [other.host]))
 
 
+async def keep_only_the_leader(striker):
+    """A minority reaches the leader and no other node. Of five nodes, that is no majority."""
+    cluster = striker.cluster
+    leader = await asyncio.to_thread(cluster.leader) or cluster.nodes[0]
+    hosts = [node.host for node in cluster.nodes if node is not leader]
+    striker.dice.shuffle(hosts)
+    cuts = [cluster.network.cut([hosts[n]], hosts[n + 1 :]) for n in range(len(hosts) // 2)]
+    return await _outlast(striker, *cuts) | {"on": hosts[: len(cuts)]}
+
+
 async def lose_raft(striker):
     """One node's member reaches no other. Its supervisor and its servers do."""
     network, [node] = striker.cluster.network, await striker.some(1)
@@ -72,4 +82,4 @@ async def part_workers(striker):
 
 
 HANGS = (hang_members, hang_servers, hang_forks)
-CUTS = (lose_leader_s_link, lose_raft, part_workers)
+CUTS = (lose_leader_s_link, keep_only_the_leader, lose_raft, part_workers)

@@ -220,7 +220,7 @@ class Clients:
         if op in ("status", "archive") and line["status"] == 200 and "got" in line:
             c.state = "archived" if line["got"]["archived"] else line["got"]["state"]
         if cursors := line.get("cursors"):
-            c.cursors += [self.dice.choice(cursors), cursors[-1]]
+            c.cursors += [self.dice.choice(cursors), *cursors[-2:]]
         return line
 
     def spawn(self, work):

@@ -169,10 +169,10 @@ async def retire(clients, c, delay):
         upto = (
             positions[-2] if len(positions) > 1 and clients.dice.random() < 0.3 else positions[-1]
         )
-        body = {"upto": clients.dice.choice([upto, dict(c.cursors).get(upto, upto)])}
-        if (
-            await clients.about(c, "archive", "POST", "/archive", once=False, body=body, upto=upto)
-        )["status"] != 409:
+        cursor = clients.dice.choice([None, dict(c.cursors).get(upto)])
+        facts = {"body": {"upto": cursor or upto}, "upto": upto, "cursor": cursor}
+        line = await clients.about(c, "archive", "POST", "/archive", once=False, **facts)
+        if line["status"] != 409:
             await asyncio.sleep(clients.dice.uniform(0, 8))
             break
     if "delete" in plan:
