@@ -26,6 +26,7 @@ from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.validation import check_result
 from fabricsearch.service.wire.protocol import Report, ServerFrame
+from fabricsearch.service.worker.job import Job
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import prefix
@@ -157,6 +158,24 @@ def test_a_campaign_that_already_holds_one_ends_and_can_be_archived(change):
         await checks.check_front(world, campaign, "screen")
 
     scenario()
+
+
+@simulated()
+async def test_a_result_that_names_a_cable_list_that_is_not_stored_is_refused(world):
+    sound, spoiled = Job.finish, []
+
+    def finish(job, result):
+        sound(job, result)
+        if len(spoiled) < 3:
+            spoiled.append(job.key)
+            job.result = replace(job.result, design=CableList(sha256="0" * 64))
+
+    with patch.object(Job, "finish", finish):
+        campaign = await world.submit(campaign_named("misled", 20))
+        assert await is_put_away(world, campaign)
+    assert not any(each["design"].get("sha256") for each in world.store.results[campaign])
+    assert sum(each.server.counters.results_refused for each in world.servers.values()) == 3
+    assert (await world.status(campaign)).state == "done"
 
 
 @simulated()

@@ -5,11 +5,13 @@ from typing import NamedTuple
 
 import msgspec
 
+from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.asked import asked_key
 from fabricsearch.service.log.batch import identity, row_and_line
+from fabricsearch.service.log.blobs import part_key
 from fabricsearch.service.log.lane import Landed
 from fabricsearch.service.log.records import Head, encode
 from fabricsearch.service.log.validation import is_key
@@ -116,9 +118,10 @@ class Partition:
         for worker, message in sorted(waiting, key=lambda pair: isinstance(pair[1], Claim)):
             self._handle(state, worker, message, now)
 
-    def checked(self, result: Unchecked, was_asked_for: bool, now: float) -> None:
-        if not was_asked_for:
-            self.answers.append((result.worker, Closed(result.submit.attempt)))
+    def checked(self, result: Unchecked, is_found: bool, now: float) -> None:
+        if not is_found:
+            self._counters.results_refused += isinstance(result.refusal, Invalid)
+            self.answers.append((result.worker, result.refusal))
         elif state := self._states.get(result.submit.campaign):
             state.asked.add(result.key)
             self._take(state, result.worker, result.submit, now)
@@ -272,14 +275,23 @@ class Partition:
             return None
         user = None
         if result.source == "user":
-            user = Unchecked(
-                asked_key(submit.campaign, result.stage, result.design), worker, submit
-            )
+            request = asked_key(submit.campaign, result.stage, result.design)
+            user = Unchecked(request, worker, submit, Closed(submit.attempt))
         if not state.control.admits(bool(user), submit.leased_at):
             return Closed(submit.attempt)
         if user and state.must_check(user):
             self.to_check.append(user)
+        elif (part := _last_written(submit.campaign, result.design)) and part not in state.asked:
+            refusal = Invalid(submit.attempt, "it names a cable list that is not stored")
+            self.to_check.append(Unchecked(part, worker, submit, refusal))
         else:
             waiters = {submit.attempt: worker}
             state.pending[key] = Pending(row, line, user, waiters, submit.leased_at)
         return None
+
+
+def _last_written(campaign: str, design: Design) -> bytes | None:
+    """The key that shows a cable list to be stored whole, if the design names one by its hash."""
+    if isinstance(design, CableList) and not design.csv:
+        return part_key(campaign, design.sha256, 0)
+    return None

@@ -10,7 +10,7 @@ from msgspec import Struct
 from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Batch, compressed
 from fabricsearch.service.log.lane import Landed, rows_of
 from fabricsearch.service.log.records import Control
-from fabricsearch.service.wire.protocol import Stored, Submit, ToPartition
+from fabricsearch.service.wire.protocol import Answer, Stored, Submit, ToPartition
 from fabricsearch.store.base import Guard
 
 log = logging.getLogger(__name__)
@@ -45,11 +45,15 @@ class Holder(Struct, frozen=True, gc=False):
 
 
 class Unchecked(NamedTuple):
-    """A user's result. Once the campaign has stopped, it is saved only if the store has `key`."""
+    """A result that is saved only if the store has `key`.
+
+    That is the cable list that it names, or a user's request once the campaign has stopped.
+    """
 
     key: bytes
     worker: str
     submit: Submit
+    refusal: Answer
 
 
 class Pending(Struct, frozen=True, gc=False):
@@ -79,7 +83,7 @@ class CampaignState:
     claims: dict[bytes, Holder] = field(default_factory=dict)
     pending: dict[bytes, Pending] = field(default_factory=dict)
     asked: set[bytes] = field(default_factory=set)
-    """The keys that the store has shown, of what users have asked for."""
+    """The keys that the store has shown, of what users have asked for and of their lists."""
     next_sequence: int = 1
     repeated: int = 0
     disagreements: int = 0
