@@ -48,7 +48,8 @@ from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import SIMULATOR, Stage
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
 
-_REPACK_WAIT_S = 20
+_REPACK_WAIT_S = 60
+"""On slow disks repacking takes most of this, and a refused caller must download again."""
 _CREATION_TRIES = 8
 """Heirs of one campaign are created one at a time."""
 
@@ -260,8 +261,8 @@ class Campaigns(Readers):
             if self._context.clock.now() > deadline:
                 raise Unavailable(f"campaign {campaign} is still being repacked")
             await asyncio.sleep(4 * PAUSE_S)
-        await drop_leaked_summaries(self._store, campaign)
-        return await self.status(team, campaign)
+        tidying = drop_leaked_summaries(self._store, campaign)
+        return (await asyncio.gather(self.status(team, campaign), tidying))[0]
 
     async def delete(self, team: str | None, campaign: str) -> None:
         """One commit, which works even if the store is full or the campaign's records are damaged.

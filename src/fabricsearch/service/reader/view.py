@@ -107,13 +107,13 @@ class View:
     async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """One that can outlive the log. The campaign has ended."""
         await self.nothing_newer()
-        for stage in ALL_STAGES:
-            try:
-                await self.contenders(stage)
-            except TRANSIENT:
-                raise
-            except Exception as error:  # Its fronts are worth keeping alone.
-                log.warning("campaign %s keeps no contenders: %r", self.campaign, error)
+        for outcome in await asyncio.gather(
+            *map(self.contenders, ALL_STAGES), return_exceptions=True
+        ):
+            if isinstance(outcome, TRANSIENT) or not isinstance(outcome, Exception | list):
+                raise outcome
+            if isinstance(outcome, Exception):  # Its fronts are worth keeping alone.
+                log.warning("campaign %s keeps no contenders: %r", self.campaign, outcome)
         return await self.write_summary(guards)
 
     async def write_summary(self, guards: Sequence[Guard]) -> Draft | None:
