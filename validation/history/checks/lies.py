@@ -152,7 +152,8 @@ def unscored_finalists(lines):
     line = settled(lines, "pick")
     standing = {"settled": True, "problem": None, "gap": 0.01, "beyond": 0}
     results = {x["n"]: x["result"] for x in lines if x["op"] == "result"}
-    upto = results[line["got"][0]]["position"] - 1
+    log = pick(lines, "stream", lambda x: ok(x) and x["campaign"] == line["campaign"])["got"]
+    upto = min(results[n]["position"] for n in log if results[n]["stage"] == "final") - 1
     lines.append(line | {"op": "standing", "t0": 0, "got": standing | {"upto": upto}})
 
 
@@ -301,7 +302,7 @@ LIES = [
     ("closing", "a closed campaign saves", saves_while_closed),
     ("picks", "another wiring is picked", worse_pick),
     ("picks", "a filter is broken", lambda r: settled(r, "pick")["question"].update(max_cost=1)),
-    ("challengers", "settled before the winner is scored", unscored_finalists),
+    ("challengers", "settled before any finalist is scored", unscored_finalists),
     ("settled", "a stale standing", lambda r: settled(r, "standing")["got"].update(upto=1)),
     ("verdicts", "no verdicts", lambda r: later(r, early(r, "verdicts", bool), got=[])),
     ("bills", "a bill lacks a line", lambda r: pick(r, "bill", ok)["got"]["lines"].pop()),
