@@ -65,3 +65,20 @@ and one busy supervisor would stall its node's servers. It is the next step if t
 | Slow disks | A follower applies an entry only after its sync. While it is waited for, moves are an eighth of that wait apart, so they add little and cost little. |
 
 The price is that a majority's supervisors must now run, and not only their members. A supervisor's death already ended its member.
+
+## On 32 cores
+
+`benchmarks.service table ten` ran on an AMD EPYC virtual machine that did nothing else, though its host did. The rate rose from round to round with the host's load falling, so compare within a round.
+Each cell has the results a second and the median acknowledgement in ms.
+
+| Round | No wait for marks | `REST_S` of 10 ms | 4 ms | 1 ms |
+| --- | --- | --- | --- | --- |
+| 1 | 11,058; 115 | 14,009; 118 | 13,260; 119 | 13,560; 113 |
+| 2 | 15,402; 95 | 15,434; 112 | 15,648; 114 | 16,895; 115 |
+| 3 | 18,473; 101 | 18,350; 124 | 19,732; 122 | 19,274; 121 |
+
+So by themselves the marks keep the rate, and add 3, 17 and 23 ms, where the aim is 15. The guess that `REST_S` sets that was wrong: a tenth of it changes nothing.
+They were kept. The fallback, to take an unsealed mark for no proof, would make every `kill -9` beside a dead node wait for an operator, to save a few milliseconds.
+
+Against 0.5.0 the whole release does miss, in four alternating pairs: 13,200 results a second (11,100 to 13,700) against 15,800 (14,500 to 16,500), and 122 ms against 91.
+A result took about 110 µs more in the servers, 80 more in the breeders and 50 more in the supervisors. The first two have not been traced. The checks of results, the cursors' sums and the evidence for questions are all new there.

@@ -137,7 +137,11 @@ def test_neighbours_vary_each_gene_of_the_leaves(gene):
     assert values >= wanted[gene]
 
 
-@pytest.mark.xfail(strict=True, reason="an irregular wiring far from the front is left to chance")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an irregular wiring far from the front is left to chance",
+)
 def test_a_settled_search_has_tried_an_irregular_wiring_that_would_lead():
     leaves = Attached(400, 9, stride=3, fold=3, dimensions=(Dimension("ring", 400, 5, 2),))
     odd = Space(CAMPAIGN).snap(Genome((leaves, Upper(0, 400, 3, 5))))

@@ -199,7 +199,11 @@ async def test_saving_resumes_in_every_partition_within_five_seconds_of_a_death(
     assert all(world.store.results[c][-1]["position"] > resumed_at for c in campaigns)
 
 
-@pytest.mark.xfail(strict=True, reason="a paused worker is taken for dead, and its work done again")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="a paused worker is taken for dead, and its work done again",
+)
 @simulated(screen_s=0.3)
 async def test_no_wiring_is_computed_twice_after_a_fault(world):
     campaign = await world.submit(campaign_named("paused", 100))

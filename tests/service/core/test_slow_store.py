@@ -7,6 +7,7 @@ import pytest
 
 from fabricsearch.service.reader import view
 from tests.service.core.test_campaigns import api_of
+from tests.service.core.test_closing import evaluate, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation.loop import now
 from tests.service.simulation.world import campaign_named
@@ -60,3 +61,25 @@ async def test_a_running_campaign_s_status_makes_one_read_on_every_server(world)
         await api_of(world, name).status("team", campaign)
         await asyncio.sleep(5)
         assert await reads_in_a_row(world, lambda api: api.status("team", campaign), name) == 1
+
+
+async def reads_of_archiving(world):
+    """A user's evaluation has come after its summary, so that is written again."""
+    campaign = await put_away(world, "archived")
+    await evaluate(world, campaign, "a list")
+    await asyncio.sleep(30)
+    upto = (await api_of(world).extent("team", campaign))[0]
+    return await reads_in_a_row(world, lambda api: api.archive("team", campaign, upto))
+
+
+@simulated()
+async def test_archiving_reads_the_stages_contenders_together(world):
+    assert await reads_of_archiving(world) <= 12
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.RaisesGroup(AssertionError), reason="it takes a minute on slow disks"
+)
+@simulated()
+async def test_archiving_makes_as_few_reads_in_a_row_as_a_submission(world):
+    assert await reads_of_archiving(world) <= 7

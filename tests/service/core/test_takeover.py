@@ -128,7 +128,11 @@ async def test_a_cancelled_campaign_is_not_said_to_be_reading_its_results(world)
     assert (await world.status(campaign)).message is None
 
 
-@pytest.mark.xfail(strict=True, reason="each breeder reads the log from its start, and none ends")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="each breeder reads the log from its start, and none ends",
+)
 @simulated()
 async def test_a_campaign_ends_though_each_breeder_dies_before_it_has_read_the_log(world):
     campaign = await world.submit(campaign_named("long", RESULTS + 40))
