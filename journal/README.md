@@ -1,7 +1,7 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 504 are fixed, 6 are open,
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 525 are fixed, 9 are open,
 and 5 are limits that the manual states.
 
 ## The decisions of 0.6.0
@@ -22,6 +22,7 @@ and 5 are limits that the manual states.
 - [Trusting workers, and nodes' disks](trusting-workers.md)
 - [A quick fine stage, and a final stage for the few](two-levels-of-re-check.md)
 - [Two places where the screen and the fine stage differed](where-the-stages-differed.md)
+- [Yielding the lead for a slow link](yielding-the-lead.md)
 
 ## Open bugs
 
@@ -29,8 +30,11 @@ and 5 are limits that the manual states.
 | --- | --- |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
+| Wrong answer | [Where expert groups span racks, the screen sees a third of what missing trays cost](bugs/screen-underrates-missing-trays.md) |
 | Wrong answer | [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [Where unlike rounds of neighbouring stages meet, the screen is far too fast](bugs/stages-disagree-side-by-side.md) |
+| Hang | [With syncs of 0.3 s, archiving a campaign takes a minute or more](bugs/archiving-on-slow-disks-takes-a-minute.md) |
+| Broken promise | [A node of five that reaches only the leader serves nobody](bugs/node-that-reaches-only-the-leader-serves-nobody.md) |
 | Broken promise | [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
@@ -103,7 +107,11 @@ and 5 are limits that the manual states.
 
 ### Wrong answers
 
+- [A revised file inherits answers that nobody gave](bugs/a-revision-inherits-answers-that-nobody-gave.md)
 - [A row is taken for one cable where only its language or its order says otherwise](bugs/a-row-s-number-of-cables-is-guessed.md)
+- [A slower part beside a stated speed is not noticed](bugs/a-slower-part-is-not-noticed.md)
+- [An unchecked list displaces the contenders](bugs/an-unchecked-list-displaces-the-contenders.md)
+- [An unchecked list takes a searched wiring's praise](bugs/an-unchecked-list-takes-a-searched-wiring-s-praise.md)
 - [Archiving on a service drops a pick that is off the front](bugs/archiving-drops-a-pick-off-the-front.md)
 - [An audit passes a damaged archive](bugs/audit-passes-a-damaged-archive.md)
 - [A sound workbook with bands or a filter is refused, and a filter hides that rows are struck out](bugs/banded-or-filtered-workbooks-are-refused.md)
@@ -121,6 +129,7 @@ and 5 are limits that the manual states.
 - [After a loss of power, a lagging node copies a changed note of compaction](bugs/changed-compaction-is-copied-to-a-lagging-node.md)
 - [After a loss of power, a changed last revision outvotes the sound node](bugs/changed-last-revision-outvotes-the-sound-node.md)
 - [Time lost to failures counts copper where the bill buys optics](bugs/cheap-optics-counted-as-copper.md)
+- [`check` lists rails on which a drained job has no route](bugs/check-lists-rails-that-a-drained-job-cannot-use.md)
 - [After `cluster trust` of an old disk, a client's front kept results that were not saved](bugs/client-keeps-lost-results.md)
 - [The Python client crashes on numpy's numbers, and reads a misspelt stage as empty](bugs/client-refuses-numpy-and-takes-any-stage.md)
 - [`Client.submit` turns NaN into a blank field](bugs/client-sends-nan-as-a-blank.md)
@@ -163,6 +172,7 @@ and 5 are limits that the manual states.
 - [A filter on a page hides the warning that a screened proposal is the better buy](bugs/filtered-page-hides-a-better-proposal.md)
 - [An opened pick under a filter is replaced with no notice](bugs/filtered-pick-is-replaced-in-silence.md)
 - [One team's filters are there for the next](bugs/filters-outlast-signing-out.md)
+- [`--stage final` picks among other questions' finalists, with no warning](bugs/final-stage-picks-among-old-finalists.md)
 - [Fine steps of wirings that route alike are 2.2% apart, each with an error of 0.09%](bugs/fine-error-is-understated.md)
 - [Firmness keeps a pick that would break the buyer's filter](bugs/firmness-forgets-the-filter.md)
 - [Firmness names a better wiring in a case that changes no score](bugs/firmness-invents-a-better-wiring.md)
@@ -205,6 +215,7 @@ and 5 are limits that the manual states.
 - [Spines that had one name in two planes were read as one](bugs/name-in-two-planes-is-one-switch.md)
 - [Rows under a name that is shown once are dropped](bugs/name-shown-once-drops-rows.md)
 - [A campaign that is being deleted lists no proposals, with status 200](bugs/names-read-beside-a-delete-are-missing.md)
+- [Hosts' names that mix the pods give the ranks](bugs/names-that-mix-pods-give-the-ranks.md)
 - [A wiring that barely beats a proposal hides a much cheaper one that ties](bugs/narrow-win-hides-a-cheaper-tie.md)
 - [A leader's copy that the majority needs confirms the leader's damage](bugs/needed-copy-confirms-the-leader-s-damage.md)
 - [The NetBox and DOT exports read back as another wiring](bugs/netbox-reads-back-as-another-wiring.md)
@@ -218,6 +229,7 @@ and 5 are limits that the manual states.
 - [A quantity in a cell's number format was ignored](bugs/number-format-not-read.md)
 - [The mapping that is offered for NICs named by bus address has the wrong order](bugs/offered-nics-in-the-wrong-order.md)
 - [The `nics` that a refusal offered put both of a GPU's ports in one plane](bugs/offered-nics-pair-within-a-plane.md)
+- [An old run's campaign.json keeps the old defaults in silence](bugs/old-campaign-json-keeps-old-defaults-in-silence.md)
 - [A node of 0.4.0 serves in a later era, with no results or wrong positions](bugs/old-node-serves-in-a-later-era.md)
 - [Scores that are known to be wrong are shown with no warning](bugs/old-scores-are-not-marked.md)
 - [One changed bit shifts the position of every later result](bugs/one-flipped-bit-shifts-all-positions.md)
@@ -230,6 +242,8 @@ and 5 are limits that the manual states.
 - [A page freezes in silence when a poll gets no answer](bugs/page-freezes-on-a-silent-node.md)
 - [Patch panels between hosts and leaves are bought as a tier](bugs/panels-below-the-leaves-are-bought.md)
 - [Panels, power strips and management switches are bought](bugs/patch-panel-bought-as-a-switch.md)
+- [A finished campaign's pick is called settled after a later proposal](bugs/pick-called-settled-after-a-proposal.md)
+- [The pick fits one exact placement](bugs/pick-fits-one-placement.md)
 - [A range of ports is one cable](bugs/port-range-read-as-one-cable.md)
 - [Of the port keys `400` and `400.00`, the last wins](bugs/port-speed-given-twice.md)
 - [A row whose ports stand under other titles was bought as one cable](bugs/ports-under-other-titles.md)
@@ -240,6 +254,7 @@ and 5 are limits that the manual states.
 - [A quantity in another language, or outside the cells, was ignored](bugs/quantities-in-other-languages.md)
 - [A quantity under another name is ignored](bugs/quantity-column-ignored.md)
 - [A quantity in a note, a footnote or a comment is ignored](bugs/quantity-in-a-remark-ignored.md)
+- [Racks of 72 without a preset lose hosts of eight](bugs/racks-without-a-preset-lose-hosts-of-eight.md)
 - [On racks, `rail-only` names two builds](bugs/rail-only-name-hides-the-rack-build.md)
 - [A cell that names several switches is bought as one](bugs/range-of-switches-read-as-one.md)
 - [A workbook's placeholder zeros are read as quantities](bugs/recalculation-flag-spelled-true.md)
@@ -257,6 +272,7 @@ and 5 are limits that the manual states.
 - [A step's breakdown shows pipeline sends as data-parallel time](bugs/sends-are-shown-as-gradients.md)
 - [The screen makes all-to-alls that never leave a server wait for the fabric](bugs/sends-hold-up-all-to-alls-within-servers.md)
 - [Hosts named by serial number are ranked by it](bugs/serial-numbers-taken-as-ranks.md)
+- [A pick is called settled on results that its standing never weighed](bugs/settled-vouches-for-other-results.md)
 - [One name on a port of every switch is bought as a switch](bugs/shared-name-becomes-a-switch.md)
 - [Four digits of a key export another wiring](bugs/short-key-exports-another-wiring.md)
 - [A wiring's family says "side links" where it has none](bugs/side-links-that-are-none.md)
@@ -279,13 +295,16 @@ and 5 are limits that the manual states.
 - ["On hold" in a column of lengths or owners is passed over](bugs/status-in-a-harmless-column.md)
 - [A job's stops include the failures of spare GPUs](bugs/stops-count-the-spares.md)
 - [Rows that say Storage are kept](bugs/storage-rows-kept.md)
+- [A stored campaign's export numbers some ports anew](bugs/stored-campaign-exports-other-ports.md)
 - [Two ditto marks swallow the cable between them](bugs/stray-quotes-swallow-rows.md)
 - [The stress test never takes a GPU's only link](bugs/stress-spares-the-last-link.md)
 - [Rows that are struck out, hidden or red are bought](bugs/struck-out-rows-are-bought.md)
 - [Of two tables side by side, the second is ignored](bugs/table-beside-table-ignored.md)
 - [A point between thousands is still a decimal point in `--gpu-price` and in JSON text](bugs/thousands-point-in-an-option-or-json-text.md)
 - [A point between thousands is read as a decimal point](bugs/thousands-point-read-as-decimal.md)
+- [Time within servers is shown as the bubble](bugs/time-within-servers-shown-as-bubble.md)
 - [`To spend more` buys nothing](bugs/to-spend-more-is-slower.md)
+- [A switch that loses servers anyway can lose more by position](bugs/too-few-servers-lost-by-position.md)
 - [Trays that are named before their rack are dealt into wrong racks](bugs/tray-first-names-mix-racks.md)
 - [Twin ports were read at twice the speed, or as half the cables](bugs/twin-ports-misread.md)
 - [The ports `swp1s0-1` are read as one cable](bugs/two-lanes-read-as-one-cable.md)
@@ -414,6 +433,7 @@ and 5 are limits that the manual states.
 
 ### Crashes
 
+- [A list that is sent before the front has loaded fails](bugs/a-list-sent-before-the-front-loads-fails.md)
 - [A backup to a device crashes, and one to a pipe is not read back](bugs/backup-to-a-device-crashes.md)
 - [One empty kernel file keeps every worker on a machine from starting](bugs/damaged-cache-never-mended.md)
 - [A changed bit in `member.json` could end a node with an unforeseen error](bugs/damaged-record-of-a-node.md)
@@ -472,6 +492,7 @@ and 5 are limits that the manual states.
 - ["How firm is it?" tries relaying where a server has one GPU](bugs/firmness-tries-relays-in-a-server-of-one.md)
 - [A valid cable list is saved as failed for a fixed limit of 8 GiB](bugs/fixed-memory-limit-fails-valid-list.md)
 - [`--out new/` writes a file called `new`](bugs/folder-s-name-becomes-a-file-s.md)
+- [A footer of several cells is read as a cable](bugs/footers-are-read-as-cables.md)
 - [A backup from a disk calls a sound log damaged](bugs/from-disk-calls-a-sound-log-damaged.md)
 - [`--from-disk` refuses a sound disk, or takes another cluster's, on the word of `member.json`](bugs/from-disk-trusts-member-json.md)
 - [`front` shows proposals without their names](bugs/front-leaves-out-proposals-names.md)
@@ -479,6 +500,7 @@ and 5 are limits that the manual states.
 - [Ports such as `0x0c` were taken for quantities, and a `.zip` could be no zip](bugs/hexadecimal-ports-and-zip-names.md)
 - [An interrupted `cluster init`, `restore` or first `up` is refused when it is typed again](bugs/interrupted-init-is-in-its-own-way.md)
 - [An interrupted new quote is given advice that cannot be followed](bugs/interrupted-new-quote-gets-wrong-advice.md)
+- [A `shortlist` that is interrupted leaves a finished run unreadable](bugs/interrupted-question-leaves-a-folder-unread.md)
 - [A program's `Saved` failed once its run had been extended](bugs/kept-reader-fails-after-an-extension.md)
 - [A killed backup leaves a hidden part of its zip for good](bugs/killed-backup-leaves-its-zip.md)
 - [A backup that was stopped left a copy of the store in the operator's folder](bugs/killed-backup-leaves-store-copy.md)
@@ -489,6 +511,7 @@ and 5 are limits that the manual states.
 - [A summary that 0.3.0 leaked stays until its campaign is deleted](bugs/leaked-summaries-stay.md)
 - [The list of a long catalogue took five times the memory that it needs](bugs/long-catalogue-s-list-fills-memory.md)
 - [A long `score` gives up at once when its server fails](bugs/long-score-has-no-patience-left.md)
+- [A leader behind a lossy link keeps the lead, and saving crawls](bugs/lossy-leader-keeps-the-lead.md)
 - [One lost cable list stops a new quote from reusing anything](bugs/lost-cable-list-stops-a-quote-s-reuse.md)
 - [One `token create` whose reply is lost leaves two valid tokens](bugs/lost-reply-makes-two-tokens.md)
 - [A machine's passing fault leaves sound wirings out](bugs/machines-segfaults-cost-sound-wirings.md)
@@ -525,6 +548,7 @@ and 5 are limits that the manual states.
 - [An evaluation of over 5 s is dropped and begun again by any server but the campaign's home](bugs/relayed-evaluation-restarts.md)
 - [A node that was removed while it joined became a voter all the same](bugs/removed-node-joins-again.md)
 - [A wiring that is scored again after a minute without workers is missing from `repeated`](bugs/repeat-after-a-long-pause-is-not-counted.md)
+- [A result can name a cable list that is not stored](bugs/result-names-a-missing-cable-list.md)
 - [A revision, a date, a kind of port or a switch called rail stops a sound file](bugs/revisions-and-plain-names-are-asked-about.md)
 - [A revoked token's secret is still shown](bugs/revoked-secret-stays-shown.md)
 - [A worker's token that a node of 0.4.0 has revoked still passes on upgraded nodes for a moment](bugs/revoked-worker-token-lingers-in-an-upgrade.md)

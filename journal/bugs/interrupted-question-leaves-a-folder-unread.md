@@ -1,6 +1,6 @@
 # A `shortlist` that is interrupted leaves a finished run unreadable
 
-Kind: fault. Status: fixed.
+Kind: broken promise. Status: fixed.
 
 Found by a tester. After Ctrl-C or `kill -9` while a later question wrote the folder's files, every command refused the folder as unfinished, until `run` was given its campaign file again.
 A second reader got the same refusal while the files were being written. Nothing was lost, since the store had it all.

@@ -1,6 +1,6 @@
 # `audit --rescore` blamed honest workers once a later question had been settled
 
-Kind: wrong answer. Status: fixed, before any release had it.
+Kind: wrong answer. Status: fixed. No release had it.
 
 Found by running `shortlist --gpu-price 2000 --min-resilience 0.5` on an honest run, and then the audit. It exited with 1, and said that three final results differed.
 
