@@ -9,6 +9,7 @@ and 5 are limits that the manual states.
 - [Re-checking for the buyer's question](challengers.md)
 - [Changes on slow disks](changes-on-slow-disks.md)
 - [Checking what is saved](checking-what-is-saved.md)
+- [Checking 0.6.0's promises from outside](checks-of-0.6.0.md)
 - [Closing the last losses, and freezing recovery](closing-the-last-losses.md)
 - [The traffic of current models](current-models.md)
 - [Cursors: naming a prefix by its digest](cursors.md)
