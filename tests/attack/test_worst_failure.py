@@ -41,8 +41,8 @@ def islands_and_rails(group, stride, fold, uplinks):
 @pytest.mark.parametrize(
     ("team", "design"),
     [
-        ("07-forwarding", islands_and_rails(192, stride=2, fold=8, uplinks=6)),
-        ("07-forwarding", islands_and_rails(96, stride=4, fold=16, uplinks=4)),
+        ("../search/campaigns/forwarding", islands_and_rails(192, stride=2, fold=8, uplinks=6)),
+        ("../search/campaigns/forwarding", islands_and_rails(96, stride=4, fold=16, uplinks=4)),
         ("02-llama-spray", Genome((Attached(400, 32, stride=16, dimensions=RINGS),))),
         ("02-llama-spray", Genome((Attached(400, 49, stride=2), Upper(0, 800, 4, switches=2)))),
         ("02-llama-spray", Genome((Attached(400, 52, stride=2), Upper(0, 400, 5, switches=2)))),

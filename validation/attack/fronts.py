@@ -1,6 +1,6 @@
 """Search without the textbook designs, and go through the front as a network architect would.
 
-    python -m validation.attack.fronts benchmarks/teams/07-forwarding.yaml DIR --gpus 1024
+    python -m validation.attack.fronts benchmarks/teams/07-thrifty-forwarding.yaml DIR --gpus 1024
 
 With no campaign it goes through the `front.json` and `campaign.json` that are already in DIR.
 """
