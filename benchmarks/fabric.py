@@ -27,9 +27,9 @@ from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.paths import path_lengths
-from fabricsearch.fabric.portable import compile_loops
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.kernels.portable import compile_loops
 from fabricsearch.simulate.result import Result
 
 T = TypeVar("T")

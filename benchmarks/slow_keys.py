@@ -21,8 +21,8 @@ from fabricsearch.fabric import labelling
 from fabricsearch.fabric.build import build_compact
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.portable import compile_loops
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.kernels.portable import compile_loops
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.variation import Variation
 

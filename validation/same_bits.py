@@ -19,8 +19,8 @@ from benchmarks.evaluator import searched
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.kernels.workspace import Lease
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.screen.kernels.workspace import Lease
 from tests.simulate.elsewhere import Elsewhere
 from validation.screen.cases import random_case
 

@@ -21,8 +21,8 @@ from benchmarks.search.raw import RawWiring
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.jit import cache_root
 from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.kernels.jit import cache_root
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn

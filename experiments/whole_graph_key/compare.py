@@ -12,7 +12,7 @@ from fabricsearch.fabric.assemble import compact_of_design
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.compact import graph_of_compact
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.portable import compile_loops
+from fabricsearch.kernels.portable import compile_loops
 
 
 def whole_graph_order(graph: Graph) -> list[int]:

@@ -19,7 +19,7 @@ from tests.waiting import until
 
 _LOCAL_HEADER_BYTES = 30
 _A_KERNEL = """
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 
 @kernel
 def twice(number):

@@ -7,7 +7,6 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from fabricsearch.fabric import portable
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.build import build_compact, build_graph
@@ -20,6 +19,7 @@ from fabricsearch.fabric.lossless import lossless_classes
 from fabricsearch.fabric.numbering import groups_of
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.kernels import portable
 from tests.fabric.campaigns import cable_list, campaign, random_genome, random_graph, switch
 
 

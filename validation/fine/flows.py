@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.plan import transfers
 from fabricsearch.simulate.fine.routes.bundles import Bundles
 from fabricsearch.simulate.fine.routes.hashing import empty_wave, hash_flows, salt_of

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.sharing.problem import TOLERANCE, Uses
 from fabricsearch.simulate.workload.costs import Floats
 

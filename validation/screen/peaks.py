@@ -3,9 +3,9 @@
 import numba
 import numpy as np
 
-from fabricsearch.simulate.screen.kernels.arena import vector_of
-from fabricsearch.simulate.screen.kernels.moments import moments
-from fabricsearch.simulate.screen.kernels.workspace import Lease
+from fabricsearch.kernels.arena import vector_of
+from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.workspace import Lease
 from fabricsearch.simulate.screen.peaks.maximum import fit_kinds, new_peak_cache, raise_peaks
 from fabricsearch.simulate.screen.peaks.tally import count_links, new_tally, retallied
 

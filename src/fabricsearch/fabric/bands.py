@@ -7,7 +7,7 @@ import numpy as np
 from fabricsearch.fabric.catalogue import ANY_LENGTH, Catalogue
 from fabricsearch.fabric.needs import Band
 from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.portable import Int32s, Int64s, loop, zeros
+from fabricsearch.kernels.portable import Int32s, Int64s, loop, zeros
 
 
 class Banding(NamedTuple):

@@ -16,10 +16,10 @@ from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.fabric.portable import expect_wirings
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.textbook import FAMILIES, Build, textbook_builds
+from fabricsearch.kernels.portable import expect_wirings
 
 _NEEDS = {
     "multi-plane": "two or more ports a GPU",

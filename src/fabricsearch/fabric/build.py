@@ -20,7 +20,6 @@ from fabricsearch.fabric.compact import (
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.numbering import groups_of, kinds_of_rows
-from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
 from fabricsearch.fabric.shape import (
     ceil_div,
     check_genome,
@@ -29,6 +28,7 @@ from fabricsearch.fabric.shape import (
     pod_count,
     tier_sizes,
 )
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class _Cut(NamedTuple):

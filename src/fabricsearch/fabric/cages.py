@@ -16,7 +16,7 @@ from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.needs import Band, Needs
 from fabricsearch.fabric.numbering import Groups
 from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class Upgrades(NamedTuple):

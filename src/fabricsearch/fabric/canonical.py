@@ -14,7 +14,7 @@ from fabricsearch.fabric.compact import (
 )
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.labelling import Edges, canonical_ranks
-from fabricsearch.fabric.portable import (
+from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
     Int64s,

@@ -17,8 +17,8 @@ from fabricsearch.campaign.hardware import Cable, Hardware, Nic, Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import STEPS_PER_M
-from fabricsearch.fabric.portable import Int32s
 from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
+from fabricsearch.kernels.portable import Int32s
 
 MONEY_UNITS = 10**9
 POWER_UNITS = 10**3

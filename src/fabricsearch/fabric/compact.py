@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.graph import DEEPEST_TIER, Graph, gpu_rows
-from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class SwitchLinks(NamedTuple):

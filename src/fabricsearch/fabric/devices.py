@@ -8,7 +8,7 @@ from fabricsearch.fabric.catalogue import Catalogue, Ports
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.needs import Devices
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class Tally(NamedTuple):

@@ -6,8 +6,8 @@ Prices play no part, so a new quote moves nothing.
 from typing import NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.portable import inner
 from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.kernels.portable import inner
 
 STEPS_PER_M = 2
 """Lengths are counted in steps of half a metre."""

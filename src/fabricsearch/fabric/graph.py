@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.portable import Int32s, loop, zeros
+from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 Integers = NDArray[np.integer[Any]]
 

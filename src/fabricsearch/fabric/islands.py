@@ -6,7 +6,7 @@ import numpy as np
 
 from fabricsearch.fabric.compact import Compact, Links, SwitchLinks, switch_links
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.portable import Int32s, loop, set_size, zero_sets, zeros
+from fabricsearch.kernels.portable import Int32s, loop, set_size, zero_sets, zeros
 
 
 class Members(NamedTuple):

@@ -12,7 +12,7 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers, components, plain_graph
 from fabricsearch.fabric.numbering import groups_of, kinds_of_hashes
-from fabricsearch.fabric.portable import Hashes, Int32s, loop, scramble, wrap, zero_hashes, zeros
+from fabricsearch.kernels.portable import Hashes, Int32s, loop, scramble, wrap, zero_hashes, zeros
 
 _MAX_ROUNDS = 16
 _MAX_PROBES, _MAX_PROBED_EDGES = 1000, 8_000_000

@@ -16,7 +16,7 @@ import numpy as np
 from fabricsearch.fabric.canonical import first_two_gpus
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.numbering import kinds_of_hashes
-from fabricsearch.fabric.portable import (
+from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
     loop,

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.portable import Hashes, Int32s, inner, loop, signed, wrap, zeros
+from fabricsearch.kernels.portable import Hashes, Int32s, inner, loop, signed, wrap, zeros
 
 _ODD = 0x5851F42D4C957F2D
 

@@ -14,8 +14,8 @@ from fabricsearch.fabric.graph import Integers, components
 from fabricsearch.fabric.islands import Islands, gpu_members, islands_of
 from fabricsearch.fabric.losses import Losses
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.portable import Int32s, loop, scramble, wrap, zero_hashes, zeros
 from fabricsearch.fabric.positions import EMPTY, of_ports, port_rows
+from fabricsearch.kernels.portable import Int32s, loop, scramble, wrap, zero_hashes, zeros
 
 _MOST_KINDS = 64
 """A switch that loses servers anyway, and parts the GPUs in more ways, keeps its count. Trying all

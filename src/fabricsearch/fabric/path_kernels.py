@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 
 _Array = NDArray[np.int32]
 _UNREACHED = 2**30

@@ -9,9 +9,9 @@ import numpy as np
 
 from fabricsearch.fabric.floor import Floor, stock_steps
 from fabricsearch.fabric.numbering import Groups, groups_of
-from fabricsearch.fabric.portable import Int32s, Int64s, inner, loop, zeros
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks
+from fabricsearch.kernels.portable import Int32s, Int64s, inner, loop, zeros
 
 
 class Places(NamedTuple):

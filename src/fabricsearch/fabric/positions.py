@@ -10,7 +10,7 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
 from fabricsearch.fabric.graph import components
 from fabricsearch.fabric.islands import islands_of
-from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 EMPTY = -1
 _LEAST_WING = 2

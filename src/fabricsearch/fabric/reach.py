@@ -31,8 +31,8 @@ from fabricsearch.fabric.islands import (
 from fabricsearch.fabric.losses import Losses, doubtful_leaves, is_doubtful_split
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.pairing import first_crossing, lost_by_position
-from fabricsearch.fabric.portable import Int32s
 from fabricsearch.fabric.splitting import splits_of
+from fabricsearch.kernels.portable import Int32s
 
 
 class Connectivity(NamedTuple):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.islands import Contacts, Forest, Islands, Members
-from fabricsearch.fabric.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class Split(NamedTuple):

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.compact import Compact, empty_columns
 from fabricsearch.fabric.devices import speed_index
-from fabricsearch.fabric.portable import Int32s, loop, zeros
 from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 
 class Trunks(NamedTuple):

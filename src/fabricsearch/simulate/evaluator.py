@@ -11,6 +11,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.lifelines import lifelines
 from fabricsearch.fabric.oversubscription import oversubscription
 from fabricsearch.fabric.reach import Connectivity, connectivity
+from fabricsearch.kernels.memory import free_spares
 from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
@@ -18,7 +19,6 @@ from fabricsearch.simulate.fine.means import FineTimes
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
 from fabricsearch.simulate.giving_up import Race
-from fabricsearch.simulate.memory import free_spares
 from fabricsearch.simulate.pieces import Spread, in_turn
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import Fabric

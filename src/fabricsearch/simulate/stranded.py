@@ -11,16 +11,16 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.compact import Compact, compact_of
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.fabric.portable import Int32s
 from fabricsearch.fabric.reach import Reach
+from fabricsearch.kernels.arena import release
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.portable import Int32s
+from fabricsearch.kernels.structs import Int32, Struct, Vector, dtype_of
+from fabricsearch.kernels.workspace import Lease, Workspace
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.routing.ports import lend_ports
 from fabricsearch.simulate.screen.jobs import ScreenedJob
-from fabricsearch.simulate.screen.kernels.arena import release
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector, dtype_of
-from fabricsearch.simulate.screen.kernels.workspace import Lease, Workspace
 from fabricsearch.simulate.screen.load import Motif, Pattern
 from fabricsearch.simulate.screen.loads.circles import circles_of
 from fabricsearch.simulate.screen.placed import Placed

@@ -4,9 +4,9 @@ import numpy as np
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.kernels.tables import mix
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.routing.keys import numbered
-from fabricsearch.simulate.screen.kernels.tables import mix
 from fabricsearch.simulate.screen.stage import Screen
 
 mixed = numba.njit(lambda key, value: mix(key, value))

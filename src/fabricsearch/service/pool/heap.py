@@ -5,7 +5,7 @@ import time
 
 import psutil
 
-from fabricsearch.simulate.memory import give_back
+from fabricsearch.kernels.memory import give_back
 
 SLACK_BYTES = 60 * 10**6
 """This much freed memory is kept, since the usual task would only ask for it again."""

@@ -11,8 +11,8 @@ from typing import TypeVar
 import filelock
 from numba.core import event
 
-from fabricsearch.fabric.jit import cache_root
-from fabricsearch.fabric.portable import LOOPS
+from fabricsearch.kernels.jit import cache_root
+from fabricsearch.kernels.portable import LOOPS
 from fabricsearch.service.pool.signatures import LIST, compile_listed
 from fabricsearch.service.system.lifetime import ctrl_c_held, die_with
 from fabricsearch.service.system.resources import usable_cores

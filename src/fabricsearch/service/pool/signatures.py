@@ -20,7 +20,8 @@ from numba.extending import is_jitted
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.paths import path_lengths
-from fabricsearch.fabric.portable import Int32s, Int64s
+from fabricsearch.kernels.portable import Int32s, Int64s
+from fabricsearch.kernels.structs import StructType
 from fabricsearch.simulate.fine.routes.bundles import no_bundles
 from fabricsearch.simulate.fine.routes.stand_ins import stand_in
 from fabricsearch.simulate.proof import proof_digest, small_evaluator
@@ -30,7 +31,6 @@ from fabricsearch.simulate.screen.failures.alike import write_remainder_keys
 from fabricsearch.simulate.screen.failures.districts import bound_district, find_districts
 from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.healthy import find_circles
-from fabricsearch.simulate.screen.kernels.structs import StructType
 from fabricsearch.simulate.workload.costs import Floats
 
 LIST = Path(__file__).with_name("signatures.jsonl")

@@ -7,13 +7,13 @@ from typing import NamedTuple, TypeVar, get_args
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.kernels.memory import give_back
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.lengths import Lengths, step_lengths
 from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.runs import MOST_SEEDS, Aim, Run
 from fabricsearch.simulate.fine.timing import Trial
-from fabricsearch.simulate.memory import give_back
 from fabricsearch.simulate.pieces import Spread, divisible, in_turn
 from fabricsearch.simulate.routing.network import NONE, Network
 from fabricsearch.simulate.routing.ports import Ports

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inner_kernel
+from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.fine.plan import START, Plan
 
 TOGETHER = 1e-10

@@ -5,8 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.hashing import splitmix
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.hashing import splitmix
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import Indices
 
 Keys = NDArray[np.uint64]

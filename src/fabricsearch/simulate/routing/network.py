@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 
 Indices = NDArray[np.int32]
 Distances = NDArray[np.int16]

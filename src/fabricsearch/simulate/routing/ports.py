@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices
 from fabricsearch.simulate.workload.costs import Floats
 

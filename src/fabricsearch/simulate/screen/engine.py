@@ -2,18 +2,18 @@
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.routing.network import NONE, Indices
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     copied,
     empty,
     new,
     release,
     vector_of,
 )
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import bits_of, mix
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import bits_of, mix
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.loads.convoy import Spreader, new_spreader
 from fabricsearch.simulate.screen.loads.demands import Demands, no_demands
 from fabricsearch.simulate.screen.loads.plans import PlanCache, Planner, new_planner

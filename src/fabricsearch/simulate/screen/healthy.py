@@ -1,8 +1,6 @@
 """The kernels that work out a load's pace with every switch up."""
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.screen.engine import Engine
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     address_of,
     copied,
@@ -11,9 +9,11 @@ from fabricsearch.simulate.screen.kernels.arena import (
     release,
     vector_of,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.moments import same
-from fabricsearch.simulate.screen.kernels.structs import Struct, Vector
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.moments import same
+from fabricsearch.kernels.structs import Struct, Vector
+from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.load import Pattern
 from fabricsearch.simulate.screen.loads.circles import Circles, circles_of
 from fabricsearch.simulate.screen.loads.gathering import new_gatherer

@@ -6,8 +6,8 @@ from functools import partial
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.lanes import DOUBLES
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.floor import Floor, Whole, whole_of

@@ -19,13 +19,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.jit import kernel
 from fabricsearch.fabric.space.values import divisors
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.structs import Int32, Struct, Vector, dtype_of
+from fabricsearch.kernels.tables import Groups, mix, plus
 from fabricsearch.simulate.routing.keys import Keys, keys_of, numbered, scrambled
 from fabricsearch.simulate.routing.network import NONE, Indices
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector, dtype_of
-from fabricsearch.simulate.screen.kernels.tables import Groups, mix, plus
 from fabricsearch.simulate.screen.seating import Role, Seating, seating_of, traffic_key
 from fabricsearch.simulate.screen.wiring.symmetry import Rotation
 from fabricsearch.simulate.workload.traffic import Traffic

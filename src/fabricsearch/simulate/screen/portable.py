@@ -5,11 +5,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.portable import Int64s
+from fabricsearch.kernels.portable import Int64s
+from fabricsearch.kernels.structs import dtype_of
 from fabricsearch.simulate.routing.keys import numbered
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.failures.crossing import Listing, Row, Run
-from fabricsearch.simulate.screen.kernels.structs import dtype_of
 from fabricsearch.simulate.screen.loads.demands import Demand
 from fabricsearch.simulate.screen.loads.profiles import Profiles
 from fabricsearch.simulate.screen.loads.share import Share

@@ -10,7 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.portable import Int64s
+from fabricsearch.kernels.arena import Released
+from fabricsearch.kernels.portable import Int64s
+from fabricsearch.kernels.structs import dtype_of
+from fabricsearch.kernels.workspace import Lease
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen import engine as kernels
@@ -20,9 +23,6 @@ from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.failures.outage import Ways
 from fabricsearch.simulate.screen.failures.rerouting import Exposed, find_ways
 from fabricsearch.simulate.screen.healthy import Order, find_circles, route
-from fabricsearch.simulate.screen.kernels.arena import Released
-from fabricsearch.simulate.screen.kernels.structs import dtype_of
-from fabricsearch.simulate.screen.kernels.workspace import Lease
 from fabricsearch.simulate.screen.load import Load, rotations_in
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.plans import new_plan_cache

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.routing.keys import Keys, mix, numbered
 from fabricsearch.simulate.routing.network import NONE, Indices, group_by
 from fabricsearch.simulate.workload.traffic import Traffic

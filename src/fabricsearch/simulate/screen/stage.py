@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.portable import Int64s
+from fabricsearch.kernels.portable import Int64s
 from fabricsearch.simulate.pieces import Spread, divisible, in_turn
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import Indices

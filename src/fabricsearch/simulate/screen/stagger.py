@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.terms import MIXED, TINY, tables_of
 from fabricsearch.simulate.screen.transfers import Transfer

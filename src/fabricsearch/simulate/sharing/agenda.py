@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel
+from fabricsearch.kernels.jit import inner_kernel
 
 
 class Agenda(NamedTuple):

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel
-from fabricsearch.simulate.lanes import (
+from fabricsearch.kernels.jit import inner_kernel
+from fabricsearch.kernels.lanes import (
     DOUBLES,
     least,
     load,

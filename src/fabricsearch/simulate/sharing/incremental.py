@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel
-from fabricsearch.simulate.lanes import DOUBLES
+from fabricsearch.kernels.jit import inner_kernel
+from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.sharing.agenda import Agenda, clear, empty_agenda, least_key, put, take
 from fabricsearch.simulate.sharing.problem import TOLERANCE, Uses
 from fabricsearch.simulate.workload.costs import Floats

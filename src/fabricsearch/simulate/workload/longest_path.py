@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.lanes import DOUBLES, higher, load, spread, store
+from fabricsearch.kernels.jit import inner_kernel, kernel
+from fabricsearch.kernels.lanes import DOUBLES, higher, load, spread, store
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.step import Moment, Step
 

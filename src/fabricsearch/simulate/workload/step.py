@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from fabricsearch.fabric.portable import Int32s, loop
+from fabricsearch.kernels.portable import Int32s, loop
 
 Nodes = Int32s
 

@@ -10,9 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
-from fabricsearch.simulate.fine.routes.loads import Loads
-from fabricsearch.simulate.lanes import (
+from fabricsearch.kernels.jit import inner_kernel, kernel
+from fabricsearch.kernels.lanes import (
     SINGLES,
     Lanes,
     greatest,
@@ -22,6 +21,7 @@ from fabricsearch.simulate.lanes import (
     spread,
     store,
 )
+from fabricsearch.simulate.fine.routes.loads import Loads
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.sharing.dense import Variables
 from fabricsearch.simulate.sharing.problem import Uses

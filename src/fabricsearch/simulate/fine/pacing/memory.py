@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel
+from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.fine.pacing.contention import Contention, Singles, most_overloaded
 from fabricsearch.simulate.routing.keys import mix
 from fabricsearch.simulate.routing.network import NONE

@@ -9,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
+from fabricsearch.kernels.lanes import DOUBLES, lowest_bit
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan
 from fabricsearch.simulate.fine.replay.packs import (
     Sending,
@@ -28,7 +29,6 @@ from fabricsearch.simulate.fine.timers import (
     followers_of,
     soonest,
 )
-from fabricsearch.simulate.lanes import DOUBLES, lowest_bit
 from fabricsearch.simulate.routing.keys import whole
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.sharing.incremental import Shares, idle_shares, settle, start, stop

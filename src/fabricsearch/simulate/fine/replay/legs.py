@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inner_kernel
+from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.fine.routes.blocks import block_between
 from fabricsearch.simulate.fine.routes.hashing import (
     NEXT_FLOW,

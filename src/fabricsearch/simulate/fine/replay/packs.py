@@ -9,9 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel
-from fabricsearch.simulate.fine.timers import TOGETHER
-from fabricsearch.simulate.lanes import (
+from fabricsearch.kernels.jit import inner_kernel
+from fabricsearch.kernels.lanes import (
     DOUBLES,
     greatest,
     higher,
@@ -22,6 +21,7 @@ from fabricsearch.simulate.lanes import (
     store,
     where,
 )
+from fabricsearch.simulate.fine.timers import TOGETHER
 from fabricsearch.simulate.workload.costs import Floats
 
 _PACK = np.dtype(

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.replay.legs import (
     OWN_STEPS,
     Legs,

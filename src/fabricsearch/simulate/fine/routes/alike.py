@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers, add_rows
 from fabricsearch.simulate.routing.keys import (
     Keys,

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.fine.routes.paths import Twins

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel
+from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.fine.routes.bundles import Bundles
 from fabricsearch.simulate.fine.routes.paths import HEADER, SIZE, TOP_GBPS, Paths, onward
 from fabricsearch.simulate.routing.keys import Keys, mix, whole

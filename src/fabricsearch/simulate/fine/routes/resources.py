@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.blocks import Parties
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.fine.routes.paths import Links, shortest_paths

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.routing.keys import (

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
+from fabricsearch.kernels.lanes import DOUBLES, load, spread, store
 from fabricsearch.simulate.fine.routes.paths import TOTAL_GBPS, Paths, onward, places_in
-from fabricsearch.simulate.lanes import DOUBLES, load, spread, store
 from fabricsearch.simulate.routing.keys import Keys, mix, whole
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices
 from fabricsearch.simulate.workload.costs import Floats

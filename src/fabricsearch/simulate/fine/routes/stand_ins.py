@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.bundles import Bundles, no_bundles
 from fabricsearch.simulate.fine.routes.paths import Paths
 from fabricsearch.simulate.fine.routes.spraying import most_sprayed_links

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.bundles import Bundles
 from fabricsearch.simulate.fine.routes.hashing import Wave, empty_wave, hash_flows, salt_of
 from fabricsearch.simulate.fine.routes.paths import Paths

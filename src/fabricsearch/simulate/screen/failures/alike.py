@@ -6,13 +6,13 @@ leaf on its own, merges what is left without either into the same network.
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.fabric.portable import Int64s
+from fabricsearch.kernels.arena import copied, empty, nones, release, vector_of
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.portable import Int64s
+from fabricsearch.kernels.structs import Int32, Vector
+from fabricsearch.kernels.tables import counting, mix, plus
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.engine import Engine
-from fabricsearch.simulate.screen.kernels.arena import copied, empty, nones, release, vector_of
-from fabricsearch.simulate.screen.kernels.structs import Int32, Vector
-from fabricsearch.simulate.screen.kernels.tables import counting, mix, plus
 from fabricsearch.simulate.screen.wiring.network import link_keys, numbered, own_colours, refine
 from fabricsearch.simulate.screen.wiring.symmetry import exchanging, join
 

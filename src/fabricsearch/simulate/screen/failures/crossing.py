@@ -5,11 +5,7 @@ The leaves of a pod often have the same demands. Those then go together until th
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.screen.engine import Engine
-from fabricsearch.simulate.screen.failures.outage import Outage
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     copied,
     empty,
@@ -18,9 +14,10 @@ from fabricsearch.simulate.screen.kernels.arena import (
     struct_at,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Groups,
     bits_of,
     grouped,
@@ -30,6 +27,9 @@ from fabricsearch.simulate.screen.kernels.tables import (
     number_of,
     plus,
 )
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
+from fabricsearch.simulate.screen.engine import Engine
+from fabricsearch.simulate.screen.failures.outage import Outage
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.demands import (
     Demand,

@@ -7,16 +7,16 @@ cross one of its switches grow, and one spreading bounds the failure of each, al
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.arena import empty, new, nones, release, vector_of
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
+from fabricsearch.kernels.tables import counting
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.crossing import add_crossing
 from fabricsearch.simulate.screen.failures.links import count_changed_links
 from fabricsearch.simulate.screen.failures.rerouting import Exposed, expose, raise_to_tally
-from fabricsearch.simulate.screen.kernels.arena import empty, new, nones, release, vector_of
-from fabricsearch.simulate.screen.kernels.moments import moments
-from fabricsearch.simulate.screen.kernels.structs import Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import counting
 from fabricsearch.simulate.screen.peaks.tally import tally_over
 from fabricsearch.simulate.screen.wiring.distances import row_of
 from fabricsearch.simulate.screen.wiring.network import edges_of

@@ -9,16 +9,16 @@ passes no traffic on can only be the first of those nodes.
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.fabric.portable import Int64s
+from fabricsearch.kernels.arena import clear, empty, new, release, vector_of, zeros
+from fabricsearch.kernels.calls import helper, inlined, vectorised
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.portable import Int64s
+from fabricsearch.kernels.structs import Int8, Int32, Struct, Vector
+from fabricsearch.kernels.tables import members_of
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.crossing import Listing
 from fabricsearch.simulate.screen.failures.outage import Ways, follow_paths
-from fabricsearch.simulate.screen.kernels.arena import clear, empty, new, release, vector_of, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined, vectorised
-from fabricsearch.simulate.screen.kernels.structs import Int8, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import members_of
 from fabricsearch.simulate.screen.wiring.distances import (
     Digits,
     digits_of,

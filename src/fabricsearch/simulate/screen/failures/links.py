@@ -4,12 +4,11 @@ import math
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, new, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments, same
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, empty, new, nones, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.moments import Moments, moments, same
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Numbering,
     bits_of,
     lowest_bit,
@@ -18,6 +17,7 @@ from fabricsearch.simulate.screen.kernels.tables import (
     number_of,
     plus,
 )
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.peaks.loaded import Loaded, link_load
 from fabricsearch.simulate.screen.peaks.tally import Tally, count_links, raise_floor

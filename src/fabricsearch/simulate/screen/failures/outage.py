@@ -2,18 +2,18 @@
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.screen.engine import Engine
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     clear,
     empty,
     new,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int8, Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import lowest_bit, members_of
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int8, Int16, Int32, Struct, Vector
+from fabricsearch.kernels.tables import lowest_bit, members_of
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
+from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.wiring.distances import (
     Detour,
     Detours,

@@ -6,9 +6,7 @@ message changes, so long as no distance grows and none is `DETOURED`, before or 
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.routing.ports import DETOURED, SWAPPED, ServerPair, lend_ports, way_of
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     clear,
     copied,
     empty,
@@ -18,13 +16,15 @@ from fabricsearch.simulate.screen.kernels.arena import (
     table_of,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int8, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int8, Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Numbering,
     new_numbering,
     number_of,
 )
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
+from fabricsearch.simulate.routing.ports import DETOURED, SWAPPED, ServerPair, lend_ports, way_of
 from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.drafting import (
     Plan,

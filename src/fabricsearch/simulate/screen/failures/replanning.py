@@ -2,14 +2,14 @@
 
 import numpy as np
 
+from fabricsearch.kernels.arena import clear, empty, new, release, struct_at, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import mix, plus
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.outage import Outage
 from fabricsearch.simulate.screen.failures.patching import patched
-from fabricsearch.simulate.screen.kernels.arena import clear, empty, new, release, struct_at, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import mix, plus
 from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.circles import Circle, Circles
 from fabricsearch.simulate.screen.loads.demands import add_demand

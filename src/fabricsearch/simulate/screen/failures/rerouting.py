@@ -2,7 +2,17 @@
 
 import numpy as np
 
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.arena import (
+    clear,
+    empty,
+    release,
+    struct_at,
+    vector_of,
+)
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.structs import Int8, Int32, Struct, Vector
+from fabricsearch.kernels.tables import Groups, grouped, members_of, plus
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.crossing import Listing, reroute_crossing, spread_waiting
@@ -19,16 +29,6 @@ from fabricsearch.simulate.screen.failures.replanning import (
     no_changes,
     replan,
 )
-from fabricsearch.simulate.screen.kernels.arena import (
-    clear,
-    empty,
-    release,
-    struct_at,
-    vector_of,
-)
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int8, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import Groups, grouped, members_of, plus
 from fabricsearch.simulate.screen.loads.demands import forget_demands
 from fabricsearch.simulate.screen.loads.plans import make_room
 from fabricsearch.simulate.screen.loads.profiles import token_of

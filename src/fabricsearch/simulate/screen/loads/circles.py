@@ -6,10 +6,10 @@ servers of one class that have one role. Only pairs of members are routed, never
 
 import numpy as np
 
-from fabricsearch.simulate.screen.kernels.arena import Arena, copied, empty, new, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, copied, empty, new, nones, zeros
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Groups,
     grouped,
     new_numbering,

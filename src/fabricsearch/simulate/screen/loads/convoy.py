@@ -2,15 +2,15 @@
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import empty, new, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.eights import (
+from fabricsearch.kernels.arena import empty, new, nones, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.eights import (
     EIGHT,
 )
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments
-from fabricsearch.simulate.screen.kernels.structs import Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.wiring.distances import (
     Detour,
     Digits,

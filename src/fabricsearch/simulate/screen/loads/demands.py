@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, new, release, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.arena import Arena, empty, new, release, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.workspace import Workspace
 
 _FIRST_ROOM = 8
 

@@ -4,17 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.routing.ports import (
-    DETOURED,
-    SWAPPED,
-    Ports,
-    ServerPair,
-    carriers,
-    gpu_distances,
-    way_of,
-)
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     clear,
     copied,
@@ -25,9 +15,9 @@ from fabricsearch.simulate.screen.kernels.arena import (
     vector_of,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined, vectorised
-from fabricsearch.simulate.screen.kernels.structs import Int8, Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.calls import helper, inlined, vectorised
+from fabricsearch.kernels.structs import Int8, Int16, Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Groups,
     grouped,
     members_of,
@@ -35,6 +25,16 @@ from fabricsearch.simulate.screen.kernels.tables import (
     new_numbering,
     number_of,
     plus,
+)
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
+from fabricsearch.simulate.routing.ports import (
+    DETOURED,
+    SWAPPED,
+    Ports,
+    ServerPair,
+    carriers,
+    gpu_distances,
+    way_of,
 )
 from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.pairings import Pairing, TwoGpus, pairing_of

@@ -6,15 +6,15 @@ share that this gives has a member for each server, and no switch can be failed 
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     struct_at,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import plus
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import plus
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.load import Pattern
 from fabricsearch.simulate.screen.loads.demands import add_demand
 from fabricsearch.simulate.screen.loads.drafting import Plan

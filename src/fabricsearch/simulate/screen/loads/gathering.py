@@ -7,11 +7,11 @@ own loads count in the stretch of its first leaf.
 
 import numpy as np
 
+from fabricsearch.kernels.arena import clear, empty, new, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import counting, members_of
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import clear, empty, new, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import counting, members_of
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.demands import Demands, add_demand
 from fabricsearch.simulate.screen.loads.drafting import Plan

@@ -1,8 +1,8 @@
 """Find the edges by which a convoy leaves each node."""
 
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Vector
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Vector
 from fabricsearch.simulate.screen.loads.convoy import (
     Hop,
     Level,

@@ -2,12 +2,12 @@
 
 import numpy as np
 
+from fabricsearch.kernels.arena import Arena, empty, new, table_of, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import counting, mix, plus, recall
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.routing.ports import Ports, pair_ports
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, new, table_of, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import counting, mix, plus, recall
 
 
 class PortPair(Struct):

@@ -6,8 +6,7 @@ They depend only on the classes' shapes and on the distances between their leave
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     bytes_in,
     clear,
@@ -18,10 +17,11 @@ from fabricsearch.simulate.screen.kernels.arena import (
     struct_at,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int16, Struct, Vector, dtype_of
-from fabricsearch.simulate.screen.kernels.tables import mix, plus, recall
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int16, Struct, Vector, dtype_of
+from fabricsearch.kernels.tables import mix, plus, recall
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.drafting import Plan, TwoServers, drafted, resized
 from fabricsearch.simulate.screen.loads.pairings import KnownPairing, TwoGpus, new_two_gpus

@@ -2,11 +2,11 @@
 
 import numpy as np
 
+from fabricsearch.kernels.arena import Arena, copied, empty, new, nones, zeros
+from fabricsearch.kernels.calls import helper, inlined, vectorised
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import new_numbering, number_of, plus
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, copied, empty, new, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined, vectorised
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import new_numbering, number_of, plus
 from fabricsearch.simulate.screen.loads.drafting import Profile
 
 

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from fabricsearch.simulate.screen.kernels.arena import Arena, copied, empty, new, struct_at, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.arena import Arena, copied, empty, new, struct_at, zeros
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.demands import forget_demands, rows_to
 from fabricsearch.simulate.screen.loads.exchanges import gather_exchanges

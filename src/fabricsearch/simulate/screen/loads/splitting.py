@@ -1,7 +1,7 @@
 """Split a convoy's traffic between a node's hops, in proportion to their capacities."""
 
-from fabricsearch.simulate.screen.kernels.calls import inlined
-from fabricsearch.simulate.screen.kernels.eights import (
+from fabricsearch.kernels.calls import inlined
+from fabricsearch.kernels.eights import (
     EIGHT,
     Eight,
     eight_at,
@@ -12,8 +12,8 @@ from fabricsearch.simulate.screen.kernels.eights import (
     summed,
     union,
 )
-from fabricsearch.simulate.screen.kernels.moments import moments
-from fabricsearch.simulate.screen.kernels.structs import Vector
+from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.structs import Vector
 from fabricsearch.simulate.screen.loads.convoy import (
     HASHED,
     SURE,

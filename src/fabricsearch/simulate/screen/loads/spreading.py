@@ -9,17 +9,17 @@ types are of one word of the `Distances`, so a few bits tell for which of them a
 Leaves that are near each other share most of their hops.
 """
 
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.screen.kernels.arena import clear
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.eights import (
+from fabricsearch.kernels.arena import clear
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.eights import (
     EIGHT,
     eight_at,
     only,
     places_meeting,
     put,
 )
-from fabricsearch.simulate.screen.kernels.structs import Int32, Vector
+from fabricsearch.kernels.structs import Int32, Vector
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.screen.loads.convoy import (
     HASHED,
     SURE,

@@ -4,8 +4,7 @@ import math
 
 import numpy as np
 
-from fabricsearch.simulate.lanes import DOUBLES, higher, load, spread, store
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     bytes_in,
     copied,
@@ -13,9 +12,10 @@ from fabricsearch.simulate.screen.kernels.arena import (
     release,
     table_of,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined, vectorised
-from fabricsearch.simulate.screen.kernels.structs import Struct, Vector, dtype_of
-from fabricsearch.simulate.screen.kernels.tables import bits_of, float_of, mix, plus
+from fabricsearch.kernels.calls import helper, inlined, vectorised
+from fabricsearch.kernels.lanes import DOUBLES, higher, load, spread, store
+from fabricsearch.kernels.structs import Struct, Vector, dtype_of
+from fabricsearch.kernels.tables import bits_of, float_of, mix, plus
 from fabricsearch.simulate.screen.peaks.tally import ROUNDING, Kind
 
 RARE = 1e-9

@@ -2,18 +2,18 @@
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, clear, copied, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, clear, copied, nones, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     members_of,
     mix,
     new_numbering,
     number_of,
     plus,
 )
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.profiles import Sum, add_loads, add_sum
 from fabricsearch.simulate.screen.loads.share import Share

@@ -11,11 +11,10 @@ Only + - x / and square roots are used, so the result is the same on every machi
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Struct, Vector, dtype_of
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, empty
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Struct, Vector, dtype_of
+from fabricsearch.kernels.tables import (
     bits_of,
     grouped,
     lowest_bit,
@@ -24,7 +23,8 @@ from fabricsearch.simulate.screen.kernels.tables import (
     plus,
     recall,
 )
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.peaks.binomials import (
     RARE,
     StepCache,

@@ -2,12 +2,12 @@
 
 import numpy as np
 
+from fabricsearch.kernels.arena import Arena, empty, new, zeros
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.structs import Struct, Vector
+from fabricsearch.kernels.tables import bits_of, mix, plus
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, new, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.moments import moments
-from fabricsearch.simulate.screen.kernels.structs import Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import bits_of, mix, plus
 from fabricsearch.simulate.screen.loads.convoy import Spreader, add_to_slot
 from fabricsearch.simulate.screen.loads.profiles import Sum, unloaded_profiles
 from fabricsearch.simulate.screen.loads.share import Share, take_links

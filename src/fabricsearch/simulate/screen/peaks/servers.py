@@ -2,12 +2,12 @@
 
 import numpy as np
 
+from fabricsearch.kernels.arena import Arena, empty, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import mix, plus, recall
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.moments import moments
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import mix, plus, recall
 from fabricsearch.simulate.screen.load import MOST_LANES
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.drafting import UNIT

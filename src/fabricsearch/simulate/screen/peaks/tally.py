@@ -6,12 +6,11 @@ one, and has only the kinds that change.
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, copied, empty, new, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, copied, empty, new, nones, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Groups,
     Numbering,
     bits_of,
@@ -21,6 +20,7 @@ from fabricsearch.simulate.screen.kernels.tables import (
     number_of,
     plus,
 )
+from fabricsearch.simulate.routing.network import NONE
 
 ROUNDING = 1e-9
 _ODD = 0x2545F4914F6CDD1D

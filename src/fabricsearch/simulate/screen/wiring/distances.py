@@ -6,11 +6,10 @@ crosses its twin, so one row of distances serves them all. In it a type's own le
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.screen.kernels.arena import Arena, clear, empty, new, release, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined, vectorised
-from fabricsearch.simulate.screen.kernels.structs import Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, clear, empty, new, release, zeros
+from fabricsearch.kernels.calls import helper, inlined, vectorised
+from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     Groups,
     counting,
     grouped,
@@ -20,7 +19,8 @@ from fabricsearch.simulate.screen.kernels.tables import (
     number_of,
     plus,
 )
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.screen.wiring.network import (
     Network,
     edges_of,

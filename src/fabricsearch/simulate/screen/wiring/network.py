@@ -7,11 +7,10 @@ node for each colour is therefore exact. It turns a Clos network into a small tr
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, copied, empty, new, release, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper, inlined
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.arena import Arena, copied, empty, new, release, zeros
+from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     counting,
     grouped,
     mix,
@@ -19,7 +18,8 @@ from fabricsearch.simulate.screen.kernels.tables import (
     number_of,
     plus,
 )
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.wiring.servers import Servers
 
 

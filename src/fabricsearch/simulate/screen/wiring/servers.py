@@ -2,11 +2,11 @@
 
 import numpy as np
 
+from fabricsearch.kernels.arena import Arena, empty, new, nones, zeros
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import Groups, grouped, mix, plus
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, new, nones, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import Groups, grouped, mix, plus
 
 
 class ClassRows(Struct):

@@ -7,13 +7,13 @@ each orbit of edges one *slot*. That is a *folding*. A failure is worked out unf
 
 import numpy as np
 
+from fabricsearch.kernels.arena import copied, empty, new, nones, release, zeros
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import counting, mix, new_numbering, number_of
+from fabricsearch.kernels.workspace import Workspace
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import copied, empty, new, nones, release, zeros
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import counting, mix, new_numbering, number_of
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
 from fabricsearch.simulate.screen.wiring.network import Network, edges_of
 from fabricsearch.simulate.screen.wiring.symmetry import Automorphism, join
 

@@ -11,8 +11,7 @@ one that shifts the ports of every GPU alike.
 
 import numpy as np
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import (
+from fabricsearch.kernels.arena import (
     Arena,
     copied,
     empty,
@@ -21,9 +20,9 @@ from fabricsearch.simulate.screen.kernels.arena import (
     release,
     zeros,
 )
-from fabricsearch.simulate.screen.kernels.calls import helper
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import (
+from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.tables import (
     counting,
     find,
     mix,
@@ -31,7 +30,8 @@ from fabricsearch.simulate.screen.kernels.tables import (
     number_of,
     plus,
 )
-from fabricsearch.simulate.screen.kernels.workspace import Workspace
+from fabricsearch.kernels.workspace import Workspace
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.wiring.network import (
     Network,
     link_keys,

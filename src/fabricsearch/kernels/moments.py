@@ -13,7 +13,7 @@ from numba import types
 from numba.core.typing.templates import AttributeTemplate
 from numba.extending import infer_getattr, lower_getattr_generic, models, register_model
 
-from fabricsearch.simulate.screen.kernels.calls import primitive, typed
+from fabricsearch.kernels.calls import primitive, typed
 
 _LANES = ir.VectorType(ir.DoubleType(), 4)
 

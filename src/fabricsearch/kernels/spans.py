@@ -29,9 +29,9 @@ from numba.extending import (
     unbox,
 )
 
-from fabricsearch.fabric import portable
-from fabricsearch.fabric.hashing import splitmix
-from fabricsearch.fabric.jit import bare_kernel
+from fabricsearch.kernels import portable
+from fabricsearch.kernels.hashing import splitmix
+from fabricsearch.kernels.jit import bare_kernel
 
 _WORD, _ADDRESS = ir.IntType(64), ir.IntType(8).as_pointer()
 _ARRAY_WORDS = 5 + 2 * 64

@@ -12,9 +12,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import models, register_model
 
-from fabricsearch.simulate.screen.kernels.calls import WORD, primitive, typed
-from fabricsearch.simulate.screen.kernels.moments import MOMENTS, Moments
-from fabricsearch.simulate.screen.kernels.structs import Vector, item_address, owned
+from fabricsearch.kernels.calls import WORD, primitive, typed
+from fabricsearch.kernels.moments import MOMENTS, Moments
+from fabricsearch.kernels.structs import Vector, item_address, owned
 
 EIGHT = 8
 

@@ -6,10 +6,9 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 
-from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.kernels.arena import Arena, empty, new, zeros
-from fabricsearch.simulate.screen.kernels.calls import WORD, helper, inlined, primitive
-from fabricsearch.simulate.screen.kernels.structs import Int32, Struct, Vector
+from fabricsearch.kernels.arena import Arena, empty, new, zeros
+from fabricsearch.kernels.calls import WORD, helper, inlined, primitive
+from fabricsearch.kernels.structs import Int32, Struct, Vector
 
 _ODD = 0x2545F4914F6CDD1D, 0x5851F42D4C957F2D, 0x14057B7EF767814F
 _PROBES = 4
@@ -105,8 +104,8 @@ def number_of(numbering: Numbering, key: int) -> int:
 
 @inlined
 def find(numbering: Numbering, key: int) -> int:
-    """NONE for a key that it has not met."""
-    return numbering.slots[_slot_of(numbering, key)] + NONE
+    """-1 for a key that it has not met."""
+    return numbering.slots[_slot_of(numbering, key)] - 1
 
 
 class _Keyed(Protocol):

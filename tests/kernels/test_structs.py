@@ -4,10 +4,10 @@ import numba
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.screen.kernels.arena import new, new_arena, release, vector_of, zeros
-from fabricsearch.simulate.screen.kernels.moments import Moments, moments
-from fabricsearch.simulate.screen.kernels.structs import Int16, Int32, Struct, Vector
-from fabricsearch.simulate.screen.kernels.tables import find, new_numbering, number_of
+from fabricsearch.kernels.arena import new, new_arena, release, vector_of, zeros
+from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
+from fabricsearch.kernels.tables import find, new_numbering, number_of
 
 
 class Node(Struct):

@@ -41,8 +41,8 @@ from numba.extending import (
 )
 from numpy.typing import NDArray
 
-from fabricsearch.simulate.screen.kernels.calls import BYTES, WORD, typed
-from fabricsearch.simulate.screen.kernels.moments import MOMENTS, Moments
+from fabricsearch.kernels.calls import BYTES, WORD, typed
+from fabricsearch.kernels.moments import MOMENTS, Moments
 
 T = TypeVar("T")
 Int8 = Annotated[int, np.int8]

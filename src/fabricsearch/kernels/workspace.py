@@ -2,9 +2,9 @@
 
 import weakref
 
-from fabricsearch.simulate.memory import SPARES
-from fabricsearch.simulate.screen.kernels.arena import Arena, new_arena, release_to
-from fabricsearch.simulate.screen.kernels.structs import Struct
+from fabricsearch.kernels.arena import Arena, new_arena, release_to
+from fabricsearch.kernels.memory import SPARES
+from fabricsearch.kernels.structs import Struct
 
 
 class Workspace(Struct):

@@ -16,10 +16,10 @@ from numba.core import cgutils
 from numba.np.arrayobj import populate_array
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.jit import kernel
-from fabricsearch.simulate.screen.kernels.calls import BYTES, WORD, call, helper, primitive
-from fabricsearch.simulate.screen.kernels.moments import MOMENTS, Moments
-from fabricsearch.simulate.screen.kernels.structs import (
+from fabricsearch.kernels.calls import BYTES, WORD, call, helper, primitive
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.moments import MOMENTS, Moments
+from fabricsearch.kernels.structs import (
     Struct,
     Vector,
     VectorType,

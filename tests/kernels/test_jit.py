@@ -7,17 +7,17 @@ import subprocess
 import sys
 from pathlib import Path
 
-from fabricsearch.fabric import jit
+from fabricsearch.kernels import jit
 
 CALLEE = """
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 @kernel
 def callee():
     return {answer}
 """
 CALLER = """
 from fabricsearch.fabric.callee import callee
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 @kernel
 def caller():
     return callee()
@@ -32,7 +32,7 @@ def refuse(event, arguments):
 sys.addaudithook(refuse)
 """
 READER = """
-from fabricsearch.fabric.jit import kernel
+from fabricsearch.kernels.jit import kernel
 @kernel
 def left(pair):
     return pair.left

@@ -2,7 +2,7 @@ import numba
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.lanes import (
+from fabricsearch.kernels.lanes import (
     DOUBLES,
     SINGLES,
     greatest,

@@ -50,7 +50,7 @@ class Loop:
 
     def compile(self) -> None:
         """From now on it runs compiled."""
-        from fabricsearch.fabric.spans import compiled
+        from fabricsearch.kernels.spans import compiled
 
         if self.run == self._choose:
             self.run = compiled(self.function)

@@ -1,0 +1,1 @@
+"""What compiled kernels are written with: the compiler and its cache, arrays and vectors."""

@@ -1,1 +1,0 @@
-"""What the screen's kernels are written with: structs, vectors, arenas and hash tables."""
