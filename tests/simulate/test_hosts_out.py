@@ -12,7 +12,7 @@ from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.reach import Reach, connectivity
 from fabricsearch.report.findings import stress_section
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import ALL_STAGES
+from fabricsearch.simulate.result import SCORED_STAGES
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.textbook import unrouted_families
@@ -52,7 +52,7 @@ def scored(campaign, design, stage="screen"):
     return evaluator.score(evaluator.prepare(design), stage)
 
 
-@pytest.mark.parametrize("stage", ALL_STAGES)
+@pytest.mark.parametrize("stage", SCORED_STAGES)
 def test_a_wiring_that_fits_one_placement_is_as_fast_only_if_no_host_is_out(stage):
     thin, full = (scored(racks(drained_share=0), design, stage) for design in (THIN, FULL))
     assert thin.step_time_s == pytest.approx(full.step_time_s, rel=0.001)

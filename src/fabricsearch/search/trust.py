@@ -14,7 +14,7 @@ from fabricsearch.search.evidence import Family, Trust
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import LiveFront, Points, as_points, non_dominated, point_of
 from fabricsearch.search.match import CLOSE_MATCH, MATCH, Tolerance, matched, near_fastest
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import SCREENS, Result
 
 SETTLED_SHARE, EARLY_SHARE = 0.99, 0.98
 """Of today's front, what the first half's must match, and the first quarter's."""
@@ -82,17 +82,20 @@ class TrustTracker:
         self._tried: Counter[str] = Counter()
         self._reused = 0
         """They were found in another space, so they do not show how far this one is searched."""
+        self._evaluations = 0
 
     def add(self, result: Result) -> None:
         """Take in the next saved result. Fine ones and users' own say nothing of the search."""
-        if result.stage != "screen" or result.source == "user":
+        if result.stage not in SCREENS or result.source == "user":
             return
-        self._place[result.key] = len(self._families)
+        if point := point_of(result) if result.stage == "screen" else None:
+            self._place[result.key] = len(self._families)
+            self._front.add(result)
         self._families.append(family := family_of(result.design))
-        self._tried[family] += 1
+        self._tried[family] += not result.after_bound
         self._reused += result.source == "reused"
-        self._front.add(result)
-        self._log.extend(point_of(result) or _NO_SCORES)
+        self._evaluations += result.spends
+        self._log.extend(point or _NO_SCORES)
         if not len(self._families) % _CATCH_UP_EVERY:
             self._catch_up()
 
@@ -124,10 +127,9 @@ class TrustTracker:
             for some in (places, self._late_finds(now, places))
         )
         families = [Family(name, tried, on_front[name]) for name, tried in self._tried.items()]
-        evaluations = len(self._families) - self._reused
-        enough = evaluations >= SETTLED_EVALUATIONS and not untried
+        enough = self._evaluations >= SETTLED_EVALUATIONS and not untried
         return Trust(
-            evaluations=evaluations,
+            evaluations=self._evaluations,
             front_size=len(now),
             new_members=int(three_quarters.is_later(places).sum()),
             matched_share=share,

@@ -7,7 +7,7 @@ from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.design import Design
 
-Stage = Literal["screen", "fine", "final"]
+Stage = Literal["screen", "fine", "final", "bound"]
 ALL_STAGES: tuple[Stage, ...] = get_args(Stage)
 """Stored rows hold a stage's place here, so a new one goes last. Older campaigns lack it."""
 STAGES: tuple[Stage, ...] = ("screen", "fine")
@@ -15,6 +15,11 @@ STAGES: tuple[Stage, ...] = ("screen", "fine")
 EXTRA_STAGES = tuple(stage for stage in ALL_STAGES if stage not in STAGES)
 RECHECKS: tuple[Stage, ...] = ("fine", "final")
 """Those that simulate the whole step, each more precisely than the last."""
+SCORED_STAGES: tuple[Stage, ...] = ("screen", *RECHECKS)
+"""Those whose results are scores. Only they have fronts, and only they can be asked for."""
+SCREENS: tuple[Stage, ...] = ("screen", "bound")
+"""What a search's screen may be saved as. A `bound` has the wiring's exact cost, a step time that
+is at most its screen's and a resilience that is at least its screen's."""
 
 Selection = Stage | Literal["all"] | None
 """Which results are wanted. None is those of `STAGES`."""
@@ -29,6 +34,13 @@ def selected(selection: Selection) -> tuple[Stage, ...]:
 
 Scores = tuple[float, float, float]
 """A cost, a step time and a resilience."""
+_ROUNDING = 1e-9
+
+
+def is_sound(bound: Scores, screen: Scores) -> bool:
+    """Whether a wiring's bound has the cost of its screen, and is otherwise no worse."""
+    is_no_slower = bound[1] <= screen[1] * (1 + _ROUNDING)
+    return bound[0] == screen[0] and is_no_slower and bound[2] >= screen[2] - _ROUNDING
 
 
 class Rivals(Struct, frozen=True, gc=False):
@@ -47,7 +59,12 @@ NO_FRONT = Rivals(most_s=10.0)
 """For the first wirings of a search. One that is handed back comes again once there is a front."""
 
 # Raise these with any change to the genome, the key or a score's last bit.
-SIMULATOR: dict[Stage, str] = {"screen": "screen-5", "fine": "fine-5", "final": "final-1"}
+SIMULATOR: dict[Stage, str] = {
+    "screen": "screen-5",
+    "fine": "fine-5",
+    "final": "final-1",
+    "bound": "bound-5",
+}
 
 
 class WorkloadScore(Struct, frozen=True, gc=False):
@@ -100,6 +117,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     source: Literal["search", "textbook", "user", "reused"] = "search"
     challenger: bool = False
     """Scored to settle a user's question, so its source is `user` though nobody proposed it."""
+    after_bound: bool = False
+    """A screen whose key already had a bound. The partition sets this as it saves the result."""
     design: Design
     needs: bytes = b""
     """What the wiring needs from a catalogue, packed, to price it again."""
@@ -108,6 +127,12 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     def is_own(self) -> bool:
         """Whether a user proposed the wiring."""
         return self.source == "user" and not self.challenger
+
+    @property
+    def spends(self) -> bool:
+        """Whether it counts towards the budget, as only a key's first bound or screen can."""
+        is_first = self.stage in SCREENS and not self.after_bound
+        return is_first and self.source in ("search", "textbook")
 
     @property
     def is_verdict(self) -> bool:

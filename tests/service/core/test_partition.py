@@ -32,14 +32,14 @@ def control(state="running"):
     return ControlGuard(Control(version=1, state=state, budget=9), Guard(b"c/c", state.encode()))
 
 
-def submit(attempt, key=KEY, **changes):
+def submit(attempt, key=KEY, stage="screen", **changes):
     scores = {"step_time_s": 2.0, "resilience": 0.5, "cost": 7, "design": CableList("a")} | changes
-    result = Result(key=key, stage="screen", simulator=SIMULATOR["screen"], **scores)
-    return Submit("c", "screen", key, attempt, msgspec.Raw(msgspec.json.encode(result)))
+    result = Result(key=key, stage=stage, simulator=SIMULATOR[stage], **scores)
+    return Submit("c", stage, key, attempt, msgspec.Raw(msgspec.json.encode(result)))
 
 
-def about(kind, attempt):
-    return kind("c", "screen", KEY, attempt)
+def about(kind, attempt, stage="screen"):
+    return kind("c", stage, KEY, attempt)
 
 
 class Bench:
@@ -92,6 +92,42 @@ def test_a_claim_lives_while_it_is_held_and_its_repeat_is_counted_once():
         bench.send(message, now=10)
     assert [answer.cost for answer in bench.commit(5)] == [7, 7]
     assert (bench.counters.repeats, bench.counters.disagreements) == (1, 1)
+
+
+def test_a_bound_may_be_followed_by_one_screen_but_never_follows_one():
+    bench = Bench()
+    assert bench.send(about(Claim, 1, "bound")) == [Go(1)]
+    assert bench.send(about(Claim, 2)) == [Busy(2)]
+    bench.send(submit(1, stage="bound", resilience=0.9))
+    assert bench.send(submit(2)) == []
+    assert bench.commit(4) == [Stored(1, 4, True, 2.0, 0.9, 7)]
+    assert bench.send(about(Claim, 3, "bound")) == [Stored(3, 4, False, 2.0, 0.9, 7)]
+    assert bench.send(about(Claim, 2)) == [Go(2)]
+    bench.send(submit(2))
+    assert bench.commit(5) == [Stored(2, 5, True, 2.0, 0.5, 7)]
+    for late in (about(Claim, 4, "bound"), submit(4, stage="bound")):
+        assert bench.send(late) == [Stored(4, 5, False, 2.0, 0.5, 7)]
+    assert bench.counters.results_saved == 2
+
+
+@pytest.mark.parametrize(
+    ("stage", "changes", "disagreements"),
+    [
+        ("bound", {"step_time_s": 1.9, "resilience": 0.6}, 0),
+        ("bound", {"cost": 8}, 1),
+        ("screen", {"step_time_s": 2.1, "resilience": 0.4}, 0),
+        ("screen", {"step_time_s": 1.9}, 1),
+        ("screen", {"resilience": 0.6}, 1),
+    ],
+)
+def test_only_an_unsound_bound_is_a_disagreement(stage, changes, disagreements):
+    bench = Bench()
+    bench.send(submit(1, stage="bound"))
+    bench.commit(4)
+    bench.send(submit(2, stage=stage, **changes))
+    bench.commit(5)
+    assert bench.counters.disagreements == disagreements
+    assert bench.counters.repeats == (stage == "bound")
 
 
 def test_a_claim_lapses_sooner_if_its_worker_has_hung_up():

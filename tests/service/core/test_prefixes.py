@@ -15,7 +15,7 @@ from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.repack import repack
 from fabricsearch.service.reader.prefix import Prefix, place_in
 from fabricsearch.service.reader.view import View, read_header
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result
 from fabricsearch.store.base import Snapshot
 from fabricsearch.store.jumps import with_jump
 from tests.service.core.test_campaigns import api_of
@@ -143,7 +143,7 @@ async def test_two_clusters_that_are_restored_together_refuse_each_other_s_curso
             await streamed(other.readers, place)
 
 
-@pytest.mark.parametrize("stage", SIMULATOR)
+@pytest.mark.parametrize("stage", SCORED_STAGES)
 async def test_a_client_computes_the_same_cursor_from_the_results_of_any_stage(stage):
     history = History()
     history.apply(CREATION)

@@ -13,7 +13,7 @@ from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.questions import Questions
-from fabricsearch.simulate.result import ALL_STAGES
+from fabricsearch.simulate.result import SCORED_STAGES
 from tests.service.simulation import checks
 from tests.service.simulation.promises import require
 from tests.service.simulation.reusing import submit_reusing
@@ -34,10 +34,10 @@ async def designer(world, name, storm, reuses):
         with contextlib.suppress(NotFound):
             campaign = await submit_reusing(world, name, sent, earlier)
     campaign = campaign or await world.submit(sent, name)
-    fronts = {stage: {} for stage in ALL_STAGES}
+    fronts = {stage: {} for stage in SCORED_STAGES}
     while not storm.done():
         await asyncio.sleep(random.uniform(0, 1.5))
-        stage, dice = random.choice(ALL_STAGES), random.random()
+        stage, dice = random.choice(SCORED_STAGES), random.random()
         if dice < 0.15:
             fronts[stage] = await checks.check_front_changes(world, campaign, stage, fronts[stage])
             await checks.check_private(world, campaign, stage, fronts[stage]["upto"])

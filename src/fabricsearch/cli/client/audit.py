@@ -7,11 +7,12 @@ from itertools import pairwise
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from fabricsearch.cli.client.saved import Saved
 from fabricsearch.cli.client.source import Source
 from fabricsearch.report.records import Front, Status
-from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Result, Scores, Stage, is_sound
 
 
 class StageAudit(Struct, frozen=True):
@@ -42,12 +43,12 @@ def audit(source: Source) -> Audit:
     results = list(source.results("all"))
     if isinstance(source, Saved):
         source.check_the_rest(results)
-    problems = list(_log_problems(status, results))
+    problems = [*_log_problems(status, results), *_bound_problems(status, results)]
     stages = {}
     for stage, front in fronts.items():
         saved = [result for result in results if result.stage == stage]
         prefix = [result for result in saved if result.position <= front.upto]
-        expected = non_dominated([result for result in prefix if _has_sane_scores(result)])
+        expected = [] if stage == "bound" else non_dominated(list(filter(_has_sane_scores, prefix)))
         wrong = list(_front_problems(front, prefix, expected))
         twice = [key for key, count in Counter(r.key for r in saved).items() if count > 1]
         stages[stage] = StageAudit(front.upto, len(prefix), len(expected), not wrong, len(twice))
@@ -64,8 +65,7 @@ def audit(source: Source) -> Audit:
 def non_dominated(results: list[Result]) -> list[Result]:
     """By the definition. The first in lexicographic order is never dominated, so it is kept, all
     that it dominates are dropped, and so on with the rest."""
-    points = np.array([(r.cost, r.step_time_s, r.resilience) for r in results], dtype=float)
-    cost, time_s, fragility = (points.reshape(-1, 3) * (1, 1, -1)).T
+    cost, time_s, fragility = _minimised(results).T
     rest = np.lexsort((fragility, time_s, cost))
     kept = []
     while len(rest):
@@ -106,9 +106,40 @@ def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
         "Scores are missing or out of range",
         [r.key for r in results if r.outcome == "scored" and not _has_sane_scores(r)],
     )
-    screened = sum(r.stage == "screen" and r.source in ("search", "textbook") for r in results)
+    screened = sum(result.spends for result in results)
     if status.stopped_because == "budget" and screened < status.budget:
         yield f"It stopped on its budget of {status.budget:,} with {screened:,} results saved."
+
+
+def _bound_problems(status: Status, results: list[Result]) -> Iterator[str]:
+    bounds = {r.key: r for r in results if r.stage == "bound" and _has_sane_scores(r)}
+    screens = [r for r in results if r.stage == "screen" and _has_sane_scores(r)]
+    yield from _some(
+        "Screens that misstate whether they follow a bound",
+        [r.key for r in screens if r.after_bound != (r.key in bounds)],
+    )
+    pairs = [(bounds[screen.key], screen) for screen in screens if screen.key in bounds]
+    yield from _some(
+        "Screens that are better than their bounds",
+        [bound.key for bound, screen in pairs if not is_sound(_scores(bound), _scores(screen))],
+    )
+    if status.state == "done":
+        end = status.final_position or math.inf
+        ended = [bound for bound in bounds.values() if bound.position <= end]
+        left, points = np.arange(len(ended)), _minimised(ended)
+        for member in _minimised(non_dominated([r for r in screens if r.position <= end])):
+            stays = (points < member).any(axis=1) | (points == member).all(axis=1)
+            left, points = left[stays], points[stays]
+        yield from _some("Bounds that no screen dominates", [ended[index].key for index in left])
+
+
+def _scores(result: Result) -> Scores:
+    return result.cost or 0, result.step_time_s or 0, result.resilience or 0
+
+
+def _minimised(results: list[Result]) -> NDArray[np.float64]:
+    """Their objectives, signed so that lower is better."""
+    return np.array(list(map(_scores, results)), dtype=float).reshape(-1, 3) * (1, 1, -1)
 
 
 def _has_sane_scores(result: Result) -> bool:

@@ -28,6 +28,7 @@ from fabricsearch.service.system.files import pretty_json
 from fabricsearch.simulate.result import (
     ALL_STAGES,
     EXTRA_STAGES,
+    SCORED_STAGES,
     STAGES,
     Result,
     Selection,
@@ -129,8 +130,9 @@ class Saved(Source):
         self._check_place(place, prefix := Prefix().plus_results(covered), last.upto)
         own = [result for result in covered if result.stage == stage]
         counts = {"saved": len(own), "failed": sum(result.outcome == "failed" for result in own)}
+        members = front_of(own) if stage in SCORED_STAGES else []
         return msgspec.structs.replace(
-            last, upto=position, cursor=prefix.cursor, members=front_of(own), **counts
+            last, upto=position, cursor=prefix.cursor, members=members, **counts
         )
 
     def stream(

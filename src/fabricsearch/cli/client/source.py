@@ -15,7 +15,7 @@ from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
-from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, Result, Selection, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result, Selection, Stage
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -244,10 +244,10 @@ class Source(ABC):
         return found.popitem()[1]
 
     def _likeliest_first(self) -> Iterator[Iterable[Result]]:
-        yield chain.from_iterable(self.front(stage).members for stage in ALL_STAGES)
-        yield chain.from_iterable(map(self.marked, ALL_STAGES))
+        yield chain.from_iterable(self.front(stage).members for stage in SCORED_STAGES)
+        yield chain.from_iterable(map(self.marked, SCORED_STAGES))
         if self.status().archived:
-            yield chain.from_iterable(map(self.contenders, ALL_STAGES))
+            yield chain.from_iterable(map(self.contenders, SCORED_STAGES))
         else:
             yield self.results("all")
 

@@ -21,7 +21,7 @@ from fabricsearch.service.system.lifetime import map_in_parallel
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, Result
+from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result
 
 
 def with_rescoring(audit: Audit, source: Source) -> Audit:
@@ -46,12 +46,12 @@ def _decisive(source: Source) -> list[Result]:
     overview = source.overview()
     picks = overview.ranking_for(UNFILTERED).passing(UNFILTERED)[:1]
     results = [*source.verdicts(), *(pick.result for pick in picks)]
-    for stage in ALL_STAGES:
+    for stage in SCORED_STAGES:
         results += source.front(stage).members + source.marked(stage)
     wanted = {(result.stage, result.key) for result in results}
-    wanted |= {(stage, pick.key) for pick in picks for stage in ALL_STAGES}
+    wanted |= {(stage, pick.key) for pick in picks for stage in SCORED_STAGES}
     saved = [result for result in source.results("all") if (result.stage, result.key) in wanted]
-    return sorted(saved, key=lambda result: -ALL_STAGES.index(result.stage))
+    return sorted(saved, key=lambda result: -SCORED_STAGES.index(result.stage))
 
 
 def _difference(campaign_json: str, saved: Result) -> str | None:
@@ -74,7 +74,8 @@ def _claims(result: Result) -> dict[str, object]:
     """A reused result may have its cable lengths in other bands, which give the same bill."""
     fields, needs = asdict(result), unpacked(result.needs)
     fields["needs"] = needs and (needs._replace(bands=()), sum(band.cables for band in needs.bands))
-    del fields["position"], fields["source"], fields["challenger"], fields["design"]
+    for provenance in ("position", "source", "challenger", "after_bound", "design"):
+        del fields[provenance]
     return fields
 
 

@@ -42,7 +42,7 @@ from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.service.wire.protocol import Simulators
-from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR, STAGES, Result, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, STAGES, Result, Stage
 
 _POLL_S = 0.25
 _PATIENCE_S = 2
@@ -88,7 +88,7 @@ def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict
     _check_takes_results(folder, " Use `evaluate`.")
     assemble(design, Saved(folder).input())  # Refuse it before starting anything.
     with locked(folder), _reopened(folder, cores) as finished:
-        results = {stage: finished.score(design, stage, name=name) for stage in ALL_STAGES}
+        results = {stage: finished.score(design, stage, name=name) for stage in SCORED_STAGES}
         finished.settle()
         _write_files(finished, folder, cores)
     return results

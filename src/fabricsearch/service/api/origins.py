@@ -21,7 +21,7 @@ from fabricsearch.service.reuse.backlog import is_textbook
 from fabricsearch.service.reuse.own import NAMES, names_by_key, read_proposals
 from fabricsearch.service.reuse.requote import changes_to_scores
 from fabricsearch.service.reuse.seeds import MOST_SEEDS, own_seed, read_seeds
-from fabricsearch.simulate.result import ALL_STAGES, STAGES, Result
+from fabricsearch.simulate.result import SCORED_STAGES, STAGES, Result
 from fabricsearch.store.base import Span, Store, prefix
 
 _MOST_BEFORE = 20
@@ -135,6 +135,6 @@ def _named_lists(seeds: list[Task]) -> list[str]:
 
 
 async def _own_results(backend: Backend, earlier: str) -> list[Result]:
-    lists = [await marked_results(backend, None, earlier, stage) for stage in ALL_STAGES]
+    lists = [await marked_results(backend, None, earlier, stage) for stage in SCORED_STAGES]
     marked = (r for each in lists for r in msgspec.json.decode(each, type=list[Result]))
     return [result for result in marked if result.is_own]

@@ -26,7 +26,7 @@ from fabricsearch.service.log.records import Progress
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import Ask, Children, Renew, Report, Tasks
-from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, Result, Rivals, Stage
+from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, SCORED_STAGES, Result, Rivals, Stage
 
 MOST_TASKS_AN_ASK = 256
 _LEASES_A_SPARE = 8
@@ -75,7 +75,7 @@ class Breeder:
         self._edition = ""
         """The first lease that had those rivals."""
         self._rechecks_leased = 0
-        self._core_seconds = dict.fromkeys((*ALL_STAGES, "unsaved"), 0.0)
+        self._core_seconds = dict.fromkeys((*SCORED_STAGES, "unsaved"), 0.0)
         self._saved: dict[Stage, set[str]] = {stage: set() for stage in ALL_STAGES}
         self._backlog = Backlog(start.inheritance, self._saved) if start.inheritance else None
         self._earlier_json = ""

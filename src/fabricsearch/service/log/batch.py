@@ -21,10 +21,13 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.fields import compress, lines_of, split
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.validation import check_result
-from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SCREENS, Result, Stage
 
 MAX_RESULT_BYTES = 256 * 1024
-SOURCES = get_args(Result.__annotations__["source"])
+SOURCES = (*get_args(Result.__annotations__["source"]), "confirming")
+"""Only rows have the last: a search's screen of a key that its bound has already paid for."""
+_BUDGETED = np.isin(SOURCES, ["search", "textbook"])
+_SCREENS = np.isin(ALL_STAGES, SCREENS)
 
 ROW = np.dtype(
     [
@@ -171,6 +174,11 @@ def identity(stage: Stage, key: str) -> bytes:
     return bytes((ALL_STAGES.index(stage),)) + bytes.fromhex(key)
 
 
+def spent_by(rows: Rows) -> int:
+    """How many of them count towards the budget, as `Result.spends` says."""
+    return int((_BUDGETED[rows["source"]] & _SCREENS[rows["stage"]]).sum())
+
+
 def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
     """A result as it is stored. Raises ValueError for one that must not be."""
     check_result(result)
@@ -178,6 +186,7 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
     if len(line) > MAX_RESULT_BYTES:
         raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
     scores = (result.step_time_s, result.resilience, result.cost)
+    is_confirming = result.after_bound and result.source in ("search", "textbook")
     row = ROW_FIELDS.pack(
         ALL_STAGES.index(result.stage),
         bytes.fromhex(result.key),
@@ -185,7 +194,7 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
         attempt,
         *(scores if result.outcome == "scored" else (math.nan,) * 3),
         design_column(result.design),
-        SOURCES.index(result.source),
+        SOURCES.index("confirming" if is_confirming else result.source),
         result.source == "user" or result.known_as is not None or result.is_verdict,
     )
     return row, line

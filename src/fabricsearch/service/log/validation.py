@@ -68,6 +68,8 @@ def check_result(result: Result) -> None:
             raise ValueError("a failed result has a reason and no scores")
     elif None in scores:
         raise ValueError("a score is missing, infinite or not a number")
+    if result.stage == "bound" and (result.outcome == "failed" or result.source == "user"):
+        raise ValueError("a bound has scores, and is never a user's")
     try:
         msgspec.convert(result, _Ranges, from_attributes=True)
     except msgspec.ValidationError as error:

@@ -21,6 +21,7 @@ from fabricsearch.service.partition.state import (
     Holder,
     Pending,
     Unchecked,
+    is_bound,
     stored,
 )
 from fabricsearch.service.wire.protocol import (
@@ -218,13 +219,13 @@ class Partition:
             state.repeated, state.disagreements = state.totals_saved
 
     def _handle(self, state: CampaignState, worker: str, message: ToPartition, now: float) -> None:
-        key = identity(message.stage, message.key)
+        key = identity("screen" if message.stage == "bound" else message.stage, message.key)
         answer: Answer | None = None
         if isinstance(message, Submit):
             answer = self._submit(state, key, worker, message)
         elif isinstance(message, Claim):
             answer = self._claim(state, key, worker, message, now)
-        elif key not in state.saved:
+        elif not state.answering(key, message.stage):
             holder = state.claims.get(key)
             if holder is None or holder.attempt == message.attempt:
                 state.claims.pop(key, None)
@@ -236,8 +237,8 @@ class Partition:
     def _claim(
         self, state: CampaignState, key: bytes, worker: str, claim: Claim, now: float
     ) -> Answer | None:
-        if key in state.saved:
-            return stored(state.saved[key], claim.attempt)
+        if row := state.answering(key, claim.stage):
+            return stored(row, claim.attempt)
         if not (state.is_running or (state.control and state.control.admits(claim.user))):
             return Closed(claim.attempt)
         if now < self._opens_at:
@@ -262,16 +263,20 @@ class Partition:
             result = _RESULT.decode(submit.result)
             if result.key != submit.key or result.stage != submit.stage:
                 raise ValueError("it is for another stage or key")
+            bound = state.answering(key, "bound") if result.stage == "screen" else None
+            if result.after_bound != bool(bound):
+                result = msgspec.structs.replace(result, after_bound=bool(bound))
             row, line = row_and_line(result, submit.attempt)
         except (ValueError, msgspec.MsgspecError) as error:
             self._counters.results_refused += 1
             return Invalid(submit.attempt, str(error))
-        if key in state.saved:
-            state.compare(state.saved[key], row)
-            return stored(state.saved[key], submit.attempt)
-        if key in state.pending:
-            state.compare(state.pending[key].row, row)
-            state.pending[key].waiters[submit.attempt] = worker
+        if first := state.answering(key, submit.stage):
+            state.compare(first, row)
+            return stored(first, submit.attempt)
+        if pending := state.pending.get(key):
+            if is_bound(row) or not is_bound(pending.row):  # Otherwise the worker submits again.
+                state.compare(pending.row, row)
+                pending.waiters[submit.attempt] = worker
             return None
         user = None
         if result.source == "user":
@@ -287,6 +292,8 @@ class Partition:
         else:
             waiters = {submit.attempt: worker}
             state.pending[key] = Pending(row, line, user, waiters, submit.leased_at)
+            if bound:
+                state.check_agreement(bound, row)
         return None
 
 

@@ -11,6 +11,7 @@ from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Batch, comp
 from fabricsearch.service.log.lane import Landed, rows_of
 from fabricsearch.service.log.records import Control
 from fabricsearch.service.wire.protocol import Answer, Stored, Submit, ToPartition
+from fabricsearch.simulate.result import ALL_STAGES, SCREENS, Scores, Stage, is_sound
 from fabricsearch.store.base import Guard
 
 log = logging.getLogger(__name__)
@@ -21,6 +22,7 @@ _ATTEMPT = slice(25, 33)
 _SCORES = slice(33, 57)
 _SOURCE = 65
 _REUSED = SOURCES.index("reused")
+_SCREEN, _BOUND = (bytes((ALL_STAGES.index(stage),)) for stage in SCREENS)
 
 
 class ControlGuard(NamedTuple):
@@ -68,7 +70,10 @@ class Pending(Struct, frozen=True, gc=False):
 
 @dataclass
 class CampaignState:
-    """Saved rows, claims and pending results, each by stage and key."""
+    """Saved rows, claims and pending results, each by stage and key.
+
+    Until it is saved, a bound goes by its screen's, so the two are never under way at once.
+    """
 
     used_at: float
     control: ControlGuard | None = None
@@ -105,6 +110,11 @@ class CampaignState:
     def totals(self) -> tuple[int, int]:
         return self.repeated, self.disagreements
 
+    def answering(self, identity: bytes, stage: Stage) -> bytes | None:
+        """The saved row that makes a result of the stage needless. A screen does for a bound."""
+        row = self.saved.get(identity)
+        return self.saved.get(_BOUND + identity[1:]) if stage == "bound" and not row else row
+
     def must_check(self, result: Unchecked) -> bool:
         return not self.is_running and result.key not in self.asked
 
@@ -120,6 +130,8 @@ class CampaignState:
         identity = result.row[_IDENTITY]
         row = identity + position.to_bytes(8, "little") + result.row[_POSITION.stop :]
         self.saved[identity] = row
+        if is_bound(row):
+            identity = _SCREEN + identity[1:]
         del self.pending[identity]
         self.claims.pop(identity, None)
         return row
@@ -138,14 +150,36 @@ class CampaignState:
         self.compared.add(attempt)
         if _REUSED not in (first[_SOURCE], again[_SOURCE]):  # It had no claim, and cost no score.
             self.count_repeat(attempt, standing)
-        if first[_SCORES] != again[_SCORES]:
+        self.check_agreement(first, again)
+
+    def check_agreement(self, first: bytes, again: bytes) -> None:
+        """Count a disagreement, unless both rows of one key can be right."""
+        if not _agree(first, again):
             self.disagreements += 1
             log.error(
                 "two computations of key %s disagree: %s stands, against %s",
                 first[1:17].hex(),
-                stored(first, standing),
-                stored(again, attempt),
+                _scores(first),
+                _scores(again),
             )
+
+
+def is_bound(row: bytes) -> bool:
+    return row.startswith(_BOUND)
+
+
+def _agree(one: bytes, other: bytes) -> bool:
+    if is_bound(one) and is_bound(other):
+        return _scores(one)[0] == _scores(other)[0]
+    if is_bound(one) or is_bound(other):
+        screen, bound = sorted((one, other), key=is_bound)
+        return is_sound(_scores(bound), _scores(screen))
+    return one[_SCORES] == other[_SCORES]
+
+
+def _scores(row: bytes) -> Scores:
+    step_time_s, resilience, cost = ROW_FIELDS.unpack(row)[4:7]
+    return cost, step_time_s, resilience
 
 
 def stored(row: bytes, attempt: int) -> Stored:

@@ -7,15 +7,14 @@ import numpy as np
 from msgspec import Struct
 
 from fabricsearch.search.front import Points, non_dominated
-from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows, migrated
+from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows, migrated, spent_by
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.service.reader.prefix import Prefix
-from fabricsearch.simulate.result import ALL_STAGES, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Stage
 
 _RUN_ENDS_BELOW = 6
 """Of a key's first byte. So runs have about 40 members, and a change moves no other run."""
-_BUDGETED = np.isin(SOURCES, ["search", "textbook"])
 
 
 class StageTally(Struct, dict=True):
@@ -40,11 +39,13 @@ class StageTally(Struct, dict=True):
         self._runs: dict[tuple[bytes, ...], bytes] = {}
         self._members: list[bytes] | None = None
 
-    def add(self, page: Page) -> None:
-        scored = page[~np.isnan(page.rows["cost"])]
+    def add(self, page: Page, has_front: bool) -> None:
         self.saved += len(page)
-        self.failed += len(page) - len(scored)
         self.marked += page[page.rows["marked"]].lines()
+        if not has_front:
+            return
+        scored = page[~np.isnan(page.rows["cost"])]
+        self.failed += len(page) - len(scored)
         self._waiting.append(scored)
         self._waiting_rows += len(scored)
         if self._waiting_rows > PAGE_ROWS:
@@ -142,11 +143,10 @@ class Tally(Struct):
         self.searched_to = int(positions[searched].max(initial=self.searched_to))
         is_kept = searched & page.rows["marked"] & (page.rows["stage"] == ALL_STAGES.index("final"))
         self.needs_copy_to = int(positions[~is_kept].max(initial=self.needs_copy_to or 0))
-        budgeted = _BUDGETED[page.rows["source"]]
-        self.spent += int((budgeted & (page.rows["stage"] == ALL_STAGES.index("screen"))).sum())
+        self.spent += spent_by(page.rows)
         for number, stage in enumerate(ALL_STAGES):
             if part := page[page.rows["stage"] == number]:
-                self.stages[stage].add(part)
+                self.stages[stage].add(part, has_front=stage in SCORED_STAGES)
         return steps
 
     def saved(self) -> int:

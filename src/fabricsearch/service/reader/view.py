@@ -20,7 +20,7 @@ from fabricsearch.service.reader.contenders import Weigher
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.reader.tally import Tally
-from fabricsearch.simulate.result import ALL_STAGES, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store
 
 log = logging.getLogger(__name__)
@@ -67,7 +67,7 @@ class View:
         self._earlier = Prefixes(Prefix())
         """Those that the summary covers, as far as they have been read."""
         self._earlier_to, self._reading_earlier = 0, asyncio.Lock()
-        self._weighers = {stage: Weigher(store, campaign, stage) for stage in ALL_STAGES}
+        self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
 
     async def follow(self, at_a_glance: bool = False) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
@@ -95,7 +95,7 @@ class View:
 
     async def contenders(self, stage: Stage) -> list[bytes]:
         """Those that could be the pick. Empty if a release that kept none has archived them."""
-        if not self.control.archived:
+        if stage in self._weighers and not self.control.archived:
             try:
                 await self._weighers[stage].catch_up(tally := self.tally)
                 return tally.stages[stage].contenders
@@ -108,7 +108,7 @@ class View:
         """One that can outlive the log. The campaign has ended."""
         await self.nothing_newer()
         for outcome in await asyncio.gather(
-            *map(self.contenders, ALL_STAGES), return_exceptions=True
+            *map(self.contenders, SCORED_STAGES), return_exceptions=True
         ):
             if isinstance(outcome, TRANSIENT) or not isinstance(outcome, Exception | list):
                 raise outcome

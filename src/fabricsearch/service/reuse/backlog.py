@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.own import own_left_out
-from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, Result, Stage
+from fabricsearch.simulate.result import RECHECKS, SCORED_STAGES, SCREENS, Result, Stage
 
 MOST_OUT = 2048
 """Each costs the service as much as a screen does, and a worker far less."""
@@ -40,7 +40,8 @@ class Backlog:
         self._left_out: dict[str, str] = {}
         """Why each of users' own is, by its key."""
         self._saved = saved
-        self._waiting: dict[Stage, deque[Result]] = {stage: deque() for stage in ALL_STAGES}
+        self._waiting: dict[Stage, deque[Result]] = {stage: deque() for stage in SCORED_STAGES}
+        self._waiting["bound"] = self._waiting["screen"]
         self._out: set[tuple[Stage, str]] = set()
         self._reused = 0
         self._is_whole = True
@@ -90,17 +91,19 @@ class Backlog:
             waiting = next(filter(None, map(self._waiting.get, RECHECKS)), waiting)
         while waiting and len(self._out) < MOST_OUT:
             result = waiting.popleft()
-            if result.key not in self._saved[result.stage]:
+            stages = SCREENS if result.stage == "bound" else (result.stage,)
+            if not any(result.key in self._saved[stage] for stage in stages):
                 self._out.add((result.stage, result.key))
                 return result
             self._reused += 1
         return None
 
     def tell(self, saved: Result) -> None:
-        """Take in a result of the new log."""
-        if (identity := (saved.stage, saved.key)) in self._out:
-            self._out.remove(identity)
-            self._reused += 1
+        """Take in a result of the new log. No bound is saved once its screen is."""
+        for stage in SCREENS if saved.stage == "screen" else (saved.stage,):
+            if (identity := (stage, saved.key)) in self._out:
+                self._out.remove(identity)
+                self._reused += 1
 
     def refused(self, result: Result, problem: str) -> None:
         self._out.discard((result.stage, result.key))
@@ -134,4 +137,4 @@ class Backlog:
         return not (self._out or any(self._waiting.values()))
 
     def _has_screens_out(self) -> bool:
-        return any(stage == "screen" for stage, _ in self._out)
+        return any(stage in SCREENS for stage, _ in self._out)

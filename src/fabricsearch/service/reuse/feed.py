@@ -18,7 +18,7 @@ from fabricsearch.service.log.records import Inheritance, decode
 from fabricsearch.service.log.writes import PAUSE_S, until_answered
 from fabricsearch.service.reader.view import read_header
 from fabricsearch.service.reuse.own import copy_names, names_by_key, noted_keys, read_proposals
-from fabricsearch.simulate.result import ALL_STAGES, Result
+from fabricsearch.simulate.result import SCORED_STAGES, Result
 from fabricsearch.store.base import Guard, Span, Store, Unavailable
 
 _RESULT = msgspec.json.Decoder(Result)
@@ -63,7 +63,9 @@ class Feed:
         if not found:
             raise NotFound(f"there is no campaign {earlier}")
         own = [
-            (stage, key) for stage in ALL_STAGES for key in await noted_keys(store, earlier, stage)
+            (stage, key)
+            for stage in SCORED_STAGES
+            for key in await noted_keys(store, earlier, stage)
         ]
         names = names_by_key(await read_proposals(store, earlier))
         return EarlierPart(campaign_json=decode(found[0], bytes).decode(), own=own, names=names)

@@ -30,7 +30,7 @@ from fabricsearch.service.api.shapes import QuestionQuery, StageQuery
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
-from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
 
 T = TypeVar("T")
 
@@ -116,7 +116,7 @@ class Designs:
 
     async def bill(self, call: Call) -> BillOfMaterials:
         """A key has one bill at every stage."""
-        result = await _result(call, *ALL_STAGES)
+        result = await _result(call, *SCORED_STAGES)
         notes = saved_notes(result, await proposals_of(call.backend, call.team, call.id))
         async with self._whole(call, [result]) as [whole]:
             work = partial(bill_of_materials, await call.campaign(), whole, notes)

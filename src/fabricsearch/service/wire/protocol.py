@@ -118,7 +118,10 @@ class _AboutKey(_Message, frozen=True):
 
 
 class Claim(_AboutKey, frozen=True):
-    """To the partition: may I score this key? The answer is Go, Busy, Stored or Closed."""
+    """To the partition: may I score this key? The answer is Go, Busy, Stored or Closed.
+
+    A key's bound and screen share one claim. A claim of a `bound` is content with either.
+    """
 
     user: bool = False
 

@@ -67,6 +67,14 @@ class Job:
         return self.lease.startswith(USER_LEASE)
 
     @property
+    def stage(self) -> Stage:
+        """That of its result, and until then the least that would do."""
+        if self.result:
+            return self.result.stage
+        may_bound = self.task.stage == "screen" and self.task.rivals is not None
+        return "bound" if may_bound else self.task.stage
+
+    @property
     def weight(self) -> Stage:
         """What it counts as among a worker's tasks. Pricing a re-check again is no long work."""
         return "screen" if self.earlier else self.task.stage
@@ -79,7 +87,7 @@ class Job:
 
     def message(self) -> ToPartition | None:
         """What its partition must hear, again and again until the job moves on."""
-        about = (self.campaign, self.task.stage, self.key, self.attempt)
+        about = (self.campaign, self.stage, self.key, self.attempt)
         if self.phase is Phase.SUBMITTING:
             return Submit(*about, msgspec.Raw(msgspec.json.encode(self.result)), self.leased_at)
         if self.phase is Phase.CLAIMING:
