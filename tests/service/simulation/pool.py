@@ -85,6 +85,7 @@ class Physics:
         if stage == "final" and self.fails_at_last(key):
             return Result(**named, outcome="failed", reason="a draw left it with no route")
         later_s = {"screen": 0, "fine": numbers[3] % 2 / 4, "final": numbers[3] % 4 / 8}
+        later_s["bound"] = -(numbers[5] % 2) / 2
         return Result(
             **named,
             step_time_s=1 + numbers[0] % 8 + later_s[stage],

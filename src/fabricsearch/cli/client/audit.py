@@ -139,7 +139,7 @@ def _scores(result: Result) -> Scores:
 
 def _minimised(results: list[Result]) -> NDArray[np.float64]:
     """Their objectives, signed so that lower is better."""
-    return np.array(list(map(_scores, results)), dtype=float).reshape(-1, 3) * (1, 1, -1)
+    return np.asarray(np.reshape(list(map(_scores, results)), (-1, 3)) * (1, 1, -1), float)
 
 
 def _has_sane_scores(result: Result) -> bool:
