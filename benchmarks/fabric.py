@@ -24,11 +24,11 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.canonical import Wiring
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.paths import path_lengths
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.fabric.reach import connectivity
-from fabricsearch.fabric.reprice import Repricer
 from fabricsearch.kernels.portable import compile_loops
 from fabricsearch.simulate.result import Result
 

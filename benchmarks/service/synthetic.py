@@ -9,7 +9,7 @@ import msgspec
 
 from benchmarks.service.cluster import EXAMPLES
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.fabric.needs import Band, Needs
+from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.simulate.result import SIMULATOR, Result, WorkloadScore
 

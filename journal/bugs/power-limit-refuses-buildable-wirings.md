@@ -9,8 +9,8 @@ Cause: The bill took the cheapest parts whatever they drew, and chose only among
 Fix: If no protocol's cheapest parts keep the limit, parts are chosen under a premium on power, which is not paid. The least premium that keeps the
 limit is found by bisection, for each set of the three kinds of part, and the cheapest bill wins. A wiring that could be built before has the same bill.
 
-With `max_cost` too, two kinds of wiring were still refused. One keeps both limits only with a mix of models: `fabric/mixing.py` now shares like
-devices and cables out among models, by the branch and bound of `fabric/knapsack.py`. The other needs one protocol's cooler parts, which were not tried if
+With `max_cost` too, two kinds of wiring were still refused. One keeps both limits only with a mix of models: `fabric/pricing/mixing.py` now shares like
+devices and cables out among models, by the branch and bound of `fabric/pricing/knapsack.py`. The other needs one protocol's cooler parts, which were not tried if
 another protocol's dear ones kept the power. A mix is sought only for a wiring that would be refused, so no other bill changes.
 
 Wrong guess: that each length of cable could be a group of its own. Their equal sharings used up the limit on steps, so groups with the same differences are one.

@@ -8,13 +8,13 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.reprice import Repricer
 from tests.fabric.campaigns import (
     CABLES,
     NICS,

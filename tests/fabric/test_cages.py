@@ -8,12 +8,12 @@ import pytest
 
 from fabricsearch.campaign.hardware import Switch
 from fabricsearch.fabric.assemble import assemble
-from fabricsearch.fabric.catalogue import free_ports, ports_fit
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Dimension, Genome
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.fabric.pricing.catalogue import free_ports, ports_fit
+from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import Plan
 from tests.fabric.campaigns import CABLES, cable_list, campaign, random_genome, renamed

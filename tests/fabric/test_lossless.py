@@ -11,7 +11,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Dimension, Genome
 from fabricsearch.fabric.graph import gpu_rows
 from fabricsearch.fabric.lossless import classes_suffice, lossless_classes, orders
-from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.findings import routing_section
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.fabric.campaigns import campaign, random_graph

@@ -3,11 +3,11 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble, check_fit
 from fabricsearch.fabric.baselines import named_baseline
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.oversubscription import oversubscription
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from tests.fabric.campaigns import campaign, random_graph, single_links
 
 

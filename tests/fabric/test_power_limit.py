@@ -13,8 +13,8 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.knapsack import Amounts, Group, shares_within
-from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
+from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.downtime import downtime
 from tests.fabric.campaigns import campaign
 from tests.report.samples import result

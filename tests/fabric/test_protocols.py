@@ -10,7 +10,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.fabric.pricing.reprice import Repricer
 from tests.fabric.campaigns import campaign, random_genome
 
 SMALL = {"name": "small", "price": 1000, "watts": 100, "ports": {400: 12}}

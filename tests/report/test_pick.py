@@ -13,7 +13,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.needs import Band, Needs
+from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.importing.notes import NOTE_MARK, checked_note
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters

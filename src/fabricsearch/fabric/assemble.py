@@ -5,14 +5,11 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.bill import Bill, check_limit
 from fabricsearch.fabric.build import build_compact
 from fabricsearch.fabric.cable_list import read_cable_list, spare_gpus
 from fabricsearch.fabric.canonical import Wiring, canonical_order, canonical_wiring, in_order
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.compact import Compact, compact_of
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.devices import Tally, tally_ports
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
@@ -20,7 +17,10 @@ from fabricsearch.fabric.lossless import classes_suffice, most_valleys
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
 from fabricsearch.fabric.placing import most_steps, place
-from fabricsearch.fabric.purchase import purchase
+from fabricsearch.fabric.pricing.bill import Bill, check_limit
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.devices import Tally, tally_ports
+from fabricsearch.fabric.pricing.purchase import purchase
 from fabricsearch.fabric.reach import Reach, connectivity
 from fabricsearch.fabric.trunks import trunks_of
 

@@ -12,10 +12,10 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble, check_fit
 from fabricsearch.fabric.build import build_compact
 from fabricsearch.fabric.canonical import Wiring, canonical_wiring
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.textbook import FAMILIES, Build, textbook_builds

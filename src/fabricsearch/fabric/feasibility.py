@@ -10,8 +10,8 @@ from operator import attrgetter
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of, stock_steps
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
 from fabricsearch.fabric.shape import ceil_div
 
 MOST_SERVER_PAIRS = 2**24

@@ -8,15 +8,15 @@ import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
-from fabricsearch.fabric.cages import Upgrades
-from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, Ports
-from fabricsearch.fabric.devices import tally_ports
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of
 from fabricsearch.fabric.graph import Graph, Integers
-from fabricsearch.fabric.mixing import Choice, Mix
 from fabricsearch.fabric.placing import Plan, place
 from fabricsearch.fabric.positions import leaf_order
-from fabricsearch.fabric.purchase import purchase
+from fabricsearch.fabric.pricing.cages import Upgrades
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.devices import tally_ports
+from fabricsearch.fabric.pricing.mixing import Choice, Mix
+from fabricsearch.fabric.pricing.purchase import purchase
 from fabricsearch.fabric.trunks import trunks_of
 
 Kind = Literal["switch", "nic", "cable", "power"]

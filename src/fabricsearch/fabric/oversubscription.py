@@ -5,9 +5,9 @@ import math
 import numpy as np
 
 from fabricsearch.campaign.model import Limits
-from fabricsearch.fabric.bill import check_limit
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.pricing.bill import check_limit
 
 
 def oversubscription(compact: Compact) -> float | None:

@@ -3,9 +3,8 @@
 from typing import NamedTuple
 
 from fabricsearch.fabric.compact import Compact, empty_columns
-from fabricsearch.fabric.devices import speed_index
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.kernels.portable import Int32s, loop, zeros
+from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class Trunks(NamedTuple):
@@ -31,6 +30,16 @@ def trunks_of(compact: Compact, gpus_per_rack: int, speeds: Int32s) -> Trunks:
     at = _from_racks(trunks, len(tier), per_rack, size, servers.class_of, *servers[2:6], speeds)
     at = _between_switches(trunks, at, racks, *switches[:4], speeds)
     return Trunks(*(column[:at] for column in trunks))
+
+
+@inner
+def speed_index(speeds: Int32s, gbps: int, guess: int) -> int:
+    """Its place among the speeds, or the last if it has none. A wiring's rows come in runs."""
+    if speeds[guess] != gbps:
+        guess = 0
+        while guess < len(speeds) - 1 and speeds[guess] != gbps:
+            guess += 1
+    return guess
 
 
 @loop

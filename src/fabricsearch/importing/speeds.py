@@ -13,9 +13,9 @@ from fabricsearch.campaign.harmless import inert
 from fabricsearch.fabric.cable_list import Link, some
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of, gbps_of, speeds_in, unit_in
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph, node_tiers
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.importing import hints
 from fabricsearch.importing.mapping import selector
 from fabricsearch.importing.names import groups

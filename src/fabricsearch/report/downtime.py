@@ -8,8 +8,8 @@ from typing import NamedTuple
 from fabricsearch.campaign.hardware import Cable
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
-from fabricsearch.fabric.catalogue import Catalogue
-from fabricsearch.fabric.needs import Lifelines, unpacked
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.needs import Lifelines, unpacked
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.survival import relays, survives_dead_port, survives_dead_switch
 

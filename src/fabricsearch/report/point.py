@@ -51,7 +51,7 @@ class Point(Struct, frozen=True):
         """Its cost leaves out their NICs and cables."""
         if not isinstance(self.result.design, CableList):
             return 0
-        from fabricsearch.fabric.needs import gpus_without_cable
+        from fabricsearch.fabric.pricing.needs import gpus_without_cable
 
         return gpus_without_cable(self.result.needs)
 

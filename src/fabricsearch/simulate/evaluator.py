@@ -6,10 +6,10 @@ from functools import cached_property, partial
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.baselines import KnownWirings
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.lifelines import lifelines
 from fabricsearch.fabric.oversubscription import oversubscription
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.kernels.memory import free_spares
 from fabricsearch.simulate.agenda import Agenda

@@ -8,8 +8,8 @@ from rich.console import RenderableType
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.needs import gpus_without_cable
 from fabricsearch.fabric.paths import PathLengths, path_lengths
+from fabricsearch.fabric.pricing.needs import gpus_without_cable
 from fabricsearch.importing.notes import counts_checked
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table

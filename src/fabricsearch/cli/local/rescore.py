@@ -14,7 +14,7 @@ from fabricsearch.cli.client.audit import Audit
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.output import note
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.needs import unpacked
+from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.report.filters import UNFILTERED
 from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.service.system.lifetime import map_in_parallel

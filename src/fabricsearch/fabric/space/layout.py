@@ -7,8 +7,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.catalogue import Ports
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
+from fabricsearch.fabric.pricing.catalogue import Ports
 from fabricsearch.fabric.shape import (
     attached_size,
     ceil_div,

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from functools import cache
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.catalogue import Catalogue, Ports, free_ports
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports, free_ports
 from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div, tier_sizes
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
 from fabricsearch.fabric.textbook import textbook_builds

@@ -15,8 +15,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.catalogue import Ports
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.pricing.catalogue import Ports
 from fabricsearch.fabric.shape import attached_size, ceil_div, upper_size
 from fabricsearch.fabric.space.legal import Legal, with_ports
 from fabricsearch.fabric.space.values import MOST, between, divisors, nearest

@@ -13,8 +13,8 @@ from fabricsearch.campaign.hardware import Switch
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.cable_list import plain_port
-from fabricsearch.fabric.catalogue import cages_of
 from fabricsearch.fabric.installation import Installation, Link
+from fabricsearch.fabric.pricing.catalogue import cages_of
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from fabricsearch.campaign.model import MAX_WORKLOADS
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.needs import Band
+from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.fabric.shape import check_genome
 from fabricsearch.simulate.result import SIMULATOR, Result
 

@@ -11,9 +11,9 @@ from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.fabric.needs import unpacked
 from fabricsearch.fabric.oversubscription import check_oversubscription
-from fabricsearch.fabric.reprice import Repricer
+from fabricsearch.fabric.pricing.needs import unpacked
+from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 # A field that is not listed here, such as one added later, is taken to change the scores.

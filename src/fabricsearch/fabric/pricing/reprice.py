@@ -3,11 +3,17 @@
 from math import inf
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.bill import Bill, cheapest_bill, check_limit, needs_cooler_parts, price
-from fabricsearch.fabric.cages import has_no_upgrades, same_upgrades
-from fabricsearch.fabric.catalogue import Catalogue
 from fabricsearch.fabric.floor import floor_of
-from fabricsearch.fabric.needs import unpacked
+from fabricsearch.fabric.pricing.bill import (
+    Bill,
+    cheapest_bill,
+    check_limit,
+    needs_cooler_parts,
+    price,
+)
+from fabricsearch.fabric.pricing.cages import has_no_upgrades, same_upgrades
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.needs import unpacked
 
 
 class Repricer:

@@ -8,15 +8,27 @@ from operator import add, sub
 from typing import NamedTuple
 
 from fabricsearch.campaign.model import Limits
-from fabricsearch.fabric.bands import Banding, bands_of
-from fabricsearch.fabric.bill import Bill, amounts_of, bill_of, cheapest_bill, needs_cooler_parts
-from fabricsearch.fabric.cages import Upgrades, upgrades_for
-from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Premiums, to_units
-from fabricsearch.fabric.devices import Tally
-from fabricsearch.fabric.knapsack import Amounts
-from fabricsearch.fabric.mixing import Mix, mix_within
-from fabricsearch.fabric.needs import Needs
 from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.pricing.bands import Banding, bands_of
+from fabricsearch.fabric.pricing.bill import (
+    Bill,
+    amounts_of,
+    bill_of,
+    cheapest_bill,
+    needs_cooler_parts,
+)
+from fabricsearch.fabric.pricing.cages import Upgrades, upgrades_for
+from fabricsearch.fabric.pricing.catalogue import (
+    MONEY_UNITS,
+    POWER_UNITS,
+    Catalogue,
+    Premiums,
+    to_units,
+)
+from fabricsearch.fabric.pricing.devices import Tally
+from fabricsearch.fabric.pricing.knapsack import Amounts
+from fabricsearch.fabric.pricing.mixing import Mix, mix_within
+from fabricsearch.fabric.pricing.needs import Needs
 
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
 """From a thousandth to four million for a watt, and then one that outweighs any price."""

@@ -7,10 +7,10 @@ from typing import NamedTuple
 import msgspec
 
 from fabricsearch.campaign.model import Limits
-from fabricsearch.fabric.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.knapsack import Amounts
-from fabricsearch.fabric.needs import Needs
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
+from fabricsearch.fabric.pricing.knapsack import Amounts
+from fabricsearch.fabric.pricing.needs import Needs
 
 
 class Bill(NamedTuple):

@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.bands import Banding, bands_of
-from fabricsearch.fabric.catalogue import Cages, Catalogue, Ports
-from fabricsearch.fabric.devices import Tally
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.needs import Band, Needs
 from fabricsearch.fabric.numbering import Groups
 from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.pricing.bands import Banding, bands_of
+from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Ports
+from fabricsearch.fabric.pricing.devices import Tally
+from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 

@@ -8,12 +8,12 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.cages import Upgrades, always_fits
-from fabricsearch.fabric.catalogue import Catalogue, Part, Ports, cages_of, ports_fit
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.knapsack import Amounts, Group, shares_within
-from fabricsearch.fabric.needs import Needs
 from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.pricing.cages import Upgrades, always_fits
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of, ports_fit
+from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
+from fabricsearch.fabric.pricing.needs import Needs
 
 Choice = tuple[Part, ...]
 """A switch, one GPU's NICs, or the cables of a *bundle*: parallel links that fill whole cages."""

@@ -4,11 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.catalogue import Catalogue, Ports
 from fabricsearch.fabric.compact import Compact
-from fabricsearch.fabric.needs import Devices
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports
+from fabricsearch.fabric.pricing.needs import Devices
+from fabricsearch.fabric.trunks import speed_index
+from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 
 class Tally(NamedTuple):
@@ -49,16 +50,6 @@ def _tally(table: Int32s, speeds: Int32s) -> Tally:
     rows, names = table.reshape(-1, len(speeds))[example].tolist(), speeds.tolist()
     ports = [tuple(pair for pair in zip(names, row, strict=True) if pair[1]) for row in rows]
     return Tally(kind, ports, size.tolist())
-
-
-@inner
-def speed_index(speeds: Int32s, gbps: int, guess: int) -> int:
-    """Its place among the speeds, or the last if it has none. A wiring's rows come in runs."""
-    if speeds[guess] != gbps:
-        guess = 0
-        while guess < len(speeds) - 1 and speeds[guess] != gbps:
-            guess += 1
-    return guess
 
 
 @loop

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.catalogue import ANY_LENGTH, Catalogue
-from fabricsearch.fabric.needs import Band
 from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.pricing.catalogue import ANY_LENGTH, Catalogue
+from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.kernels.portable import Int32s, Int64s, loop, zeros
 
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from fabricsearch.fabric.catalogue import Catalogue, Ports
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports
 
 Devices = tuple[tuple[Ports, int], ...]
 """Each distinct set of ports, and how many devices have it."""

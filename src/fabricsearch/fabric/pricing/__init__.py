@@ -1,0 +1,1 @@
+"""From a placed wiring and a quote to the parts that are bought, and what they cost."""
