@@ -6,7 +6,14 @@ starts its own clusters on this machine, which should have 32 idle cores and 25 
 
 ten         40,000 results a second from ten real searches, with TLS, and each role's time for one
 one         8,000 a second from one search
-ten_with_a_death   the same ten, while the node of the store's leader dies
+quick_disks, slow_disks, slowest_disks
+            `done_s` of one campaign on unlimited evaluators, with syncs of 0, 50 and 200 ms
+many_agents     the same on 2,000 agents, and the share of answers that are empty
+many_campaigns  200 campaigns of ten teams, and the longest that a team saves nothing
+ten_with_reads  ten campaigns at 17,000 results a second, beside 400 reads a second
+ten_with_a_death, ten_with_a_silence
+            the same, while the node of the store's leader is killed, or is stopped with its
+            connections open. Readers avoid that node.
 small       a 256-GPU campaign of 5,000 beside those ten
 rate        50,000 durable results a second over ten campaigns, and the time to acknowledge them
 single      20,000 a second into one campaign
@@ -80,6 +87,14 @@ def _parser():
     parser.add_argument(
         "--beside", type=int, nargs="+", default=[5000, 20_000], help="results a second, in `reads`"
     )
+    parser.add_argument(
+        "--set",
+        nargs="+",
+        default=[],
+        metavar="NAME=NUMBER",
+        help="overrules a row with real searches: nodes, servers, partitions, sync_ms or an option",
+    )
+    parser.set_defaults(reads=0, death=None, teams=10**6, set_up_s=SET_UP_S)
     parser.add_argument("--data", type=Path, help="the cluster's folder")
     parser.add_argument("--name", default="benchmark", help="names the campaigns")
     parser.add_argument("--campaigns", type=int, default=10)
@@ -96,6 +111,7 @@ def _parser():
     parser.add_argument("--linger", type=int, default=1, help="seconds to work after the window")
     parser.add_argument("--screen-s", type=float, default=0.1, help="a screen's mean time")
     parser.add_argument("--fine-s", type=float, default=2, help="a re-check's mean time")
+    parser.add_argument("--bounds", type=float, default=0, help="their share of the screens")
     parser.add_argument("--heavy", nargs="*", default=[], help="how slower campaigns' names begin")
     parser.add_argument("--load-s", type=float, default=0, help="of a campaign, by an evaluator")
     return parser

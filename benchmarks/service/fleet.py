@@ -11,7 +11,7 @@ from random import Random
 import msgspec
 import uvloop
 
-from benchmarks.service.synthetic import key_of, result_for
+from benchmarks.service.synthetic import is_far_behind, key_of, result_for
 from fabricsearch.service.pool.events import Keyed, Scored
 from fabricsearch.service.worker.link import work
 
@@ -42,6 +42,7 @@ class WaitingPool:
         self._mean_s = {
             None: KEY_SHARE * options.screen_s,
             "screen": (1 - KEY_SHARE) * options.screen_s,
+            "bound": (1 - KEY_SHARE) * options.screen_s,
             "fine": options.fine_s,
             "final": FINES_A_FINAL * options.fine_s,
         }
@@ -49,6 +50,7 @@ class WaitingPool:
         self._random = Random()
         self._campaigns, self._loads = {}, Counter()
         self._heavy = tuple(getattr(options, "heavy", ()))
+        self._bounds = getattr(options, "bounds", 0)
         self._load_s = getattr(options, "load_s", 0)
 
     @property
@@ -78,6 +80,8 @@ class WaitingPool:
         self._dispatch()
 
     def score(self, task, stage, rivals):
+        if rivals and is_far_behind(key_of(self._tasks[task][2]), self._bounds):
+            stage = "bound"
         self._steps.appendleft((task, self._tasks[task], stage))
         self._dispatch()
 

@@ -10,18 +10,18 @@ import aiohttp
 import msgspec
 
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
-from benchmarks.service.flood import WARM_UP_S
 from benchmarks.service.synthetic import genomes
 
 HOT = 3
 _PROCESSES = 3
+_WARM_UP_S = 2
 
 
 async def _read(number, cluster, running, finished, rate, begin_at, end_at):
     random, seconds, front_bytes = Random(number), defaultdict(list), []
 
     async def one(campaign, due_at):
-        kind = random.choice(["front", "status", "score"])
+        kind, token = random.choice(["front", "status", "score"]), tokens[teams[campaign]]
         path, body = f"/v1/campaigns/{campaign}", {"design": random.choice(designs[campaign])}
         try:
             if kind == "score":
@@ -32,15 +32,15 @@ async def _read(number, cluster, running, finished, rate, begin_at, end_at):
                 front_bytes.append(await api.size_of(f"{path}/front?stage=screen", token))
         except aiohttp.ClientError:
             kind = "refused"
-        if due_at > begin_at + WARM_UP_S:
+        if due_at > begin_at:
             seconds[kind].append(time.time() - due_at)
 
     async with cluster.api() as api, asyncio.TaskGroup() as group:
-        token, designs = (
-            await api.team("admin"),
-            dict.fromkeys(finished, msgspec.to_builtins(genomes())),
-        )
-        await sleep_until(begin_at + WARM_UP_S / 2)
+        designs = dict.fromkeys(finished, msgspec.to_builtins(genomes()))
+        await sleep_until(begin_at - _WARM_UP_S)
+        teams = {each["id"]: each["team"] for each in await api.json("GET", "/v1/campaigns")}
+        tokens = {team: await api.team(team) for team in set(teams.values())}
+        running = running or list(teams)
         for campaign in running:
             designs[campaign] = [each["design"] for each in await api.first_results(campaign, 100)]
         everyone, due_at = list(designs), time.time()
@@ -52,15 +52,14 @@ async def _read(number, cluster, running, finished, rate, begin_at, end_at):
 
 
 @contextlib.contextmanager
-def reading(cluster, running, finished, options):
+def reading(cluster, rate, window, running=(), finished=()):
     """Gives a dictionary that is filled in at the end. A team's token is checked on every request.
 
     Time is counted from when a request was due, so a slow server cannot slow the load.
     """
     figures, seconds, front_bytes = {}, defaultdict(list), []
-    times = options.at, options.at + WARM_UP_S + options.seconds
-    share = options.reads / _PROCESSES
-    with spread(_PROCESSES, _read, cluster, running, finished, share, *times) as futures:
+    share = rate / _PROCESSES
+    with spread(_PROCESSES, _read, cluster, running, finished, share, *window) as futures:
         yield figures
         for by_kind, sizes in (future.result() for future in futures):
             front_bytes += sizes
@@ -68,4 +67,5 @@ def reading(cluster, running, finished, options):
                 seconds[kind] += taken
     figures["read_ms"] = milliseconds([each for taken in seconds.values() for each in taken])
     figures["read_p99_ms"] = {kind: milliseconds(taken)["p99"] for kind, taken in seconds.items()}
+    figures["reads_refused"] = len(seconds["refused"])
     figures["front_mb"] = round(sum(front_bytes) / max(1, len(front_bytes)) / 1e6, 1)

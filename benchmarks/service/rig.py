@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import tempfile
 import time
 import urllib.request
 from collections import defaultdict
 from pathlib import Path
+from unittest.mock import patch
 
 import psutil
 
@@ -25,8 +27,8 @@ NODE_ROLES = {
 
 
 @contextlib.contextmanager
-def local_cluster(nodes=3, tls=False, **settings):
-    with tempfile.TemporaryDirectory() as scratch:
+def local_cluster(nodes=3, tls=False, sync_ms=0, **settings):
+    with tempfile.TemporaryDirectory() as scratch, _slow_syncs(Path(scratch), sync_ms):
         folder = Path(scratch) / "cluster"
         local.prepare(folder, nodes, None, layout.Settings(tls=tls, local=True, **settings))
         try:
@@ -34,6 +36,19 @@ def local_cluster(nodes=3, tls=False, **settings):
             yield Cluster(folder)
         finally:
             local.down(folder)
+
+
+def _slow_syncs(folder, sync_ms):
+    """Meanwhile etcd starts under strace, which delays its syncs and stops it at no other call."""
+    if not sync_ms:
+        return contextlib.nullcontext()
+    calls = "fsync,fdatasync"
+    (folder / "etcd").write_text(
+        f"#!/bin/sh\nexec {shutil.which('strace')} -D -f --seccomp-bpf -qq -o /dev/null"
+        f' --trace={calls} --inject={calls}:delay_exit={sync_ms}ms {shutil.which("etcd")} "$@"\n'
+    )
+    (folder / "etcd").chmod(0o755)
+    return patch.dict(os.environ, PATH=f"{folder}:{os.environ['PATH']}")
 
 
 def start(folder):
@@ -45,10 +60,15 @@ def restart(folder):
     start(folder)
 
 
+def leader(folder):
+    """The running node whose etcd member leads."""
+    name = next(node.name for node in Admin(folder).status().nodes if node.leader)
+    return next(node for node in local.Running.load(folder).nodes if node.name == name)
+
+
 def kill_leader(folder):
-    """Kill all of the node whose etcd member leads. Returns the URLs of its servers."""
-    leader = next(node.name for node in Admin(folder).status().nodes if node.leader)
-    node = next(node for node in local.Running.load(folder).nodes if node.name == leader)
+    """Kill all of that node. Returns the URLs of its servers."""
+    node = leader(folder)
     os.killpg(node.pid, signal.SIGKILL)
     return node.servers
 
@@ -86,4 +106,6 @@ def _processor_seconds(everyones):
 
 def _role(process):
     words = [process.name(), *process.cmdline()]
+    if words[0] == "strace":
+        return "others"
     return next((role for role, word in NODE_ROLES.items() if word in words), "others")

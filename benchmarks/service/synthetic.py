@@ -44,6 +44,12 @@ def _needs(random):
     return msgspec.msgpack.encode(Needs(3, devices(1), devices(64, 48, 32, 16), tuple(bands)))
 
 
+def is_far_behind(key, share):
+    """Whether it is in that share of the wirings which lie furthest from the front."""
+    random = Random(key)
+    return [random.random() for _ in range(3)][-1] > 1 - share
+
+
 def result_for(key, stage, design):
     """As with real ones, 100,000 have a front of about 3,000, and take 24 MB of the store."""
     random = Random(key)

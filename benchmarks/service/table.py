@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import threading
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
@@ -36,7 +35,9 @@ def _under_load(cluster, options, campaigns, rate, *, finished=(), fault=None, *
     with contextlib.ExitStack() as stack:
         reads = {}
         if options.reads:
-            reads = stack.enter_context(reading(cluster, ids, finished, options))
+            first = options.at + WARM_UP_S
+            window = first, first + options.seconds
+            reads = stack.enter_context(reading(cluster, options.reads, window, ids, finished))
         saving = stack.enter_context(flooding(cluster, ids, options))
         time.sleep(max(0, options.at + WARM_UP_S - time.time()))
         if fault:
@@ -50,15 +51,15 @@ def _largest_share(cluster):
     return {"largest_over_equal_share": round(max(saved) * len(saved) / sum(saved), 2)}
 
 
-def _searching(options, campaigns, fault=None, **changes):
+def _searching(options, campaigns, **changes):
     """1,000 evaluators could screen 50,000 a second. `--scale` shrinks agents and campaigns."""
     sizes = {"agents": 125, "processes": 32, "campaigns": campaigns}
-    options = _with(options, **{name: _scaled(options, size) for name, size in sizes.items()})
-    with rig.local_cluster(5 if options.scale >= 1 else 3, tls=True) as cluster:
-        at = time.time() + SET_UP_S
-        if fault:
-            threading.Timer(SET_UP_S + 10, fault, [cluster.folder]).start()
-        return throughput(cluster, _with(options, screen_s=0.02, fine_s=0.05, at=at, **changes))
+    sizes = {name: _scaled(options, changes.pop(name, size)) for name, size in sizes.items()}
+    shape = {"nodes": 5 if options.scale >= 1 else 3, "servers": 7, "partitions": 12, "sync_ms": 0}
+    given = {name: json.loads(value) for name, value in (x.split("=") for x in options.set)}
+    options = _with(options, **shape | sizes | {"screen_s": 0.02, "fine_s": 0.05} | changes | given)
+    with rig.local_cluster(tls=True, **{name: vars(options)[name] for name in shape}) as cluster:
+        return throughput(cluster, _with(options, at=time.time() + options.set_up_s))
 
 
 def ten(options):
@@ -69,8 +70,43 @@ def one(options):
     return _searching(options, 1, seconds=5, linger=10)
 
 
+def _unlimited(options, sync_ms):
+    """One campaign, from its submission until it is done."""
+    sizes = {"agents": 16, "processes": 16, "evaluators": round(256 / options.scale)}
+    return _searching(options, 1, sync_ms=sync_ms, seconds=5, linger=180, **sizes)
+
+
+def quick_disks(options):
+    return _unlimited(options, 0)
+
+
+def slow_disks(options):
+    return _unlimited(options, 50)
+
+
+def slowest_disks(options):
+    return _unlimited(options, 200)
+
+
+def many_agents(options):
+    return _searching(options, 1, agents=2000, seconds=5, linger=120, set_up_s=40)
+
+
+def many_campaigns(options):
+    return _searching(options, 200, teams=10, seconds=30)
+
+
+def ten_with_reads(options, **changes):
+    """At the job's pace of 17,000 results a second."""
+    return _searching(options, 10, reads=_scaled(options, 400), screen_s=0.058, **changes)
+
+
 def ten_with_a_death(options):
-    return _searching(options, 10, rig.kill_leader, linger=20)
+    return ten_with_reads(options, death="SIGKILL")
+
+
+def ten_with_a_silence(options):
+    return ten_with_reads(options, death="SIGSTOP")
 
 
 def small(options):
@@ -178,8 +214,9 @@ def fairness(options):
     return _fleet(options, fleet.fairness, 125)
 
 
-ROWS = (ten, one, ten_with_a_death, small, rate, single, reads, leader, growth, stored, cold)
-ROWS += (breeding, stragglers, fairness)
+ROWS = (ten, one, quick_disks, slow_disks, slowest_disks, many_agents, many_campaigns)
+ROWS += (ten_with_reads, ten_with_a_death, ten_with_a_silence, small)
+ROWS += (rate, single, reads, leader, growth, stored, cold, breeding, stragglers, fairness)
 
 
 def table(options):

@@ -5,10 +5,16 @@ All parts measure the same window, which opens WARM_UP_S after `--at`, when camp
 
 import asyncio
 import contextlib
+import copy
 import logging
+import multiprocessing
+import os
 import secrets
+import signal
 import time
+import zlib
 from collections import Counter
+from threading import Timer
 
 import aiohttp
 import numpy as np
@@ -17,6 +23,8 @@ import uvloop
 from benchmarks.service import rig
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.fleet import WaitingPool
+from benchmarks.service.reads import reading
+from fabricsearch.service.log.layout import MOST_LANES
 from fabricsearch.service.pool.events import Scored
 from fabricsearch.service.wire.protocol import Stored, Tasks
 from fabricsearch.service.worker.agent import Agent
@@ -26,6 +34,10 @@ WARM_UP_S = 7
 SMALL_EVALUATIONS = 5000
 _WATCH_S = 0.2
 _PHASES = "waiting", "keying", "claiming", "scoring"
+_DEATH_S = 5
+"""Into the window."""
+_ended_at = multiprocessing.Value("d", 0.0)
+"""When the teams last had all their campaigns done. Agents then need not linger."""
 
 
 class TimedAgent(Agent):
@@ -34,20 +46,21 @@ class TimedAgent(Agent):
     def __init__(self, cluster, options, busy_s, confirmed, counts):
         pool = WaitingPool(options.evaluators, self.evaluated, options, busy_s)
         super().__init__(pool, cluster.servers, secrets.randbits(62))
-        self._ready_at, self._confirmed, self._counts = {}, confirmed, counts
+        self._ready, self._confirmed, self._counts = {}, confirmed, counts
 
     def evaluated(self, event):
         super().evaluated(event)
         if isinstance(event, Scored):
             _, submit = self._worker.outgoing[-1]
-            self._ready_at[submit.attempt] = time.time()
+            lane = zlib.crc32(submit.key.encode()) % MOST_LANES
+            self._ready[submit.attempt] = time.time(), int(submit.campaign, 16), lane
 
     def receive(self, url, frame):
         now = time.time()
         self._counts[int(now), "frames"] += 1
         for message in frame.messages:
-            if isinstance(message, Stored) and (at := self._ready_at.pop(message.attempt, None)):
-                self._confirmed += now, now - at
+            if isinstance(message, Stored) and (ready := self._ready.pop(message.attempt, None)):
+                self._confirmed += now, *ready
             elif isinstance(message, Tasks):
                 self._counts[int(now), "answers"] += 1
                 self._counts[int(now), "empty"] += not (message.leases or message.screens)
@@ -83,7 +96,8 @@ async def _agents(number, cluster, options):
     cpu_s = -time.process_time()
     await sleep_until(window.stop)
     cpu_s += time.process_time()
-    await sleep_until(window.stop + options.linger)
+    while time.time() < window.stop + options.linger and _ended_at.value < options.at:
+        await asyncio.sleep(_WATCH_S)
     for task in tasks:
         task.cancel()
     await asyncio.wait(tasks)
@@ -91,22 +105,37 @@ async def _agents(number, cluster, options):
     for (second, name), count in counts.items():
         totals[name] += count * (second in window)
     totals["busy_s"] = sum(seconds for (second, _), seconds in busy_s.items() if second in window)
-    return np.reshape(confirmed, (-1, 2)), totals
+    return np.reshape(confirmed, (-1, 4)), totals
+
+
+def _longest_pause_s(at, groups, names, window):
+    """The longest in the window for which one of these groups saved nothing."""
+    times = ([window.start, *np.sort(at[groups == name]), window.stop] for name in names)
+    return round(max((np.diff(each).max() for each in times), default=0), 1)
 
 
 @contextlib.contextmanager
-def working(cluster, options):
-    """This machine's agents. Gives a dictionary that is filled in at the end."""
+def working(cluster, options, team_of):
+    """This machine's agents. Gives a dictionary that is filled in at the end.
+
+    By then, `team_of` has a number for each campaign's team, if that is known.
+    """
     figures, window = {}, _window(options)
     with spread(options.processes, _agents, cluster, options) as futures:
         yield figures
         pairs, totals = zip(*(future.result() for future in futures), strict=True)
-    (at, taken_s), total = np.concatenate(pairs).T, sum(totals, Counter())
-    taken_s = taken_s[(window.start <= at) & (at < window.stop)]
+    (at, ready_at, campaigns, lanes), total = np.concatenate(pairs).T, sum(totals, Counter())
+    inside = (window.start <= at) & (at < window.stop)
+    taken_s = (at - ready_at)[inside]
+    teams = np.array([team_of.get(campaign, 0) for campaign in campaigns[inside].tolist()])
+    lanes = (MOST_LANES * campaigns + lanes)[inside]
     saved = max(1, len(taken_s))
     figures |= {
         "saved_per_s": round(saved / options.seconds),
         "acknowledgement_ms": milliseconds(taken_s),
+        "team_pause_s": _longest_pause_s(at[inside], teams, set(team_of.values()), window),
+        "lane_pause_s": _longest_pause_s(at[inside], lanes, set(lanes), window),
+        "campaigns_saving": len(set(campaigns[inside])),
         "busy_share": round(
             total["busy_s"] / options.seconds / options.agents / options.evaluators, 3
         ),
@@ -130,32 +159,38 @@ async def _insist(call, *arguments):
 async def _teams(_, cluster, options):
     """With `--small-at`, one more team submits a 256-GPU campaign so many seconds in."""
 
-    async def run(name, evaluations, example, after_s):
-        token = await api.team(name)
+    async def run(name, team, evaluations, example, after_s):
         await sleep_until(options.at + after_s)
-        campaign = await api.submit(f"{name} {options.at}", evaluations, example, token)
+        began = time.time()
+        campaign = await api.submit(f"{name} {options.at}", evaluations, example, tokens[team])
+        team_of[int(campaign, 16)] = team
+        submissions_s.append(time.time() - began)
         status = {"finished_at": None}
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_window(options).stop + options.linger - time.time()):
                 status = await _insist(api.finished, campaign)
-        await sleep_until(_window(options).stop + options.linger)
+        await sleep_until(_window(options).stop + 1)
         repeated = (await _insist(api.json, "GET", f"/v1/campaigns/{campaign}"))["repeated"]
         await _insist(api.request, "DELETE", f"/v1/campaigns/{campaign}")
         ended_at = status["finished_at"]
-        return ended_at and round(ended_at - options.at - after_s, 1), repeated
+        return ended_at and round(ended_at - began, 1), repeated
 
     runs = [
-        (f"team-{number}", options.evaluations, options.example, 0)
+        (f"team-{number}", number % options.teams, options.evaluations, options.example, 0)
         for number in range(options.campaigns)
     ]
-    runs += [(f"small-{at}", SMALL_EVALUATIONS, "256", at) for at in options.small_at]
+    runs += [(f"small-{at}", -1 - at, SMALL_EVALUATIONS, "256", at) for at in options.small_at]
+    team_of, submissions_s = {}, []
     async with cluster.api() as api:
+        tokens = {team: await api.team(f"team{team}") for team in {each[1] for each in runs}}
         done_s, repeated = zip(*await asyncio.gather(*(run(*each) for each in runs)), strict=True)
-    return {"done_s": done_s, "repeated": sum(repeated)}
+    _ended_at.value = time.time()
+    figures = {"done_s": done_s[-12:], "repeated": sum(repeated)}
+    return figures | {"submission_ms": milliseconds(submissions_s)["p50"]}, team_of
 
 
 def agents(cluster, options):
-    with working(cluster, options) as figures:
+    with working(cluster, options, {}) as figures:
         return figures
 
 
@@ -167,12 +202,26 @@ def node_time(_, options):
 
 def throughput(cluster, options):
     """Node time is that of the nodes which this process started, if any."""
-    with working(cluster, options) as figures, spread(1, _teams, cluster, options) as [teams]:
-        uvloop.run(sleep_until(_window(options).start))
+    window, team_of, reads, survivors = _window(options), {}, {}, copy.copy(cluster)
+    with contextlib.ExitStack() as stack:
+        if options.death:
+            leader = rig.leader(cluster.folder)
+            survivors.servers = [url for url in cluster.servers if url not in leader.servers]
+            stack.callback(os.killpg, leader.pid, signal.SIGKILL)
+        figures = stack.enter_context(working(cluster, options, team_of))
+        [teams] = stack.enter_context(spread(1, _teams, survivors, options))
+        if options.reads:
+            times = window.start, window.stop
+            reads = stack.enter_context(reading(survivors, options.reads, times))
+        uvloop.run(sleep_until(window.start))
+        if options.death:
+            Timer(_DEATH_S, os.killpg, [leader.pid, signal.Signals[options.death]]).start()
         cores = rig.cores_used(options.seconds)
+        outcome, known_teams = teams.result()
+        team_of |= known_teams
     node_us = {
         role: round(1e6 * cores[role][0] / figures["saved_per_s"])
         for role in rig.NODE_ROLES
         if role in cores
     }
-    return figures | teams.result() | {"node_us": node_us, "cores": cores}
+    return figures | outcome | reads | {"node_us": node_us, "cores": cores}
