@@ -70,7 +70,7 @@ def outcome_of(evaluator, proposal):
         candidate = evaluator.prepare(proposal.design)
         if proposal.rivals is None:
             return "refused"
-        evaluator.score(candidate, "screen", Rivals(proposal.rivals) or NO_FRONT)
+        evaluator.score(candidate, "screen", Rivals.of(proposal.rivals) or NO_FRONT)
     except Unbuildable as error:
         return error.limit if error.limit in ("beaten", "effort") else "refused"
     return "scored"

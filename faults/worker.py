@@ -10,9 +10,11 @@ tie. Otherwise its own traffic, and fronts that are mostly ties, would outweigh 
 """
 
 import asyncio
+import base64
 import itertools
 import random
 import secrets
+import struct
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -61,7 +63,8 @@ def refusal(task: Json, result: Json) -> str | None:
     if not is_dear or task.get("rivals") is None or result["outcome"] != "scored":
         return None
     cost, step_time_s, resilience = result["cost"], result["step_time_s"], result["resilience"]
-    rivals = [each for each in task["rivals"]["scores"] if each != [cost, step_time_s, resilience]]
+    front = struct.iter_unpack("<3d", base64.b64decode(task["rivals"]["front"]))
+    rivals = [each for each in front if each != (cost, step_time_s, resilience)]
     if any(c <= cost and s <= step_time_s and r >= resilience for c, s, r in rivals):
         return "beaten"
     return None if task["rivals"].get("most_s") is None else "effort"

@@ -3,10 +3,12 @@
 import ast
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 import faults
+from fabricsearch.simulate.result import Rivals
 from faults import record as r
 from faults.checker import (
     PROMISES,
@@ -184,7 +186,8 @@ def test_a_wiring_that_a_worker_left_unscored_must_be_screened_or_beaten(key, sc
 )
 def test_the_recording_worker_gives_up_no_tie_but_hands_back_what_it_may(cost, most_s, limit):
     dear = {"key": "00" * 16, "outcome": "scored", "cost": 10, "step_time_s": 2, "resilience": 0.5}
-    assert refusal({"rivals": {"scores": [[cost, 2.0, 0.5]], "most_s": most_s}}, dear) == limit
+    rivals = msgspec.to_builtins(Rivals.of([(cost, 2.0, 0.5)], most_s))
+    assert refusal({"rivals": rivals}, dear) == limit
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ def impatient(monkeypatch):
 
 
 def scored(campaign, design, rivals=None, most_s=None):
-    return scored_among(campaign, design, None if rivals is None else Rivals(rivals, most_s))
+    return scored_among(campaign, design, None if rivals is None else Rivals.of(rivals, most_s))
 
 
 def refusal(campaign, design, *terms):
@@ -124,7 +124,7 @@ def test_very_dear_loads_make_few_rounds_and_the_same_score(monkeypatch):
         monkeypatch.setattr(giving_up, "TOGETHER_S", together_s)
         rounds.clear()
         evaluator = Evaluator(campaign, spread)
-        result = evaluator.score(evaluator.prepare(FORWARDING), "screen", Rivals(((0, 9e9, 1),)))
+        result = evaluator.score(evaluator.prepare(FORWARDING), "screen", Rivals.of(((0, 9e9, 1),)))
         assert result == scored(campaign, FORWARDING)
         return rounds.count("_share")
 

@@ -47,7 +47,7 @@ def best_cases(evaluator, candidate, most_s=None):
         patch.object(giving_up, "GLANCE_S", -1.0),
         patch.object(stage, "FIRST_S", 0.0),
     ):
-        return Evaluator.score(evaluator, candidate, "screen", Rivals(_HARMLESS, most_s)), found
+        return Evaluator.score(evaluator, candidate, "screen", Rivals.of(_HARMLESS, most_s)), found
 
 
 def excess(result, found):

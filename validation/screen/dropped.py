@@ -81,7 +81,7 @@ def main():
     )
     handicapped = [(c, s * (1 + FAR), min(-f, -f / (1 + FAR))) for c, s, f in screen.tolist()]
     designs = cluster.dropped["beaten"] + cluster.dropped["effort"]
-    designs, exact, slow = scored(scorer, "screen", designs, Rivals(tuple(handicapped)))
+    designs, exact, slow = scored(scorer, "screen", designs, Rivals.of(handicapped))
     gaps = np.array([behind(screen, point) for point in exact])
     closest = np.argsort(gaps)[: min(options.rechecks, (gaps < FAR).sum())]
     print(

@@ -1,11 +1,15 @@
 """The record of one evaluation. Servers import this, so it loads no kernel."""
 
+import struct
+from collections.abc import Iterable
+from itertools import starmap
 from typing import Literal, get_args
 
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.errors import Unbuildable
 
 Stage = Literal["screen", "fine", "final", "bound"]
 ALL_STAGES: tuple[Stage, ...] = get_args(Stage)
@@ -34,6 +38,7 @@ def selected(selection: Selection) -> tuple[Stage, ...]:
 
 Scores = tuple[float, float, float]
 """A cost, a step time and a resilience."""
+_MEMBER = struct.Struct("<3d")
 _ROUNDING = 1e-9
 
 
@@ -44,15 +49,47 @@ def is_sound(bound: Scores, screen: Scores) -> bool:
 
 
 class Rivals(Struct, frozen=True, gc=False):
-    """On what terms a search's screen may be given up. It is true if it has any scores."""
+    """What a search's screen is measured against. It is true if the front has any member."""
 
-    scores: tuple[Scores, ...] = ()
-    """The search has no use for a wiring that one of them beats."""
+    front: bytes = b""
+    """The packed scores of saved screens. An old or partial front only makes more work."""
     most_s: float | None = None
-    """A wiring that promises more work is handed back. Beyond 16,384 GPUs, this is scaled up."""
+    """The allowance: a wiring is put off if its bound promises more counted work than this. Beyond
+    16,384 GPUs it is scaled up."""
+
+    @classmethod
+    def of(cls, scores: Iterable[Scores], most_s: float | None = None) -> "Rivals":
+        """With a front of these scores."""
+        return cls(b"".join(starmap(_MEMBER.pack, scores)), most_s)
+
+    @property
+    def scores(self) -> list[Scores]:
+        """Of each member of the front."""
+        return list(_MEMBER.iter_unpack(self.front))
 
     def __bool__(self) -> bool:
-        return bool(self.scores)
+        return bool(self.front)
+
+
+class BestCase(Struct, frozen=True, gc=False):
+    """A wiring's exact cost, and a step time and a resilience that its screen cannot beat."""
+
+    cost: int | float
+    step_time_s: float
+    resilience: float
+    work_s: float
+    """The least allowance that is forecast to suffice."""
+
+
+class PutOff(Unbuildable):
+    """A wiring that no rival is known to beat promises more work than its allowance."""
+
+    def __init__(self, best_case: BestCase) -> None:
+        super().__init__("effort", f"it would take about {best_case.work_s:.2g} s to screen")
+        self.best_case = best_case
+
+    def __reduce__(self) -> tuple[type["PutOff"], tuple[object, ...]]:
+        return PutOff, (self.best_case,)
 
 
 NO_FRONT = Rivals(most_s=10.0)

@@ -260,7 +260,7 @@ async def test_a_design_that_cannot_be_built_is_refused(start):
     assert (type(event), event.limit, event.problem) == (Refused, "max_cost", "too dear")
 
 
-@pytest.mark.parametrize("rivals", [NO_FRONT, Rivals(((5e6, 1.25, 0.5),))])
+@pytest.mark.parametrize("rivals", [NO_FRONT, Rivals.of(((5e6, 1.25, 0.5),))])
 async def test_rivals_reach_the_evaluator_which_may_refuse_to_score(start, rivals):
     driver = await start()
     driver.pool.key(7, b"{}", CableList(csv="fine"))
