@@ -24,7 +24,7 @@ class Driver:
         self.control = control
         self.caught_up = False
         self.wants_results = asyncio.Event()
-        """Set if a worker was turned away. Each result frees a task."""
+        """Set while a worker waits. Each result frees a task."""
         self.ran_short = asyncio.Event()
         self.wants_earlier = asyncio.Event()
         self.left: list[str] = []
@@ -40,11 +40,11 @@ class Driver:
 
     def receive(self, worker: str, messages: list[ToBreeder]) -> None:
         self._messages += [(worker, message) for message in messages]
-        kinds = set(map(type, messages))
-        if Ask in kinds:
-            self._asked.set()
-        if Report in kinds:
-            self.reported.set()
+        for message in messages:
+            if isinstance(message, Report):
+                self.reported.set()
+            elif isinstance(message, Ask) and not message.is_renewal:
+                self._asked.set()
 
     def progress_is_due(self) -> bool:
         now = self._context.clock.now()
@@ -93,7 +93,7 @@ class Driver:
             self._context.workers.send(worker, cast(Tasks, Raw(encoded)))
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
-            if not (answer.leases or answer.screens or answer.reused):
-                self.ran_short.set()
-                self.wants_results.set()
+        if outcome.is_short:
+            self.ran_short.set()
+            self.wants_results.set()
         return outcome

@@ -17,6 +17,7 @@ from fabricsearch.report.records import Proposal
 from fabricsearch.search.evidence import Trust, left_out_note
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
+from fabricsearch.service.breeder.asks import Asks
 from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.service.breeder.outsourcing import Outsourcing
 from fabricsearch.service.breeder.setbacks import Leased, Setbacks
@@ -25,10 +26,16 @@ from fabricsearch.service.common.timing import Terms
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.seeds import Seeds
-from fabricsearch.service.wire.protocol import Ask, Children, Renew, Report, Tasks
+from fabricsearch.service.wire.protocol import (
+    MOST_TASKS_AN_ASK,
+    Ask,
+    Children,
+    Renew,
+    Report,
+    Tasks,
+)
 from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, SCORED_STAGES, Result, Rivals, Stage
 
-MOST_TASKS_AN_ASK = 256
 _LEASES_A_SPARE = 8
 _SWEEP_S = 0.25
 _TRUST_S, _SHORT_LOG = 2.0, 5000
@@ -67,6 +74,7 @@ class Breeder:
         self._is_open = bool(handover)
         self._caught_up = False
         self._leases: dict[str, _Lease] = {}
+        self._asks = Asks()
         self._granted = 0
         self._version: int | None = None
         self._spares: deque[Task] = deque()
@@ -110,11 +118,10 @@ class Breeder:
             self._proposals, self._is_settled = step.proposals, False
         for proposal in step.proposals:
             explorer.recheck(proposal.key, is_own=True)
-        asks = []
         for worker, message in step.messages:
             self._setbacks.heard(worker, step.now)
             if isinstance(message, Ask):
-                asks.append((worker, message))
+                self._asks.add(worker, message, step.now)
             elif isinstance(message, Renew):
                 self._renew(worker, message, step.now)
             elif isinstance(message, Children):
@@ -124,13 +131,14 @@ class Breeder:
         for worker in step.left:
             self._terms.left(worker, step.now)
             self._setbacks.gone(worker)
+            self._asks.drop(worker)
         for worker in step.stumbled:
             self._setbacks.stumbled(worker)
         self._sweep(step.now)
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._reuse, self._backlog = self._backlog.outcome(self._seeds.own_keys), None
         grant = self._grant_reuse if self._backlog else self._grant
-        answers = [(worker, grant(worker, ask, step.now)) for worker, ask in asks]
+        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
             return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because = None if self._backlog else explorer.stopped_because
@@ -140,6 +148,7 @@ class Breeder:
             stopped_because = "stalled"
         return Outcome(
             answers=answers,
+            is_short=bool(self._asks),
             stopped_because=stopped_because,
             progress=self._progress(step.now, bool(stopped_because))
             if step.wants_progress or stopped_because

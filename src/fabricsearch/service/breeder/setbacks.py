@@ -51,6 +51,11 @@ class Setbacks:
     def left_out(self) -> list[LeftOut]:
         return list(self._left_out.values())
 
+    @property
+    def is_choosy(self) -> bool:
+        """Whether a task waits that only some workers may have."""
+        return bool(self._waiting or self._suspects)
+
     def heard(self, worker: str, now: float) -> None:
         self._heard_at[worker] = now
         self._suspects.heard(worker, now)

@@ -77,6 +77,8 @@ class BreederShell:
         self._progress = Progress()
         self._inherited = Progress()
         self._driver: Driver | None = None
+        self._early_asks: dict[str, Ask] = {}
+        """By worker: those that wait for a driver."""
         self._noting: asyncio.Task[None] | None = None
         """Writes the notes, so that the search need not wait for its next results meanwhile."""
         self._bookmarked_at = -math.inf
@@ -87,11 +89,14 @@ class BreederShell:
         if self._driver:
             self._driver.receive(worker, messages)
             return
-        for message in messages:
-            if isinstance(message, Ask):
-                self._context.workers.send(worker, Tasks(self._campaign, "", message.ask, {}))
+        for ask in messages:
+            if isinstance(ask, Ask):
+                self._early_asks[worker] = replace(ask, is_patient=True, is_renewal=False)
+                if not ask.is_patient:
+                    self._context.workers.send(worker, Tasks(self._campaign, "", ask.ask, {}))
 
     def left(self, worker: str) -> None:
+        self._early_asks.pop(worker, None)
         if self._driver:
             self._driver.left.append(worker)
 
@@ -179,6 +184,9 @@ class BreederShell:
         self._inherited, view.untold = self._progress, deque()
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(self._context, control, stepper)
+            while self._early_asks:
+                worker, ask = self._early_asks.popitem()
+                driver.receive(worker, [ask])
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
             if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)

@@ -16,6 +16,7 @@ from fabricsearch.simulate.result import Result, Rivals, Stage
 PATH = "/internal/worker"
 VERSION = 3
 MAX_FRAME_BYTES = 256 * 1024 * 1024
+MOST_TASKS_AN_ASK = 256
 PING_S = 10.0
 USER_LEASE = "user-"
 """How the lease of a user's own evaluation begins."""
@@ -44,7 +45,10 @@ class Hello(Struct, frozen=True):
 
 
 class Ask(_Message, frozen=True):
-    """To the breeder: up to `count` tasks, of which up to `fine` may be re-checks."""
+    """To the breeder: up to `count` tasks, of which up to `fine` may be re-checks.
+
+    It is held until there are some, and replaces the worker's last ask of the campaign.
+    """
 
     campaign: str
     ask: int
@@ -52,6 +56,12 @@ class Ask(_Message, frozen=True):
     fine: int
     edition: str = ""
     """Of the rivals that the worker has."""
+    idle: int = 0
+    """How many of its evaluators have nothing to do."""
+    is_patient: bool = False
+    """Otherwise it counts on these tasks, and an empty answer tells it that it must wait."""
+    is_renewal: bool = False
+    """Whether it only says that the last one still stands."""
 
 
 class Renew(_Message, frozen=True):
@@ -188,6 +198,11 @@ class Tasks(_Message, frozen=True):
     """The campaign that scored them, as JSON."""
     leased_at: int | None = None
     """The version of the campaign's control record."""
+
+    @property
+    def count(self) -> int:
+        """Of all the leases."""
+        return len(self.leases) + len(self.screens) + len(self.reused)
 
     def tasks(self, rivals: Rivals | None = None) -> dict[str, Task]:
         """Of all the leases. Rivals are saved results, so any edition of them will do."""

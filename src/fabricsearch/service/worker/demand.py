@@ -5,10 +5,11 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from random import Random
 from typing import NamedTuple
 
 from fabricsearch.service.common.timing import RENEW_S
-from fabricsearch.service.wire.protocol import Ask
+from fabricsearch.service.wire.protocol import MOST_TASKS_AN_ASK, Ask
 from fabricsearch.service.worker.job import Job
 from fabricsearch.service.worker.reserve import TIMES_SHORTER
 from fabricsearch.service.worker.shares import Account, Mean, Shares
@@ -24,15 +25,28 @@ _FINES_A_FINAL = 5
 """A guess at a campaign's first final score here."""
 _RUN_TASKS = 128
 _SLOW_ANSWER_S = 0.2
-_LEAST_EXCHANGE_S, _MOST_BACK_OFF_S = 0.004, 0.25
-_BACK_OFF_EXCHANGES = 3, 10
-"""After an empty answer: with idle evaluators, and without."""
-_DRY_S = 1.0
-"""A campaign whose last answer was empty is expected to have nothing for this long."""
+"""After this an answer is no longer counted on, and other campaigns are asked."""
+_AMEND_S = 0.1
+"""The least age at which a held ask is brought up to date."""
 _TRICKLE_S = 2.0
 """However much a team owes, it is asked for one screen this often, and so never falls silent."""
 _TRICKLE_SHARE = 0.25
 """Or less often, if that would take more than this part of its share."""
+
+
+class Turn(Enum):
+    """Why a campaign was asked."""
+
+    FAIR = auto()
+    SPARE = auto()
+    """No other team wanted the time."""
+    TRICKLE = auto()
+
+
+class _Asked(NamedTuple):
+    ask: Ask
+    at: float
+    turn: Turn
 
 
 @dataclass(eq=False)
@@ -41,6 +55,8 @@ class Supply:
 
     campaign: str
     account: Account
+    lot: float
+    """Breaks ties, so that workers do not all ask the same campaign first."""
     breeder: str = ""
     """The URL to ask, if it can be asked."""
     text: bytes | None = None
@@ -48,11 +64,10 @@ class Supply:
     edition: str = ""
     needed_at: float = -math.inf
     queue: deque[Job] = field(default_factory=deque)
-    supplied_at: float = math.inf
-    """Or when its breeder first answered."""
-    ran_short_at: float = -math.inf
-    slow_until: float = -math.inf
-    was_empty: bool = False
+    asked: _Asked | None = None
+    """The ask that its breeder has yet to give tasks for."""
+    is_short: bool = False
+    """Whether its last answer was late, or had fewer tasks than were asked for."""
     is_reusing: bool = False
     """Whether its last tasks were results to price again."""
 
@@ -67,42 +82,22 @@ class Supply:
         """What one of its tasks counts for in the backlog."""
         return min(max(self.screen_s, _REPRICING_S if self.is_reusing else _TASK_S[0]), _TASK_S[1])
 
-    def is_dry(self, now: float) -> bool:
-        return self.was_empty and now < self.ran_short_at + _DRY_S
-
-    def is_open(self, hungry: bool, exchange_s: float, now: float) -> bool:
-        """A campaign that is short of tasks is left to workers that have evaluators for it.
-
-        They ask again soon, but less often the more workers there are, since an empty answer costs
-        its server as much as a full one, and the longer that it has given them nothing.
-        """
-        least_s, fed_s = (max(exchange_s, _LEAST_EXCHANGE_S) * n for n in _BACK_OFF_EXCHANGES)
-        hungry_s = min(_MOST_BACK_OFF_S, least_s + max(0, now - self.supplied_at) / 4)
-        back_off_s = hungry_s if hungry else max(hungry_s, fed_s)
-        return bool(self.breeder) and now >= max(self.slow_until, self.ran_short_at + back_off_s)
-
-
-class Turn(Enum):
-    """Why a campaign was asked."""
-
-    FAIR = auto()
-    SPARE = auto()
-    """No other team wanted the time."""
-    TRICKLE = auto()
-
-
-class _Asked(NamedTuple):
-    supply: Supply
-    ask: Ask
-    at: float
-    charged_s: float
-    turn: Turn
+    def is_open(self, is_idle: bool, takes_rechecks: bool, now: float) -> bool:
+        """Whether to ask it: it holds no ask of ours, or one that is old or no longer true."""
+        if not self.asked:
+            return bool(self.breeder)
+        ask, at, _ = self.asked
+        is_true = (bool(ask.idle), bool(ask.fine)) == (is_idle, takes_rechecks)
+        return self.is_short and now >= at + (RENEW_S if is_true else _AMEND_S)
 
 
 class Demand:
-    """Keeps a short backlog, drawn from whoever has had the least."""
+    """Keeps a short backlog, drawn from whoever has had the least.
 
-    def __init__(self, evaluators: int) -> None:
+    A campaign that is short of tasks holds our ask, and the backlog is filled from the others.
+    """
+
+    def __init__(self, evaluators: int, seed: int = 0) -> None:
         self.supplies: dict[str, Supply] = {}
         self.guests: dict[str, str] = {}
         self.shares = Shares(evaluators)
@@ -113,7 +108,9 @@ class Demand:
         self._run: tuple[Supply | None, int] = None, 0
         """The campaign that was asked last, and for how many tasks in a row."""
         self._evaluators = evaluators
-        self._asked: dict[int, _Asked] = {}
+        self._random = Random(seed)
+        self._expected: dict[Supply, tuple[_Asked, float]] = {}
+        """The asks whose tasks we count on, with what has been charged for each."""
         self._asks = 0
         self._trickle_at: dict[str, float] = {}
         self._rechecks: defaultdict[str, Mean] = defaultdict(lambda: Mean(0))
@@ -121,7 +118,7 @@ class Demand:
 
     def supply(self, campaign: str, team: str) -> Supply:
         if campaign not in self.supplies:
-            self.supplies[campaign] = Supply(campaign, Account(team))
+            self.supplies[campaign] = Supply(campaign, Account(team), self._random.random())
         return self.supplies[campaign]
 
     def route(self, breeders: dict[str, tuple[str, str]]) -> None:
@@ -131,7 +128,8 @@ class Demand:
         for campaign, supply in self.supplies.items():
             _, url = breeders.get(campaign, ("", ""))
             if url != supply.breeder:
-                supply.breeder, supply.slow_until, supply.supplied_at = url, -math.inf, math.inf
+                self._stop_expecting(supply)
+                supply.breeder, supply.asked, supply.is_short = url, None, False
         self._divide()
 
     def host(self, guests: dict[str, str]) -> None:
@@ -170,55 +168,60 @@ class Demand:
         target_s = self._evaluators * ahead_s
         moving = [s for s in self.supplies.values() if s.queue and s.account.team not in backed_up]
         backlog = {supply: len(supply.queue) for supply in moving}
-        for asked in self._asked.values():
-            backlog[asked.supply] = backlog.get(asked.supply, 0) + asked.ask.count
+        fine, idle = Counter(fine_held), self._evaluators - held
+        for supply, (asked, _) in self._expected.items():
+            backlog[supply] = backlog.get(supply, 0) + asked.ask.count
+            fine[supply.account.team] += asked.ask.fine
+            idle -= asked.ask.count
 
         def lacking_s(supply: Supply) -> float:
             """Far longer tasks do not count, since its own will pass them."""
             most_s = TIMES_SHORTER * supply.screen_s
             return target_s - sum(n * s.task_s for s, n in backlog.items() if s.screen_s <= most_s)
 
-        open_now = [s for s in self._open(held, now) if s.account.team not in backed_up]
-        open_now = [supply for supply in open_now if lacking_s(supply) >= target_s / 4]
-        fine = Counter(fine_held)
-        for asked in self._asked.values():
-            fine[asked.supply.account.team] += asked.ask.fine
+        open_now = [
+            each
+            for each in self.supplies.values()
+            if each.account.team not in backed_up
+            and each.is_open(idle > 0, bool(each.asked and self._fine_room(each, fine)), now)
+        ]
         asks = []
-        while open_now := self._worth_asking(open_now, now):
+        while open_now := [each for each in open_now if lacking_s(each) >= target_s / 4]:
             supply = self._next_supply(open_now)
             silent = [s for s in open_now if now > self._trickle_at.get(s.account.team, math.inf)]
             if silent and supply not in silent:
                 supply = min(silent, key=self._rank)
-                ask = self._ask(supply, 1, 0, Turn.TRICKLE, now)
+                ask = self._ask(supply, 1, 0, idle, Turn.TRICKLE, now)
             else:
-                count = math.ceil(min(lacking_s(supply), target_s / 2) / supply.task_s)
-                last, run = self._run
-                self._run = supply, count + run * (supply is last)
+                count = max(math.ceil(lacking_s(supply) / supply.task_s), idle)
+                rechecks = min(count, self._fine_room(supply, fine))
                 turn = Turn.SPARE if self.shares.serve(supply.account) else Turn.FAIR
-                ask = self._ask(supply, count, min(count, self._fine_room(supply, fine)), turn, now)
-            backlog[supply] = backlog.get(supply, 0) + ask.count
-            fine[supply.account.team] += ask.fine
+                ask = self._ask(supply, min(count, MOST_TASKS_AN_ASK), rechecks, idle, turn, now)
+            if not ask.is_patient:
+                backlog[supply] = backlog.get(supply, 0) + ask.count
+                fine[supply.account.team] += ask.fine
             asks.append((supply.breeder, ask))
-            open_now = [supply for supply in open_now if lacking_s(supply) >= target_s / 4]
+            open_now.remove(supply)
         return asks
 
     def answered(self, campaign: str, ask: int, tasks: int, now: float) -> Turn:
-        turn = self._asked[ask].turn if ask in self._asked else Turn.FAIR
-        self._settle(ask, now)
-        if supply := self.supplies.get(campaign):
-            supply.slow_until, supply.was_empty = now, not tasks
-            if tasks:
-                supply.supplied_at = now
-            else:
-                supply.ran_short_at, supply.supplied_at = now, min(supply.supplied_at, now)
-        return turn
+        """An answer with no tasks says that the ask is held."""
+        supply = self.supplies.get(campaign)
+        if not (supply and (asked := supply.asked) and asked.ask.ask == ask):
+            return Turn.FAIR
+        if supply in self._expected:
+            self._answer.add(min(now - asked.at, _SLOW_ANSWER_S))
+            self._stop_expecting(supply)
+        supply.asked, supply.is_short = None if tasks else asked, tasks < asked.ask.count
+        return asked.turn
 
     def tick(self, now: float) -> None:
-        """A breeder that is slow to answer is left alone for a while, and others are asked."""
-        for number, asked in list(self._asked.items()):
+        """Stop counting on breeders that are slow to answer."""
+        for supply, (asked, _) in list(self._expected.items()):
             if now > asked.at + _SLOW_ANSWER_S:
-                asked.supply.slow_until = now + RENEW_S
-                self._settle(number, now)
+                self._answer.add(_SLOW_ANSWER_S)
+                self._stop_expecting(supply)
+                supply.is_short = True
 
     def _fine_room(self, supply: Supply, fine: Counter[str]) -> int:
         """No more re-checks are held than there are evaluators, so that none waits for another.
@@ -232,28 +235,6 @@ class Demand:
             room = max(room, math.ceil(self.shares.share) * (1 + is_quick) - fine[account.team])
         return max(0, room)
 
-    def _open(self, held: int, now: float) -> list[Supply]:
-        is_idle = held + sum(each.ask.count for each in self._asked.values()) <= self._evaluators
-        short_s = self.longest_s / TIMES_SHORTER
-        return [
-            each
-            for each in self.supplies.values()
-            if each.is_open(
-                is_idle or each.screen_s < short_s or self.shares.is_owed(each.account),
-                self.exchange_s,
-                now,
-            )
-        ]
-
-    def _worth_asking(self, open_now: list[Supply], now: float) -> list[Supply]:
-        """One dry campaign is asked at a time, unless all are dry.
-
-        Otherwise evaluators idle while those that are owed time say in turn that they have nothing.
-        """
-        if any(asked.supply.is_dry(now) for asked in self._asked.values()):
-            return [supply for supply in open_now if not supply.is_dry(now)] or open_now
-        return open_now
-
     def _next_supply(self, open_now: list[Supply]) -> Supply:
         """Tasks of one campaign in a row go to few servers, and so make few frames."""
         last, run = self._run
@@ -266,20 +247,34 @@ class Demand:
         present = (s for s in self.supplies.values() if s.breeder or s.campaign in self.guests)
         self.shares.divide(supply.account for supply in present)
 
-    def _ask(self, supply: Supply, count: int, fine: int, turn: Turn, now: float) -> Ask:
+    def _ask(self, supply: Supply, count: int, fine: int, idle: int, turn: Turn, now: float) -> Ask:
+        held, account, idle = supply.asked and supply.asked.ask, supply.account, max(0, idle)
         self._asks += 1
-        ask, account = Ask(supply.campaign, self._asks, count, fine, supply.edition), supply.account
-        screen_s = account.expected["screen"].seconds
-        self.shares.charge(account, count * screen_s, turn is Turn.SPARE)
-        self._asked[ask.ask] = _Asked(supply, ask, now, count * screen_s, turn)
+        ask = Ask(
+            supply.campaign,
+            held.ask if held else self._asks,
+            count,
+            fine,
+            supply.edition,
+            idle,
+            is_patient=supply.is_short,
+            is_renewal=bool(held and (held.fine or not fine)),
+        )
+        supply.asked, screen_s = _Asked(ask, now, turn), account.expected["screen"].seconds
+        if not supply.is_short:
+            self.shares.charge(account, count * screen_s, turn is Turn.SPARE)
+            self._expected[supply] = supply.asked, count * screen_s
+            if turn is not Turn.TRICKLE:
+                last, run = self._run
+                self._run = supply, count + run * (supply is last)
         pause_s = screen_s / (_TRICKLE_SHARE * self.shares.share)
         self._trickle_at[account.team] = now + max(_TRICKLE_S, pause_s)
         return ask
 
-    def _settle(self, ask: int, now: float) -> None:
-        if asked := self._asked.pop(ask, None):
-            self._answer.add(min(now - asked.at, _SLOW_ANSWER_S))
-            self.shares.charge(asked.supply.account, -asked.charged_s, asked.turn is Turn.SPARE)
+    def _stop_expecting(self, supply: Supply) -> None:
+        if supply in self._expected:
+            asked, charged_s = self._expected.pop(supply)
+            self.shares.charge(supply.account, -charged_s, asked.turn is Turn.SPARE)
 
-    def _rank(self, supply: Supply) -> tuple[float, float]:
-        return self.shares.rank(supply.account)
+    def _rank(self, supply: Supply) -> tuple[float, float, float]:
+        return *self.shares.rank(supply.account), supply.lot

@@ -78,7 +78,7 @@ class Worker:
         """The revision of its routes, unless it has lost every server since."""
         self._pool = pool
         self._attempts = attempts
-        self._demand = Demand(pool.processes)
+        self._demand = Demand(pool.processes, next(attempts))
         self._nursery = Nursery(next(attempts))
         self._connected: set[str] = set()
         self._lost_at: dict[str, float] = {}

@@ -1,0 +1,67 @@
+"""Workers' asks, held until their campaign has tasks for them. It has no clock."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fabricsearch.service.common.timing import RENEW_S
+from fabricsearch.service.wire.protocol import Ask, Tasks
+
+_TERM_S = 1.5 * RENEW_S
+"""An ask that is not renewed lapses soon, so that a dead worker is given few tasks."""
+_FEW_TASKS = 8
+"""What a busy worker gets at once while others wait."""
+
+
+class _Held(NamedTuple):
+    ask: Ask
+    renewed_at: float
+
+
+class Asks:
+    """One for each worker. Those with idle evaluators go first, and then the longest waiting."""
+
+    def __init__(self) -> None:
+        self._held: dict[str, _Held] = {}
+        self._new: dict[str, Ask] = {}
+        """Those that have come since the last answers."""
+
+    def __bool__(self) -> bool:
+        return bool(self._held)
+
+    def add(self, worker: str, ask: Ask, now: float) -> None:
+        """It takes the place of the worker's last one."""
+        self._held[worker], self._new[worker] = _Held(ask, now), ask
+
+    def drop(self, worker: str) -> None:
+        self._held.pop(worker, None)
+        self._new.pop(worker, None)
+
+    def answers(
+        self, grant: Callable[[str, Ask, float], Tasks], now: float, is_choosy: bool = False
+    ) -> list[tuple[str, Tasks]]:
+        """For those that get tasks, and empty ones for those that must hear that they wait.
+
+        Unless `grant` is choosy about workers, one that gets nothing shows that the rest would too.
+        Scarce tasks are dealt thinly, so that none waits at one worker while another is idle.
+        """
+        new, self._new, answers = self._new, {}, []
+        self._held = {w: held for w, held in self._held.items() if now < held.renewed_at + _TERM_S}
+        is_scarce = not self._held.keys() <= new.keys()
+        has_screens = has_rechecks = True
+        for worker, (ask, _) in sorted(self._held.items(), key=lambda each: not each[1].ask.idle):
+            must_hear = worker in new and not ask.is_patient
+            if not (has_screens or (has_rechecks and ask.fine) or is_choosy or must_hear):
+                continue
+            if is_scarce and len(self._held) > 1:
+                count, fine = max(ask.idle, _FEW_TASKS), max(ask.idle, 1)
+                ask = replace(ask, count=min(ask.count, count), fine=min(ask.fine, fine))
+            tasks = grant(worker, ask, now)
+            if tasks.count:
+                del self._held[worker]
+            elif ask.count > 0:
+                has_screens, has_rechecks = False, has_rechecks and not ask.fine
+            if tasks.count or must_hear:
+                answers.append((worker, tasks))
+        return answers
