@@ -70,7 +70,7 @@ def time_cluster(folder, browser):
         statuses = client.campaigns()
     for status in statuses:
         url = f"{cluster['servers'][-1]}/#/campaigns/{status.id}"
-        what = f"{status.name}, {status.state}, {sum(status.saved.values()):,} results"
+        what = f"{status.name}, {status.state}, {status.all_saved.total():,} results"
         time_loads(what, browser, url, cluster["token"])
 
 
@@ -94,7 +94,7 @@ def main():
         return
     run = Saved(options.folder)
     status, members = run.status(), run.front().members
-    print(f"{sum(status.saved.values()):,} results, {len(members):,} on the front")
+    print(f"{status.all_saved.total():,} results, {len(members):,} on the front")
     with tempfile.TemporaryDirectory() as scratch, chromium() as browser:
         time_report(run, Path(scratch), browser, options.workers)
         time_service(options.folder, status.id, Path(scratch), browser)

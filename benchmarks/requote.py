@@ -82,7 +82,7 @@ def main() -> None:
             accepted_s = time.monotonic() - started_s
             while campaign.status().reusing:
                 time.sleep(0.1)
-            fronts = [campaign.front(stage) for stage in ("screen", "fine")]
+            fronts = [campaign.front(stage) for stage in ("screen", "fine", "bound")]
             first_front_s = time.monotonic() - started_s
             used_s = campaign.cancel().core_seconds["reused"]
             keys = {result.key for result in real}

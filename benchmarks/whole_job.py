@@ -53,7 +53,7 @@ class Run(NamedTuple):
     def totals(self, times_s: np.ndarray) -> np.ndarray:
         """At each time: its screens, its re-checks and its core-seconds of each use."""
         rows = [
-            [s.saved["screen"], s.saved["fine"], *(s.core_seconds.get(use, 0) for use in USES)]
+            [s.spent, s.saved["fine"], *(s.core_seconds.get(use, 0) for use in USES)]
             for _, s in self.seen
         ]
         seen_s = [at for at, _ in self.seen]
@@ -69,7 +69,7 @@ def follow(client: Client, values: dict, started: float, limit_s: float, ids: li
     def note(status: Status) -> None:
         elapsed_s = time.monotonic() - started
         if seen and elapsed_s // _SHOWN_EVERY_S > seen[-1][0] // _SHOWN_EVERY_S:
-            print(f"{elapsed_s:4.0f} s {status.name} {status.saved}", file=sys.stderr)
+            print(f"{elapsed_s:4.0f} s {status.name} {dict(status.all_saved)}", file=sys.stderr)
         seen.append((elapsed_s, status))
         if status.active and elapsed_s > limit_s:
             campaign.cancel()

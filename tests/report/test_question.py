@@ -114,6 +114,22 @@ def test_a_power_limit_finds_the_wiring_that_was_only_screened():
     assert world.regret(question) == 0
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_bounds_that_a_question_makes_matter_are_screened_first(seed, monkeypatch):
+    monkeypatch.setattr(planning, "MOST_CHALLENGERS", 20)
+    world, draw = World(seed, screen_error=0.005), random.Random(seed)
+    on_front = {result.key for result in world.log if result.stage == "fine"}
+    for place, result in enumerate(world.log):
+        if result.key not in on_front:
+            world.log[place] = at("bound", result, -draw.choice([0, 0.01, 0.1]))
+    for question in [Question(filters=Filters(max_watts=20)), random_question(draw)]:
+        world.settle(question)
+        assert world.regret(question) < 0.005
+    screened = {result.key for result in world.log if result.stage == "screen"}
+    assert on_front < screened and len(screened) < 300
+    assert {result.key for result in world.log if result.stage == "fine"} <= screened
+
+
 def test_the_band_widens_to_the_largest_gap_that_was_seen():
     gaps = []
     for error in (0.001, 0.05):

@@ -7,17 +7,19 @@ largest gap that the campaign has seen near the best. journal/challengers.md has
 import math
 from array import array
 from bisect import bisect_left
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.point import Point
-from fabricsearch.report.ranking import useful_step_s
+from fabricsearch.search.front import point_of
 from fabricsearch.search.recheck import cheapest_of_ties, frame_of
+from fabricsearch.simulate.result import Result
 
 NEAR = 0.1
 """Gaps are taken from the wirings whose training costs at most this share more than the best."""
@@ -36,6 +38,7 @@ _ROW = np.dtype(
 )
 Rows = NDArray[np.void]
 Mask = NDArray[np.bool_]
+Values = NDArray[np.float64]
 
 
 class Table:
@@ -46,15 +49,15 @@ class Table:
         self.places: dict[str, int] = {}
         self._values = array("d")
         for point in wirings:
-            self.add(point)
+            self.add(point.result)
 
-    def add(self, point: Point) -> None:
-        if point.key not in self.places:
-            self.places[point.key] = len(self.places)
-            watts = np.inf if point.watts is None else point.watts
-            self._values.extend((point.cost, point.step_time_s, point.resilience, watts))
-            self._values.append(useful_step_s(point, self._campaign))
-            self._values.append(frame_of(point.result.design))
+    def add(self, result: Result) -> None:
+        if result.key not in self.places and (point := point_of(result)):
+            self.places[result.key], (cost, step_s, fragility) = len(self.places), point
+            watts = math.inf if result.watts is None else result.watts
+            useful_s = step_s * (1 + downtime(result, self._campaign).lost)
+            row = cost, step_s, -fragility, watts, useful_s, frame_of(result.design)
+            self._values.extend(row)
 
     def extend(self, other: "Table") -> None:
         """Take in a later part of the log."""
@@ -79,6 +82,8 @@ class Band(NamedTuple):
     """The share by which their training cost may yet fall."""
     beyond: int = 0
     """How many more lie within it, and are left out for their number."""
+    unscreened: Sequence[str] = ()
+    """The bounds that could be among them, which must be screened first."""
 
 
 class Contest:
@@ -96,10 +101,12 @@ class Contest:
         places = [(earlier.places[k], n) for k, n in later.places.items() if k in earlier.places]
         self._pairs = np.array(places, np.intp).reshape(-1, 2)
 
-    def band(self, most: int, out: Collection[str], fastest_s: float = 0) -> Band:
+    def band(
+        self, most: int, out: Collection[str], fastest_s: float = 0, bounds: Table | None = None
+    ) -> Band:
         """At most so many, and a few borderline ones. Those that are `out` cannot be scored.
 
-        No step is expected to fall below `fastest_s`.
+        No step is expected to fall below `fastest_s`. Screens have `bounds` behind them.
         """
         is_open = ~self._earlier.among(out)
         unscored = self._values[is_open & self._passes & ~self._is_scored]
@@ -107,8 +114,12 @@ class Contest:
         gap, resilience_gap = self._gaps(target)
         if (self._passes & self._has_broken).any():  # So may the best unscored one, and the next.
             target = self._best
-        share = np.clip(fastest_s / self._rows["step_time_s"], 1 - gap, 1)
-        is_open &= (self._values * share < target * (1 - WORTH)) | (self._values <= target)
+
+        def least_share(rows: Rows) -> Values:
+            return np.asarray(np.clip(fastest_s / rows["step_time_s"], 1 - gap, 1))
+
+        share, to_beat = least_share(self._rows), target * (1 - WORTH)
+        is_open &= (self._values * share < to_beat) | (self._values <= target)
         sure = self._in_order(is_open & self._passes & ~self._has_broken)
         keys, passed = sure[:most], self._passes
         for part in BORDERLINE_GAPS:
@@ -118,14 +129,37 @@ class Contest:
             passes = _admitted(hoped, self._filters)
             keys += self._in_order(is_open & passes & ~passed)[: math.ceil(most * BORDERLINE_SHARE)]
             passed = passes
-        return Band(keys, gap, max(0, len(sure) - most))
+        band = Band(keys, gap, max(0, len(sure) - most))
+        if not (bounds and bounds.places):
+            return band
+        rows = bounds.rows()
+        values = self._training(rows)
+        could_win = (values * least_share(rows) < to_beat) & _admitted(rows, self._filters)
+        last = self._values[self._earlier.places[sure[most - 1]]] if band.beyond else np.inf
+        return self._with_bounds(band, bounds, values, could_win & ~bounds.among(out), last, most)
 
     def best_of(self, keys: Iterable[str], most: int) -> list[str]:
         """Up to `most` of those wirings that pass the filters, by their training cost."""
         places = np.flatnonzero(self._earlier.among(keys) & self._passes).tolist()
         return [key for _, key in sorted((self._values[n], self._keys[n]) for n in places)[:most]]
 
-    def _training(self, rows: Rows) -> NDArray[np.float64]:
+    def _with_bounds(
+        self, band: Band, bounds: Table, values: Values, could_win: Mask, last: float, most: int
+    ) -> Band:
+        """The likeliest `most` are screened if they come before the band's `last` training cost.
+
+        So are any further ones that are better than every screen, `most` at a time.
+        """
+        places = np.flatnonzero(could_win)
+        places = places[np.argsort(values[places], kind="stable")]
+        last = min(last, values[places[:most]].max(initial=0))
+        places = places[~bounds.among(self._earlier.places)[places]]
+        best = self._values[self._passes & ~self._has_broken].min(initial=np.inf) * (1 - WORTH)
+        wanted, keys = places[values[places] <= max(last, best)][:most], list(bounds.places)
+        unscreened = [keys[place] for place in wanted.tolist()]
+        return band._replace(beyond=band.beyond + len(places) - len(wanted), unscreened=unscreened)
+
+    def _training(self, rows: Rows) -> Values:
         return np.asarray((self._gpus_cost + rows["cost"]) * rows["useful_s"])
 
     def _gaps(self, target: float) -> tuple[float, float]:

@@ -21,7 +21,7 @@ _STALLED = (
     "The search stalled, so a better wiring may be missing. Try another seed before you order."
 )
 _SCORES: dict[Stage, tuple[str, str]] = {
-    "screen": ("Screen scores, which are quick estimates", "screened"),
+    "screen": ("Screen scores, which are quick estimates", "screened in full"),
     "fine": ("Fine scores, from simulating the whole step", "re-checked"),
     "final": ("Final scores, from many draws of the whole step", "finalists"),
 }
@@ -51,7 +51,7 @@ def progress_line(status: Status) -> str:
     counts = f"{status.spent:,} of {status.budget:,} screened, {status.saved['fine']:,} re-checked"
     if finalists := status.all_saved["final"]:
         counts += f", {text.count(finalists, 'finalist')}"
-    if (others := status.saved["screen"] - status.spent) > 0:
+    if (others := (status.wirings or status.saved["screen"]) - status.spent) > 0:
         counts += f", {others:,} reused or your own"
     if status.finished_at:
         ran_s = status.finished_at - status.submitted_at - status.idle_s
@@ -131,6 +131,8 @@ def status_notes(status: Status) -> list[str]:
     notes = list(filter(None, [status.message, status.reuse]))
     if status.stopped_because in _ENDINGS:
         notes.append(f"It stopped because {_ENDINGS[status.stopped_because]}.")
+    if bounds := status.all_saved["bound"]:
+        notes.append(f"Proved to be beaten by a bound, short of a full screen: {bounds:,}.")
     notes.append(
         f"Failed to score: {status.failed:,}. Proposals of a known wiring: {status.duplicates:,}. "
         f"Computed again after a fault: {status.repeated:,}."

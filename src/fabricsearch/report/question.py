@@ -56,7 +56,7 @@ class Evidence:
     def __init__(self, campaign: Campaign, results: Iterable[Result] = ()) -> None:
         self.campaign, self.upto = campaign, 0
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
-        self._screens = Table(campaign)
+        self._screens, self._bounds = Table(campaign), Table(campaign)
         self._own: set[str] = set()
         self._need_counts: set[str] = set()
         for result in results:
@@ -71,9 +71,8 @@ class Evidence:
             self._need_counts.add(result.key)
         if result.stage in self.rechecks:
             self.rechecks[result.stage][result.key] = result
-        elif result.stage == "screen":
-            for point in points([result]):
-                self._screens.add(point)
+        else:
+            (self._screens if result.stage == "screen" else self._bounds).add(result)
 
     def extend(self, other: "Evidence") -> None:
         """Take in that of a later part of the log."""
@@ -81,6 +80,7 @@ class Evidence:
         self._own |= other._own
         self._need_counts |= other._need_counts
         self._screens.extend(other._screens)
+        self._bounds.extend(other._bounds)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
 
@@ -90,7 +90,7 @@ class Evidence:
         proposals: Collection[Proposal] = (),
         unscorable: Collection[str] = (),
     ) -> Plan:
-        """Challengers are re-checked first, and then the finalists get final scores.
+        """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
         passed over, as are lists whose counts are not checked.
@@ -104,7 +104,9 @@ class Evidence:
         rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
         contest = Contest(self._screens, rechecked, gpus_cost, filters)
         fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
-        band = contest.band(MOST_CHALLENGERS, out, fastest_s * (1 - _FLOOR_SLACK))
+        band = contest.band(MOST_CHALLENGERS, out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
+        if band.unscreened:
+            return Plan("screen", list(band.unscreened), band.gap, band.beyond, self.upto)
         wanted = dict.fromkeys([*contest.best_of(own, MOST_PROPOSALS), *band.keys])
         if keys := [key for key in wanted if key not in fine and key not in out]:
             return Plan("fine", keys, band.gap, band.beyond, self.upto)

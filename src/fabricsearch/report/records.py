@@ -76,7 +76,9 @@ class Status(Struct, frozen=True, kw_only=True):
     """How many results of that campaign it prices again, until that first phase is over."""
     budget: int
     spent: int = 0
-    """Screen results that count toward the budget: not reused ones, nor users' own."""
+    """Keys whose first bound or screen counts toward the budget: not reused ones, nor users'."""
+    wirings: int = 0
+    """All keys that have a bound or a screen. Releases up to 0.5.0 had only screens, and gave 0."""
     saved: dict[Stage, int]
     """Of the stages `screen` and `fine`, as `failed` is."""
     also_saved: dict[Stage, int] = {}
@@ -93,7 +95,7 @@ class Status(Struct, frozen=True, kw_only=True):
     """Over the last ten seconds or so, while it is running."""
     rechecks_per_s: float | None = None
     core_seconds: dict[str, float] = {}
-    """Evaluators' time on saved results of each stage, and on `unsaved` ones. Faults lose some."""
+    """Evaluators' time by stage, with bounds under `screen`, and `unsaved`. Faults lose some."""
     cursor: str | None = None
     """Names the prefix that the counts are of."""
     archived: bool = False

@@ -17,7 +17,7 @@ from fabricsearch.search.residuals import Indices, Residuals
 from fabricsearch.search.task import Task
 from fabricsearch.search.traits import Traits
 from fabricsearch.search.waves import MANY, band_wave, front_wave
-from fabricsearch.simulate.result import RECHECKS, Result
+from fabricsearch.simulate.result import SCORED_STAGES, Result
 
 EARLY_WAVES = (0.75, 0.9, 0.97)
 """The shares of the screens after which a wave goes out, so that little is left for the end."""
@@ -64,7 +64,9 @@ class Rechecks:
         self._index: dict[str, int] = {}
         self._builds: dict[str, list[Point]] = defaultdict(list)
         """The screen scores of each textbook family's builds."""
-        self._queues = {stage: _Queue() for stage in RECHECKS}
+        self._bounds: dict[str, Task] = {}
+        """The screens that would confirm them."""
+        self._queues = {stage: _Queue() for stage in SCORED_STAGES}
         self._fine, self._pending = self._queues["fine"].ended, self._queues["fine"].pending
         self.abandoned: set[str] = set()
         """The keys of those that could not be run."""
@@ -92,13 +94,15 @@ class Rechecks:
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
-        point = point_of(result)
+        if result.stage == "bound":
+            self._bounds[result.key] = Task.recheck("screen", result)
+            return
+        point, queue = point_of(result), self._queues[result.stage]
         self._changed |= result.stage != "final"
-        if queue := self._queues.get(result.stage):
-            queue.ended[result.key] = point
-            queue.pending.pop(result.key, None)
-            self.abandoned.discard(result.key)
-        elif point and result.key not in self._index:
+        queue.ended[result.key] = point
+        queue.pending.pop(result.key, None)
+        self.abandoned.discard(result.key)
+        if result.stage == "screen" and point and result.key not in self._index:
             task = Task.recheck("fine", result)
             self._traits.designs.append(result.design)
             self._index[result.key] = len(self._tasks)
@@ -117,10 +121,16 @@ class Rechecks:
             queue.waiting.append(task)
 
     def request_screened(self, key: str, is_own: bool) -> None:
-        """The same for a wiring whose screen has been told, perhaps as a user's."""
+        """Re-check a wiring that has been told, perhaps as a user's. A bound is only screened."""
         if key in self._index:
             task = self._tasks[self._index[key]]
             self.request(replace(task, source="user") if is_own else task)
+        elif key in self._bounds:
+            self.request(self._bounds[key])
+
+    def owns(self, task: Task) -> bool:
+        """Whether it is a re-check, or the screen of a bound."""
+        return task.stage != "screen" or task.key in self._bounds
 
     def take(self) -> Task | None:
         """The next re-check to run."""

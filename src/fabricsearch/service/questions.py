@@ -103,7 +103,8 @@ class Questions:
 
     async def _score(self, campaign: str, stage: Stage, key: str, evidence: Evidence) -> None:
         if not (earlier := evidence.rechecks["fine"].get(key)):
-            earlier = _RESULT.decode(await self._campaigns.saved(campaign, "screen", key) or b"")
+            before: Stage = "bound" if stage == "screen" else "screen"
+            earlier = _RESULT.decode(await self._campaigns.saved(campaign, before, key) or b"")
         task = replace(Task.recheck(stage, earlier), source="user", challenger=not earlier.is_own)
         await self._campaigns.score(campaign, task)
 

@@ -11,7 +11,8 @@ from msgspec.structs import force_setattr
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 
-Stage = Literal["screen", "fine", "final", "bound"]
+ScoredStage = Literal["screen", "fine", "final"]
+Stage = Literal[ScoredStage, "bound"]
 ALL_STAGES: tuple[Stage, ...] = get_args(Stage)
 """Stored rows hold a stage's place here, so a new one goes last. Older campaigns lack it."""
 STAGES: tuple[Stage, ...] = ("screen", "fine")
@@ -19,7 +20,7 @@ STAGES: tuple[Stage, ...] = ("screen", "fine")
 EXTRA_STAGES = tuple(stage for stage in ALL_STAGES if stage not in STAGES)
 RECHECKS: tuple[Stage, ...] = ("fine", "final")
 """Those that simulate the whole step, each more precisely than the last."""
-SCORED_STAGES: tuple[Stage, ...] = ("screen", *RECHECKS)
+SCORED_STAGES: tuple[Stage, ...] = get_args(ScoredStage)
 """Those whose results are scores. Only they have fronts, and only they can be asked for."""
 SCREENS: tuple[Stage, ...] = ("screen", "bound")
 """What a search's screen may be saved as. A `bound` has the wiring's exact cost, a step time that

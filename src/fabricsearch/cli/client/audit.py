@@ -32,6 +32,8 @@ class Audit(Struct, frozen=True):
     ok: bool
     stages: dict[Stage, StageAudit]
     problems: list[str]
+    open_bounds: int = 0
+    """Bounds that are neither screened nor dominated. A campaign that is done has none."""
     rescored: int = 0
     """How many results were scored again."""
 
@@ -43,7 +45,10 @@ def audit(source: Source) -> Audit:
     results = list(source.results("all"))
     if isinstance(source, Saved):
         source.check_the_rest(results)
-    problems = [*_log_problems(status, results), *_bound_problems(status, results)]
+    problems = [*_log_problems(status, results), *_bound_problems(results)]
+    open_bounds = _open_bounds(results, status.final_position or math.inf)
+    if status.state == "done":
+        problems += _some("Bounds that no screen dominates", open_bounds)
     stages = {}
     for stage, front in fronts.items():
         saved = [result for result in results if result.stage == stage]
@@ -59,7 +64,7 @@ def audit(source: Source) -> Audit:
                 f"The status counts {status.all_saved[stage]:,} {stage} results, but the front"
                 f" that was read after it covers {len(prefix):,}."
             )
-    return Audit(status.id, not problems, stages, problems)
+    return Audit(status.id, not problems, stages, problems, len(open_bounds))
 
 
 def non_dominated(results: list[Result]) -> list[Result]:
@@ -111,7 +116,7 @@ def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
         yield f"It stopped on its budget of {status.budget:,} with {screened:,} results saved."
 
 
-def _bound_problems(status: Status, results: list[Result]) -> Iterator[str]:
+def _bound_problems(results: list[Result]) -> Iterator[str]:
     bounds = {r.key: r for r in results if r.stage == "bound" and _has_sane_scores(r)}
     screens = [r for r in results if r.stage == "screen" and _has_sane_scores(r)]
     yield from _some(
@@ -123,14 +128,18 @@ def _bound_problems(status: Status, results: list[Result]) -> Iterator[str]:
         "Screens that are better than their bounds",
         [bound.key for bound, screen in pairs if not is_sound(_scores(bound), _scores(screen))],
     )
-    if status.state == "done":
-        end = status.final_position or math.inf
-        ended = [bound for bound in bounds.values() if bound.position <= end]
-        left, points = np.arange(len(ended)), _minimised(ended)
-        for member in _minimised(non_dominated([r for r in screens if r.position <= end])):
-            stays = (points < member).any(axis=1) | (points == member).all(axis=1)
-            left, points = left[stays], points[stays]
-        yield from _some("Bounds that no screen dominates", [ended[index].key for index in left])
+
+
+def _open_bounds(results: list[Result], end: float) -> list[str]:
+    """Those that up to a position are neither screened nor dominated by a screen."""
+    sane = [r for r in results if r.position <= end and _has_sane_scores(r)]
+    screens = {result.key: result for result in sane if result.stage == "screen"}
+    bounds = [result for result in sane if result.stage == "bound" and result.key not in screens]
+    left, points = np.arange(len(bounds)), _minimised(bounds)
+    for member in _minimised(non_dominated(list(screens.values()))):
+        stays = (points < member).any(axis=1) | (points == member).all(axis=1)
+        left, points = left[stays], points[stays]
+    return [bounds[index].key for index in left]
 
 
 def _scores(result: Result) -> Scores:

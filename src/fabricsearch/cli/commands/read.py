@@ -151,7 +151,7 @@ def _firmness(overview: "Overview", filters: "Filters") -> "Section":
 def results(
     source: SourceArgument,
     stage: Annotated[
-        Literal[StageName, "all"] | None, typer.Option(help="Default: screen and fine.")
+        Literal[StageName, "bound", "all"] | None, typer.Option(help="Default: screen and fine.")
     ] = None,
     after: Annotated[
         str, typer.Option(metavar="CURSOR", help="Leave out results up to this cursor or position.")
@@ -209,7 +209,8 @@ def audit(
 ) -> None:
     """Recompute a campaign's fronts from its saved results.
 
-    Exits with status 1 if a front is not exact, a key is saved twice or a score differs.
+    Exits with status 1 if a front is not exact, a key is saved twice, a score differs or a
+    finished campaign has a bound that no screen dominates.
     """
     from fabricsearch.cli.client.audit import audit as run_audit
 
@@ -222,10 +223,12 @@ def audit(
         print_json(found)
     else:
         for stage, figures in found.stages.items():
+            verdict = "exact" if figures.front_exact else "WRONG"
+            front = f"Its front of {figures.front_size:,} is {verdict}."
+            if stage == "bound":
+                front = f"Neither dominated nor screened: {found.open_bounds:,}."
             say(
-                f"{stage}: {figures.saved:,} results up to position {figures.upto:,}."
-                f" Its front of {figures.front_size:,} is"
-                f" {'exact' if figures.front_exact else 'WRONG'}."
+                f"{stage}: {figures.saved:,} results up to position {figures.upto:,}. {front}"
                 f" Keys saved twice: {figures.keys_saved_twice:,}."
             )
         if rescore and found.ok:

@@ -30,6 +30,7 @@ from fabricsearch.service.api.proposals import (
 from fabricsearch.service.api.relay import RELAY
 from fabricsearch.service.api.sending import ANSWERS, JSON_LINES, codings_for, in_zstd, send_stream
 from fabricsearch.service.api.shapes import (
+    AnyStageQuery,
     Archival,
     Closing,
     Evaluated,
@@ -37,7 +38,6 @@ from fabricsearch.service.api.shapes import (
     Extension,
     FrontQuery,
     ResultsQuery,
-    StageQuery,
     Streamed,
     SubmitQuery,
 )
@@ -105,13 +105,13 @@ async def front(call: Call) -> web.StreamResponse:
 
 async def marked(call: Call) -> web.Response:
     """The results of the textbook designs and of users' own."""
-    stage = call.query(StageQuery).stage
+    stage = call.query(AnyStageQuery).stage
     return reply(await marked_results(call.backend, call.team, call.id, stage))
 
 
 async def contenders(call: Call) -> web.Response:
     """The results that some filters or some GPU price could make the recommended one."""
-    lines = await call.campaigns.contenders(call.team, call.id, call.query(StageQuery).stage)
+    lines = await call.campaigns.contenders(call.team, call.id, call.query(AnyStageQuery).stage)
     return reply(b"[%b]" % b",".join(lines))
 
 
@@ -153,10 +153,13 @@ async def _rejoined(taken: list[bytes], rest: AsyncIterator[bytes]) -> AsyncIter
 
 async def result(call: Call) -> web.Response:
     """The saved result for one key."""
-    stage, key = call.query(StageQuery).stage, call.request.match_info["key"]
+    stage, key = call.query(AnyStageQuery).stage, call.request.match_info["key"]
     if found := await call.campaigns.lookup(call.team, call.id, stage, key):
         return reply(found)
-    raise web.HTTPNotFound(text=f"The campaign has no {stage} result with the key {key}.")
+    problem = f"The campaign has no {stage} result with the key {key}."
+    if stage == "screen" and await call.campaigns.lookup(call.team, call.id, "bound", key):
+        problem += " It has a bound: get that with stage=bound, and post it as an evaluation."
+    raise web.HTTPNotFound(text=problem)
 
 
 async def cable_list(call: Call) -> web.Response:
@@ -289,12 +292,12 @@ OPERATIONS = [
     Operation("DELETE", _ONE, delete, None),
     Operation("GET", f"{_ONE}/campaign", campaign_input, Campaign),
     Operation("GET", f"{_ONE}/front", front, Front, FrontQuery, headers=_UNLESS_HELD),
-    Operation("GET", f"{_ONE}/marked", marked, list[Result], StageQuery),
-    Operation("GET", f"{_ONE}/contenders", contenders, list[Result], StageQuery),
+    Operation("GET", f"{_ONE}/marked", marked, list[Result], AnyStageQuery),
+    Operation("GET", f"{_ONE}/contenders", contenders, list[Result], AnyStageQuery),
     Operation("GET", f"{_ONE}/verdicts", verdicts, list[Result]),
     Operation("GET", f"{_ONE}/proposals", proposals, list[Proposal]),
     Operation("GET", f"{_ONE}/results", results, Streamed, ResultsQuery, media_type=JSON_LINES),
-    Operation("GET", f"{_ONE}/results/{{key}}", result, Result, StageQuery),
+    Operation("GET", f"{_ONE}/results/{{key}}", result, Result, AnyStageQuery),
     Operation("GET", f"{_ONE}/cables/{{sha256}}", cable_list, str, media_type="text/csv"),
     Operation("POST", f"{_ONE}/evaluations", evaluate, Evaluated, body=Evaluation, headers=ONCE),
     Operation("POST", f"{_ONE}/extend", extend, Status, body=Extension, headers=ONCE),

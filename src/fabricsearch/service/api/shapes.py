@@ -5,7 +5,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, field
 
 from fabricsearch.service.log.token_records import Role
-from fabricsearch.simulate.result import Result, Selection, Stage
+from fabricsearch.simulate.result import Result, ScoredStage, Selection, Stage
 
 Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 CursorOrPosition = Position | str
@@ -34,10 +34,16 @@ class SubmitQuery(_Input, frozen=True):
 class StageQuery(_Input, frozen=True):
     """One stage's results."""
 
+    stage: ScoredStage = "fine"
+
+
+class AnyStageQuery(_Input, frozen=True):
+    """The same, where bounds may be asked for. Their front is always empty."""
+
     stage: Stage = "fine"
 
 
-class FrontQuery(StageQuery, frozen=True):
+class FrontQuery(AnyStageQuery, frozen=True):
     """One stage's front, now or as it was."""
 
     upto: Annotated[CursorOrPosition | None, Meta(description="Default: now.")] = None
@@ -71,7 +77,7 @@ class Evaluation(_Input, frozen=True):
     """A design to score: a textbook name, a genome, a cable list, or a result that holds one."""
 
     design: str | dict[str, Any]
-    stage: Stage = "screen"
+    stage: ScoredStage = "screen"
     name: Annotated[str, Meta(max_length=MAX_PROPOSAL_NAME, description="Shown by its key.")] = ""
 
 

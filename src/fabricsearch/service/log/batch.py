@@ -24,8 +24,9 @@ from fabricsearch.service.log.validation import check_result
 from fabricsearch.simulate.result import ALL_STAGES, SCREENS, Result, Stage
 
 MAX_RESULT_BYTES = 256 * 1024
-SOURCES = (*get_args(Result.__annotations__["source"]), "confirming")
-"""Only rows have the last: a search's screen of a key that its bound has already paid for."""
+SOURCES = get_args(Result.__annotations__["source"])
+MARKED, AFTER_BOUND = 1, 2
+"""A row's flags. Summaries keep a marked result in full."""
 _BUDGETED = np.isin(SOURCES, ["search", "textbook"])
 _SCREENS = np.isin(ALL_STAGES, SCREENS)
 
@@ -40,10 +41,10 @@ ROW = np.dtype(
         ("cost", "<f8"),
         ("design", "<u8"),
         ("source", "u1"),
-        ("marked", "?"),  # Summaries keep it in full.
+        ("flags", "u1"),
     ]
 )
-ROW_FIELDS = struct.Struct("<B16sqQdddQB?")
+ROW_FIELDS = struct.Struct("<B16sqQdddQBB")
 Rows = NDArray[np.void]
 
 _MANY_ROWS = 64
@@ -174,9 +175,14 @@ def identity(stage: Stage, key: str) -> bytes:
     return bytes((ALL_STAGES.index(stage),)) + bytes.fromhex(key)
 
 
+def flagged(rows: Rows, flag: int) -> NDArray[np.bool_]:
+    return np.asarray(rows["flags"] & flag, bool)
+
+
 def spent_by(rows: Rows) -> int:
     """How many of them count towards the budget, as `Result.spends` says."""
-    return int((_BUDGETED[rows["source"]] & _SCREENS[rows["stage"]]).sum())
+    is_first = _SCREENS[rows["stage"]] & ~flagged(rows, AFTER_BOUND)
+    return int((_BUDGETED[rows["source"]] & is_first).sum())
 
 
 def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
@@ -186,7 +192,7 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
     if len(line) > MAX_RESULT_BYTES:
         raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
     scores = (result.step_time_s, result.resilience, result.cost)
-    is_confirming = result.after_bound and result.source in ("search", "textbook")
+    is_marked = result.source == "user" or result.known_as is not None or result.is_verdict
     row = ROW_FIELDS.pack(
         ALL_STAGES.index(result.stage),
         bytes.fromhex(result.key),
@@ -194,7 +200,7 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
         attempt,
         *(scores if result.outcome == "scored" else (math.nan,) * 3),
         design_column(result.design),
-        SOURCES.index("confirming" if is_confirming else result.source),
-        result.source == "user" or result.known_as is not None or result.is_verdict,
+        SOURCES.index(result.source),
+        MARKED * is_marked + AFTER_BOUND * result.after_bound,
     )
     return row, line

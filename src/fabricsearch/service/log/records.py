@@ -133,6 +133,8 @@ class Counts(Struct, frozen=True, kw_only=True):
     saved: dict[Stage, int]
     failed: dict[Stage, int]
     spent: int = 0
+    confirmed: int = 0
+    """Screens that follow a bound."""
     repeated: int = 0
     disagreements: int = 0
     cursor: str | None = None

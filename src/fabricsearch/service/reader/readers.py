@@ -337,6 +337,7 @@ class Readers:
             reusing=progress.inheritance.saved_in_all if progress.inheritance else 0,
             budget=control.budget,
             spent=counts.spent,
+            wirings=counts.saved["screen"] + counts.saved.get("bound", 0) - counts.confirmed,
             saved={stage: counts.saved[stage] for stage in STAGES},
             also_saved={stage: counts.saved.get(stage, 0) for stage in EXTRA_STAGES},
             failed=sum(counts.failed[stage] for stage in STAGES),

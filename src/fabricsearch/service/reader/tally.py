@@ -7,7 +7,17 @@ import numpy as np
 from msgspec import Struct
 
 from fabricsearch.search.front import Points, non_dominated
-from fabricsearch.service.log.batch import ROW, ROW_FIELDS, SOURCES, Rows, migrated, spent_by
+from fabricsearch.service.log.batch import (
+    AFTER_BOUND,
+    MARKED,
+    ROW,
+    ROW_FIELDS,
+    SOURCES,
+    Rows,
+    flagged,
+    migrated,
+    spent_by,
+)
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.service.reader.prefix import Prefix
@@ -41,7 +51,7 @@ class StageTally(Struct, dict=True):
 
     def add(self, page: Page, has_front: bool) -> None:
         self.saved += len(page)
-        self.marked += page[page.rows["marked"]].lines()
+        self.marked += page[flagged(page.rows, MARKED)].lines()
         if not has_front:
             return
         scored = page[~np.isnan(page.rows["cost"])]
@@ -122,6 +132,7 @@ class Tally(Struct):
     """None in a summary from before 0.6.0."""
     needs_copy_to: int | None = None
     """That of the newest result but for the search's final ones, which are kept here in full."""
+    confirmed: int = 0
 
     def __post_init__(self) -> None:
         for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
@@ -141,9 +152,10 @@ class Tally(Struct):
         self.position = int(positions.max(initial=self.position))
         searched = page.rows["source"] != SOURCES.index("user")
         self.searched_to = int(positions[searched].max(initial=self.searched_to))
-        is_kept = searched & page.rows["marked"] & (page.rows["stage"] == ALL_STAGES.index("final"))
+        is_kept = searched & (page.rows["stage"] == ALL_STAGES.index("final"))
         self.needs_copy_to = int(positions[~is_kept].max(initial=self.needs_copy_to or 0))
         self.spent += spent_by(page.rows)
+        self.confirmed += int(flagged(page.rows, AFTER_BOUND).sum())
         for number, stage in enumerate(ALL_STAGES):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part, has_front=stage in SCORED_STAGES)
@@ -157,6 +169,7 @@ class Tally(Struct):
             saved={stage: tally.saved for stage, tally in self.stages.items()},
             failed={stage: tally.failed for stage, tally in self.stages.items()},
             spent=self.spent,
+            confirmed=self.confirmed,
             repeated=sum(mark.repeated for mark in self.marks),
             disagreements=sum(mark.disagreements for mark in self.marks),
             cursor=self.prefix.cursor if self.prefix else None,

@@ -30,7 +30,7 @@ from fabricsearch.service.api.shapes import QuestionQuery, StageQuery
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
-from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result, ScoredStage, Stage
 
 T = TypeVar("T")
 
@@ -52,7 +52,7 @@ class _ExportQuery(StageQuery, frozen=True):
 
 
 class _FirmnessQuery(QuestionQuery, frozen=True):
-    stage: Stage = "fine"
+    stage: ScoredStage = "fine"
 
 
 class Designs:
@@ -146,9 +146,12 @@ DESIGNS = web.AppKey("designs", Designs)
 
 
 async def _result(call: Call, *stages: Stage) -> Result:
-    """That of the first of those stages which has one."""
+    """That of the first of those stages which has one, for its design and its bill alone.
+
+    So a bound does for a screen.
+    """
     key = call.request.match_info["key"]
-    for stage in stages:
+    for stage in dict.fromkeys(stages + SCREENS * ("screen" in stages)):
         if saved := await call.campaigns.lookup(call.team, call.id, stage, key):
             return msgspec.json.decode(saved, type=Result)
     kind = "result" if stages[1:] else f"{stages[0]} result"

@@ -15,7 +15,7 @@ from fabricsearch.report import pages
 from fabricsearch.service.api.call import Backend, Call, reply
 from fabricsearch.service.reader.coalesced import Coalesced
 from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import ScoredStage, Stage
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -30,7 +30,7 @@ _LAG_S = 1.5
 
 
 class _Query(msgspec.Struct, frozen=True):
-    stage: Stage | None = None
+    stage: ScoredStage | None = None
     have: str = ""
     """The version that the caller is showing."""
     poll: bool = False
