@@ -16,13 +16,13 @@ def callee():
     return {answer}
 """
 CALLER = """
-from fabricsearch.fabric.callee import callee
+from fabricsearch.kernels.callee import callee
 from fabricsearch.kernels.jit import kernel
 @kernel
 def caller():
     return callee()
 """
-RUN = "from fabricsearch.fabric.caller import caller as c; print(c(), len(c.stats.cache_hits))"
+RUN = "from fabricsearch.kernels.caller import caller as c; print(c(), len(c.stats.cache_hits))"
 READ_ONLY = """
 import os, sys
 def refuse(event, arguments):
@@ -39,14 +39,14 @@ def left(pair):
 """
 PAIR = "from collections import namedtuple; Pair = namedtuple('Pair', {fields!r})"
 READ = """
-from fabricsearch.fabric.{module} import Pair
-from fabricsearch.fabric.reader import left
+from fabricsearch.kernels.{module} import Pair
+from fabricsearch.kernels.reader import left
 print(left(Pair(left=1, right=2)), len(left.stats.cache_hits))
 """
 
 
 def answer_and_cache_hits(site, script, **modules):
-    package = site / "fabricsearch/fabric"
+    package = site / "fabricsearch/kernels"
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
     shutil.copy(Path(jit.__file__), package)
@@ -98,7 +98,7 @@ def test_a_cached_file_that_is_damaged_in_any_way_is_compiled_again(tmp_path):
 
 def test_an_import_within_a_function_counts_too(tmp_path):
     """A loop reaches the module that compiles it only so."""
-    caller = CALLER + "def later():\n    from fabricsearch.fabric.late import number\n"
+    caller = CALLER + "def later():\n    from fabricsearch.kernels.late import number\n"
     modules = {"callee": CALLEE.format(answer=1), "caller": caller}
     runs = [
         answer_and_cache_hits(tmp_path / f"site{run}", RUN, **modules, late=f"number = {number}")
