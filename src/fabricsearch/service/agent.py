@@ -1,7 +1,6 @@
 """A worker agent: `python -m fabricsearch.service.agent`, configured on standard input."""
 
 import asyncio
-import contextlib
 import gc
 import logging
 import signal
@@ -19,14 +18,13 @@ from fabricsearch.service.worker.link import work
 
 
 async def _work_until_told(config: WorkerConfig) -> None:
-    working = asyncio.create_task(work(config, partial(EvaluatorPool, config.evaluators)))
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, working.cancel)
-    with contextlib.suppress(asyncio.CancelledError):
-        await working
+    told = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, told.set)
+    await work(config, partial(EvaluatorPool, config.evaluators), told)
 
 
 def run_agent(config: WorkerConfig) -> None:
-    """Work until SIGTERM. A machine that fails the proof exits with status 1."""
+    """Work until SIGTERM, or until idle. A machine that fails the proof exits with status 1."""
     configure_logging(f"worker on {socket.gethostname()}")
     gc.freeze()
     gc.set_threshold(20_000)

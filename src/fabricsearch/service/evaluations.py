@@ -82,8 +82,11 @@ class UserEvaluations:
             evaluation.report = message
             evaluation.reported.set()
 
-    def left(self, worker: str) -> None:
-        self._terms.left(worker, self._context.clock.now())
+    def left(self, worker: str, for_good: bool) -> None:
+        self._terms.left(worker, self._context.clock.now(), for_good)
+        for evaluation in self._evaluations.values():
+            if for_good and evaluation.worker == worker:
+                evaluation.reported.set()
         self.stumbled(worker)
 
     def stumbled(self, worker: str) -> None:

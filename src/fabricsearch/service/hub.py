@@ -37,6 +37,7 @@ from fabricsearch.service.wire.protocol import (
     Closed,
     Hello,
     Hold,
+    Leave,
     Need,
     Relay,
     Release,
@@ -148,7 +149,7 @@ class Hub:
                     self._evaluations.receive(worker, message)
             elif isinstance(message, Relay):
                 self._context.workers.relay(worker, message)
-            else:
+            elif isinstance(message, Need):
                 self._need(worker, message)
         for number, about_keys in by_partition.items():
             if partition := self._ownership.partitions.shells.get(number):
@@ -156,12 +157,15 @@ class Hub:
         for campaign, about_leases in by_campaign.items():
             if breeder := self._ownership.campaigns.shells.get(campaign):
                 breeder.receive(worker, about_leases)
+        if frame.messages and isinstance(frame.messages[-1], Leave):
+            del self._context.workers.connections[worker]
+            self._left(worker, for_good=True)
 
     def _allowed(self, connection: Connection, frame: ServerFrame) -> Iterator[ToServer]:
         """For a worker that is limited to some teams. To it, other campaigns do not exist."""
         unknown: dict[str, list[ToServer]] = defaultdict(list)
         for message in frame.messages:
-            if isinstance(message, Relay):
+            if isinstance(message, Relay | Leave):
                 yield message
             elif message.campaign not in self._teams:
                 unknown[message.campaign].append(message)
@@ -201,13 +205,13 @@ class Hub:
         for breeder in self._ownership.campaigns.shells.values():
             breeder.stumbled(worker)
 
-    def _left(self, worker: str) -> None:
+    def _left(self, worker: str, for_good: bool = False) -> None:
         self._kills.pop(worker, None)
-        self._evaluations.left(worker)
+        self._evaluations.left(worker, for_good)
         for partition in self._ownership.partitions.shells.values():
             partition.left(worker)
         for breeder in self._ownership.campaigns.shells.values():
-            breeder.left(worker)
+            breeder.left(worker, for_good)
 
     async def _fetch(self, need: Need) -> None:
         try:

@@ -143,6 +143,7 @@ class World:
         hello = Hello(VERSION, f"worker-{next(self._runs)}", evaluators, release)
         process = Process(pool.awake)
         process.pool, process.cannot_reach, process.only_teams = pool, set(), only_teams
+        process.agent = agent
 
         async def work():
             async with asyncio.TaskGroup() as group:

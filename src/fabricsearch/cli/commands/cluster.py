@@ -244,13 +244,20 @@ def node(
 def worker(
     folder: Annotated[Path, typer.Argument(help="The `worker` folder from `cluster init`.")],
     workers: Annotated[int | None, typer.Option(min=1, help="[default: one a core]")] = None,
+    idle_exit_s: Annotated[
+        float | None,
+        typer.Option(min=0, help="Exit with 0 after so many seconds with no work."),
+    ] = None,
 ) -> None:
-    """Score wirings for a cluster, on this machine's cores."""
+    """Score wirings for a cluster, on this machine's cores. SIGTERM hands its work back."""
+    from msgspec.structs import replace
+
     from fabricsearch.service.agent import run_agent
     from fabricsearch.service.node.host.bundle import WorkerBundle
     from fabricsearch.service.system.resources import usable_cores
 
-    run_agent(WorkerBundle.load(folder).config(folder, workers or usable_cores()))
+    config = WorkerBundle.load(folder).config(folder, workers or usable_cores())
+    run_agent(replace(config, idle_exit_s=idle_exit_s))
 
 
 @contextlib.contextmanager

@@ -38,6 +38,7 @@ from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.credentials import FirstTokens, token_hash
 from fabricsearch.service.questions import Questions
+from fabricsearch.service.reader.backlog import backlog_core_seconds
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
 from fabricsearch.service.system.rationed_log import RationedLog
@@ -145,10 +146,11 @@ async def health(call: Call) -> web.Response:
 
 async def prometheus(call: Call) -> web.Response:
     """This server's metrics, for Prometheus."""
-    usage = None
+    usage = backlog_s = None
     with contextlib.suppress(Unavailable):
         usage = await call.backend.store.usage()
-    text = call.request.app[_METRICS].render(usage)
+        backlog_s = await backlog_core_seconds(call.backend.store)
+    text = call.request.app[_METRICS].render(usage, backlog_s)
     return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4"})
 
 

@@ -30,6 +30,7 @@ class Metrics(Collector):
     def __init__(self, counters: Counters) -> None:
         self._counters = counters
         self._usage: Usage | None = None
+        self._backlog_s: float | None = None
         self._refusals: dict[str | None, RationedLog] = {}
         """By team, so that one's flood hides no other's lines."""
         self._registry = CollectorRegistry()
@@ -68,9 +69,9 @@ class Metrics(Collector):
             self._refusals[team].info("request", extra=fields)
         return response
 
-    def render(self, usage: Usage | None) -> bytes:
-        """Prometheus's text format. `usage` is None if the store did not answer."""
-        self._usage = usage
+    def render(self, usage: Usage | None, backlog_s: float | None) -> bytes:
+        """Prometheus's text format. Either figure is None if the store did not answer."""
+        self._usage, self._backlog_s = usage, backlog_s
         return generate_latest(self._registry)
 
     def collect(self) -> Iterator[Metric]:
@@ -81,3 +82,6 @@ class Metrics(Collector):
         store = {"up": self._usage is not None, **(self._usage._asdict() if self._usage else {})}
         for name, value in store.items():
             yield GaugeMetricFamily(f"fabricsearch_store_{name}", name.replace("_", " "), value)
+        if self._backlog_s is not None:
+            meaning = "The whole cluster's work that is waiting or expected."
+            yield GaugeMetricFamily("fabricsearch_backlog_core_seconds", meaning, self._backlog_s)

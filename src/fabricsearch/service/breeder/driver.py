@@ -27,12 +27,12 @@ class Driver:
         """Set while a worker waits. Each result frees a task."""
         self.ran_short = asyncio.Event()
         self.wants_earlier = asyncio.Event()
-        self.left: list[str] = []
         self.stumbled: set[str] = set()
         self.reported = asyncio.Event()
         self._context = context
         self._stepper = stepper
         self._messages: list[tuple[str, ToBreeder]] = []
+        self._left: list[tuple[str, bool]] = []
         self._asked = asyncio.Event()
         self._turn = asyncio.Lock()
         self._progress_at = -_PROGRESS_S
@@ -45,6 +45,10 @@ class Driver:
                 self.reported.set()
             elif isinstance(message, Ask) and not message.is_renewal:
                 self._asked.set()
+
+    def left(self, worker: str, for_good: bool) -> None:
+        self._left.append((worker, for_good))
+        self._asked.set()
 
     def progress_is_due(self) -> bool:
         now = self._context.clock.now()
@@ -76,7 +80,7 @@ class Driver:
                 version=self.control.version,
                 results=results,
                 messages=self._messages,
-                left=self.left,
+                left=self._left,
                 stumbled=sorted(self.stumbled),
                 caught_up=self.caught_up,
                 wants_progress=wants_progress,
@@ -84,7 +88,7 @@ class Driver:
                 earlier=earlier,
                 proposals=list(proposals),
             )
-            self._messages, self.left, self.stumbled = [], [], set()
+            self._messages, self._left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)
             if outcome.error:
                 self._failure = outcome

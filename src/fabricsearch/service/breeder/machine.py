@@ -128,8 +128,9 @@ class Breeder:
                 self._outsourcing.take(message.genomes)
             else:
                 self._report(worker, message, step.now)
-        for worker in step.left:
-            self._terms.left(worker, step.now)
+        for worker, for_good in step.left:
+            self._terms.left(worker, step.now, for_good)
+            self._swept_at = -math.inf if for_good else self._swept_at
             self._setbacks.gone(worker)
             self._asks.drop(worker)
         for worker in step.stumbled:

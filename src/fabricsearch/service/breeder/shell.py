@@ -95,10 +95,10 @@ class BreederShell:
                 if not ask.is_patient:
                     self._context.workers.send(worker, Tasks(self._campaign, "", ask.ask, {}))
 
-    def left(self, worker: str) -> None:
+    def left(self, worker: str, for_good: bool) -> None:
         self._early_asks.pop(worker, None)
         if self._driver:
-            self._driver.left.append(worker)
+            self._driver.left(worker, for_good)
 
     def stumbled(self, worker: str) -> None:
         if self._driver:

@@ -58,8 +58,8 @@ class Step(Struct, frozen=True, kw_only=True):
     results: bytes
     """The next saved results, as JSON lines."""
     messages: list[tuple[str, ToBreeder]]
-    left: list[str]
-    """Workers whose connections have closed."""
+    left: list[tuple[str, bool]]
+    """Workers whose connections have closed, and whether each has left for good."""
     stumbled: list[str] = []
     """Workers that have had an evaluator killed or stopped."""
     caught_up: bool

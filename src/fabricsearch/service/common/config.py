@@ -51,6 +51,8 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True):
     ca: str | None
     """Path of the only certificate authority to trust, if the servers use TLS."""
     evaluators: int
+    idle_exit_s: float | None = None
+    """It leaves once it has had no work for so long."""
 
 
 def from_stdin(kind: type[Config]) -> Config:

@@ -70,16 +70,16 @@ class Terms:
     """Decides when what a worker holds has lapsed."""
 
     def __init__(self) -> None:
-        self._left_at: dict[str, float] = {}
+        self._left: dict[str, tuple[float, bool]] = {}
 
-    def left(self, worker: str, now: float) -> None:
-        """Note that the worker's connection has closed."""
-        self._left_at = {w: at for w, at in self._left_at.items() if now < at + TERM_S}
-        self._left_at[worker] = now
+    def left(self, worker: str, now: float, for_good: bool = False) -> None:
+        """Note that the worker's connection has closed, or that it has said that it leaves."""
+        self._left = {w: left for w, left in self._left.items() if now < left[0] + TERM_S}
+        self._left[worker] = now, for_good
 
     def lapsed(self, worker: str, renewed_at: float, now: float) -> bool:
-        left_at = self._left_at.get(worker, -1.0)
-        return now > renewed_at + TERM_S or renewed_at <= left_at < now - RECONNECT_S
+        left_at, for_good = self._left.get(worker, (-1.0, False))
+        return for_good or now > renewed_at + TERM_S or renewed_at <= left_at < now - RECONNECT_S
 
 
 async def wait(event: asyncio.Event, timeout_s: float) -> None:

@@ -113,10 +113,12 @@ class Pieces:
         self._close_round(held)
         return held.cpu_s
 
-    def abandon(self) -> None:
-        """Take the borrowed pieces out of the pool, for good."""
-        for number in self._running:
-            self._pool.drop(number)
+    def resign(self, now: float) -> None:
+        """Give back every borrowed piece, and forget the offers."""
+        self._helping.offers.clear()
+        self._drop(lambda step: step.borrowed is not None)
+        for piece in list(self._helping.borrowed):
+            self._helping.ended(piece, Interrupted(0, 0), now)
 
     def receive(self, server: str, relayed: Relayed, now: float) -> None:
         try:

@@ -119,6 +119,10 @@ class Relay(_Message, frozen=True):
     note: Raw
 
 
+class Leave(_Message, frozen=True):
+    """To every server, last of all: give whatever I still hold to others."""
+
+
 class _AboutKey(_Message, frozen=True):
     campaign: str
     stage: Stage
@@ -278,7 +282,7 @@ class Invalid(_Answer, frozen=True):
 
 ToPartition = Claim | Hold | Release | Submit
 ToBreeder = Ask | Renew | Report | Children
-ToServer = ToPartition | ToBreeder | Need | Relay
+ToServer = ToPartition | ToBreeder | Need | Relay | Leave
 Answer = Go | Busy | Stored | Closed | Invalid
 ToWorker = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke
 

@@ -11,13 +11,17 @@ from random import Random
 
 from fabricsearch.service.pool.events import Event
 from fabricsearch.service.pool.job import Pool
-from fabricsearch.service.wire.protocol import ServerFrame, ToServer, WorkerFrame
+from fabricsearch.service.wire.protocol import Leave, ServerFrame, ToServer, WorkerFrame
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.service.worker.reconnection import Reconnection
 
 log = logging.getLogger(__name__)
 
 _TICK_S = 0.02
+_LAST_ANSWERS_S = 0.5
+"""How long a worker that leaves waits for its finished scores to be acknowledged."""
+_LEAST_IDLE_S = 1.0
+"""Work takes a moment to arrive, at the start and between any two tasks."""
 
 Send = Callable[[list[ToServer]], None]
 """Sends one frame."""
@@ -37,7 +41,7 @@ class Agent:
         self._heard: set[str] = set()
         self._reconnection = Reconnection(Random(first_attempt))
         self._loop = asyncio.get_running_loop()
-        self._advance_is_due = self._exchange_is_due = False
+        self._advance_is_due = self._exchange_is_due = self._has_left = False
         self._exchanged_at = -math.inf
 
     async def run(self, converse: Callable[[str], Coroutine[None, None, None]]) -> None:
@@ -53,6 +57,25 @@ class Agent:
                 self._worker.tick(now)
                 self._advance()
                 await asyncio.sleep(_TICK_S)
+
+    async def idle_for(self, seconds: float) -> None:
+        """Return once it has had no task and no piece for so long."""
+        began, seconds = self._loop.time(), max(_LEAST_IDLE_S, seconds)
+        while (left_s := max(began, self._worker.worked_at) + seconds - self._loop.time()) > 0:
+            await asyncio.sleep(min(left_s, _LEAST_IDLE_S) + _TICK_S)
+            self._advance()  # It may have been paused with work in hand.
+
+    async def leave(self) -> None:
+        """Stop all work, let finished scores be saved, and have the rest given to others."""
+        self._worker.resign(began := self._loop.time())
+        self._exchange()
+        while self._heard and self._worker.has_work and self._loop.time() < began + _LAST_ANSWERS_S:
+            await asyncio.sleep(_TICK_S)
+        if self._heard:
+            self._worker.outgoing += [(url, Leave()) for url in self._senders]
+            self._exchange()
+            self._has_left = True
+            await asyncio.sleep(2 * _TICK_S)  # Closing at once could lose those frames.
 
     @contextlib.contextmanager
     def connected(self, url: str, send: Send) -> Iterator[None]:
@@ -72,7 +95,7 @@ class Agent:
             if self._heard:
                 return  # One cluster at a time.
             log.info("working for cluster %s", frame.cluster)
-            self._worker.abandon()
+            self._worker.resign(now)
             self.cluster, self._worker = frame.cluster, Worker(self._pool, self._attempts)
         if url not in self._heard:
             self._heard.add(url)
@@ -121,6 +144,6 @@ class Agent:
             frames[url].append(message)
         self._worker.outgoing.clear()
         for url, messages in frames.items():
-            if url in self._heard:
+            if url in self._heard and not self._has_left:
                 self._exchanged_at = now
                 self._senders[url](messages)

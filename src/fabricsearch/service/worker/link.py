@@ -43,20 +43,37 @@ class RunningPool(Pool, Protocol):
 
 
 async def work(
-    config: WorkerConfig, make_pool: Callable[[Callable[[Event], None]], RunningPool]
+    config: WorkerConfig,
+    make_pool: Callable[[Callable[[Event], None]], RunningPool],
+    told_to_leave: asyncio.Event | None = None,
 ) -> None:
-    """Work for the cluster until cancelled, or until the pool breaks."""
+    """Work until told to leave or idle for long enough, and hand back what is left.
+
+    Raises if the pool breaks.
+    """
+    leaving = told_to_leave or asyncio.Event()
     pool = make_pool(lambda event: agent.evaluated(event))
     agent = Agent(pool, [url.rstrip("/") for url in config.servers], secrets.randbits(62))
-    await pool.start()
+
+    async def serve() -> None:
+        await pool.start()
+        tasks.extend(map(group.create_task, (pool.failure(), agent.run(links.converse))))
+        if config.idle_exit_s is not None:
+            await agent.idle_for(config.idle_exit_s)
+            log.info("leaving after %g s with no work", config.idle_exit_s)
+            leaving.set()
+
     try:
         with sole_error():
             async with (
                 contextlib.aclosing(Links(agent, config)) as links,
                 asyncio.TaskGroup() as group,
             ):
-                group.create_task(pool.failure())
-                group.create_task(agent.run(links.converse))
+                tasks = [group.create_task(serve())]
+                await leaving.wait()
+                await agent.leave()
+                for task in tasks:
+                    task.cancel()
     finally:
         await pool.close()
 

@@ -74,6 +74,9 @@ class Worker:
     def __init__(self, pool: Pool, attempts: Iterator[int]) -> None:
         self.outgoing: list[tuple[str, ToServer]] = []
         self.routes = Routes(-1, [], [], {})
+        self.worked_at = -math.inf
+        """When it last had a task or a piece."""
+        self._has_resigned = False
         self._newest = -1
         """The revision of its routes, unless it has lost every server since."""
         self._pool = pool
@@ -89,6 +92,10 @@ class Worker:
         self._schedule = Schedule(pool, self._demand, self._runs, self._pieces)
         self._renewed_at = -math.inf
 
+    @property
+    def has_work(self) -> bool:
+        return bool(self._jobs or self._pieces.cores)
+
     def connection(self, url: str, is_open: bool, now: float) -> None:
         (self._connected.add if is_open else self._connected.discard)(url)
         if not self._connected:
@@ -103,6 +110,8 @@ class Worker:
                     self._tell_partition(job, now)
 
     def receive(self, url: str, message: ToWorker, now: float) -> None:
+        if self._has_resigned and isinstance(message, Tasks | Relayed):
+            return
         if isinstance(message, Tasks):
             self._take_tasks(url, message, now)
         elif isinstance(message, Routes):
@@ -170,6 +179,8 @@ class Worker:
 
     def advance(self, now: float) -> None:
         """Fill the pool."""
+        if self.has_work:
+            self.worked_at = now
         while job := self._schedule.next_job():
             if job.is_users and not job.charged_s:
                 self._charge_a_user(job)
@@ -180,18 +191,19 @@ class Worker:
     def ask(self, now: float) -> None:
         """For as many tasks as will last until the next exchange has been answered."""
         supplies, jobs = self._demand.supplies, self._schedule.unhindered(self._jobs.values())
-        if len(jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes:
+        if len(jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes and not self._has_resigned:
             rechecks = (job for job in jobs if job.weight in RECHECKS and not job.is_settled)
             fine_held = Counter(supplies[job.campaign].account.team for job in rechecks)
             self.outgoing += self._demand.asks(
                 len(self._runs.jobs), fine_held, now, self._schedule.backed_up()
             )
 
-    def abandon(self) -> None:
-        """Take every job out of the pool, for good."""
-        self._pieces.abandon()
-        for job in self._jobs.values():
-            self._runs.drop(job)
+    def resign(self, now: float) -> None:
+        """Take no more work, and give up all but the jobs that only wait to be saved."""
+        self._has_resigned = True
+        self._pieces.resign(now)
+        for job in [job for job in self._jobs.values() if job.phase is not Phase.SUBMITTING]:
+            self._end(job, None)
 
     def _take_routes(self, routes: Routes, now: float) -> None:
         if routes.revision <= self._newest or (self.routes.partitions and not routes.partitions):

@@ -1,0 +1,101 @@
+"""Workers come and go: one that is told to leave hands its work back, and an idle one goes."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from fabricsearch.service.common.config import WorkerConfig
+from fabricsearch.service.reader.backlog import backlog_core_seconds
+from fabricsearch.service.worker.link import work
+from tests.service.core.test_pieces import evaluation, finished_campaign, make_slow
+from tests.service.core.test_sockets import serving, status_once
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks
+from tests.service.simulation.loop import now
+from tests.service.simulation.pool import Physics, Pool
+from tests.service.simulation.world import campaign_named
+
+
+async def replace_worker(world, leaver):
+    """The keys that it was scoring, and those that the next one scores within half a second."""
+    begun = [task.job.design for task in leaver.pool.tasks.values() if task.job.step != "key"]
+    successor, taken = world.start_worker(8), []
+    successor.pool.on_step = lambda job: job.step != "key" and taken.append(job.design)
+    await asyncio.sleep(1)
+    await leaver.agent.leave()
+    leaver.kill()
+    await asyncio.sleep(0.5)
+    return set(map(world.physics.key_of, begun)), set(map(world.physics.key_of, taken))
+
+
+@pytest.mark.parametrize("whose", ["search", "user"])
+def test_a_worker_that_leaves_hands_its_tasks_back_at_once(whose):
+    @simulated(workers=1)
+    async def scenario(world):
+        campaign = await finished_campaign(world)
+        world.physics.seconds_for = lambda key, stage: 4
+        if whose == "user":
+            ending = evaluation(world, campaign)
+        else:
+            ending = world.finished(campaign := await world.submit(campaign_named("slow", 2)))
+        await asyncio.sleep(1)
+        begun, taken = await replace_worker(world, world.workers[0])
+        assert begun and begun <= taken
+        await ending
+        assert set(world.physics.computations.values()) == {1}
+
+    scenario()
+
+
+@simulated(workers=4)
+async def test_workers_that_leave_under_load_lose_no_finished_score(world):
+    campaign = await world.submit(campaign_named("busy", 600))
+    for worker in world.workers[:3]:
+        await asyncio.sleep(0.7)
+        await worker.agent.leave()
+        worker.kill()
+    assert (await world.finished(campaign)).repeated == 0
+    await checks.check_done(world, campaign, exactly=True)
+
+
+@simulated(workers=3, evaluators=4)
+async def test_a_helper_that_leaves_gives_its_pieces_back(world):
+    make_slow(world.physics, rounds=(12,))
+    answer = evaluation(world, await finished_campaign(world))
+
+    def helpers():
+        return [w for w in world.workers if not any(seat.holds for seat in w.pool.evaluators)]
+
+    await world.until(lambda: len(helpers()) == 2 and any(w.pool.tasks for w in helpers()))
+    began, helper = now(), next(worker for worker in helpers() if worker.pool.tasks)
+    await helper.agent.leave()
+    await answer
+    assert now() - began < 1.5
+
+
+@simulated(workers=0)
+async def test_the_backlog_follows_the_work_that_is_left(world):
+    store = world.servers["server-0"].store
+    assert await backlog_core_seconds(store) == 0
+    campaign = await world.submit(campaign_named("some", 1000))
+    assert await backlog_core_seconds(store) > 10
+    used_s = world.start_worker(4).pool.used_s
+    await world.until(lambda: len(world.store.results[campaign]) > 400)
+    backlog_s, before_s = await backlog_core_seconds(store), used_s.total()
+    await world.finished(campaign)
+    assert 0.5 < backlog_s / (used_s.total() - before_s) < 2
+    assert await backlog_core_seconds(store) == 0
+
+
+async def test_a_worker_leaves_once_it_has_been_idle_and_not_before(tmp_path):
+    physics = Physics(wirings=10**9, awkward_share=0, screen_s=0.02)
+    async with serving(tmp_path) as (server, url):
+        campaign = (await server.campaigns.submit("team", campaign_named("long", 10**5))).id
+        await status_once(server, campaign, lambda status: status.state == "running")
+        config = WorkerConfig(servers=(url,), token="any", ca=None, evaluators=2, idle_exit_s=2)
+        working = asyncio.create_task(work(config, lambda told: Pool(physics, Random(1), 2, told)))
+        await asyncio.sleep(3)
+        assert not working.done()
+        await server.campaigns.cancel(None, campaign)
+        await working
