@@ -7,7 +7,7 @@ from functools import cache
 from itertools import groupby, pairwise
 from urllib.parse import urlsplit
 
-from faults.fronts import is_beaten, near_the_best, non_dominated, uncovered
+from faults.fronts import is_beaten, is_optimistic, near_the_best, non_dominated, uncovered
 from faults.history import BUDGETED, History, Log
 from faults.record import (
     Acknowledged,
@@ -41,7 +41,8 @@ from faults.record import (
     Unscored,
 )
 
-STAGES = ("screen", "fine", "final")
+SCORED = ("screen", "fine", "final")
+STAGES = (*SCORED, "bound")
 UNASKED = ("screen", "fine")
 """Those that a stream gives, and that `saved` and `failed` count in a status."""
 PAGE_LAG_S = 1.5
@@ -263,11 +264,13 @@ def reuses(history: History) -> Iterator[str]:
     cancelled = {each.campaign for each in _last_statuses(history) if each.state == "cancelled"}
     for created in {each.campaign: each for each in history.all(Created) if each.earlier}.values():
         log = history.logs[created.campaign]
-        own = (row.position for row in log.by_stage["screen"] if row.source in BUDGETED)
+        own = (row.position for row in log.firsts.values() if row.source in BUDGETED)
         searched_at = min(own, default=math.inf)
         cut_short = created.campaign in cancelled and searched_at == math.inf
         for old in history.logs[created.earlier].rows:
             new = log.by_key.get((old.stage, old.key))
+            if old.stage == "bound" and not new:  # A user may have had it screened first.
+                new = log.by_key.get(("screen", old.key))
             if not old.scores or old.source == "user" or (cut_short and not new):
                 continue
             carried = new and (
@@ -356,7 +359,7 @@ def complete(history: History) -> Iterator[str]:
         if status.state == "cancelled":
             continue
         spent = log.spent(status.final_position or 0)
-        screens = log.count("screen", status.final_position or 0)
+        screens = log.wirings(status.final_position or 0)
         is_dry = {"exhausted": screens >= most_spent, "stalled": 2 * screens > most_spent}.get(
             status.stopped_because or ""
         )
@@ -364,6 +367,23 @@ def complete(history: History) -> Iterator[str]:
             yield f"{status}, with only {spent} saved"
         for member in uncovered(rows):
             yield f"{status}, but neither {member} nor a match for it was re-checked"
+
+
+def bounds_beaten(history: History) -> Iterator[str]:
+    """A bound never follows its screen. At `done`, each is screened, or a screen dominates it."""
+    for campaign, log in history.logs.items():
+        for bound in log.by_stage["bound"]:
+            screen = log.by_key.get(("screen", bound.key))
+            if not bound.scores or (screen and screen.position <= bound.position):
+                yield f"{campaign} has {bound}, and {screen}"
+    ends = {(s.campaign, s.final_position): s for s in history.all(Status) if s.state == "done"}
+    for (campaign, end), status in ends.items():
+        screens = _final_screens(history, status)
+        front = {row.key: row for row in non_dominated(screens.values())}
+        for row in history.logs[campaign].between(0, end or 0):
+            is_open = row.stage == "bound" and row.key not in screens
+            if is_open and row.scores and not is_beaten(row.scores, front):
+                yield f"{status}, but no screen dominates {row}"
 
 
 def nothing_left_out(history: History) -> Iterator[str]:
@@ -377,7 +397,7 @@ def nothing_left_out(history: History) -> Iterator[str]:
 
 
 def baselines(history: History) -> Iterator[str]:
-    """At `done`, on any budget, each textbook build is screened, or beaten and named as that.
+    """At `done`, on any budget, each textbook build is saved, or beaten and named as that.
 
     Users' designs and each textbook family's own front are re-checked. The builds are those that
     any campaign saved, since all are of the same hardware.
@@ -385,7 +405,7 @@ def baselines(history: History) -> Iterator[str]:
     builds = {
         row.key: row
         for log in history.logs.values()
-        for row in log.by_stage["screen"]
+        for row in (*log.by_stage["bound"], *log.by_stage["screen"])
         if row.source == "textbook"
     }
     asked = {created.campaign for created in history.all(Created) if created.start_from_known}
@@ -407,7 +427,7 @@ def baselines(history: History) -> Iterator[str]:
         if status.campaign not in asked:
             continue
         screens = _final_screens(history, status)
-        missing = [build for build in builds.values() if build.key not in screens]
+        missing = [b for key, b in builds.items() if not saved & {("screen", key), ("bound", key)}]
         named = [each["known_as"] for each in status.search.beaten] if status.search else []
         unnamed = Counter(build.known_as for build in missing) - Counter(named)
         for build in missing:
@@ -423,7 +443,7 @@ def settled(history: History) -> Iterator[str]:
     """
     for answer in history.all(Settled):
         rows = history.logs[answer.campaign].between(0, answer.upto)
-        for stage, later in pairwise(STAGES):
+        for stage, later in pairwise(SCORED):
             near = near_the_best(rows, stage, answer.gpus_cost, answer.max_cost)
             if near and not any(row.stage == later and row.key in near for row in rows):
                 yield f"{answer}, but none of its best at {stage} has {later} scores"
@@ -485,7 +505,7 @@ def no_waste(history: History) -> Iterator[str]:
         log = history.logs[status.campaign]
         spent, builds = (
             log.spent(2**63),
-            sum(r.source == "textbook" for r in log.by_stage["screen"]),
+            sum(r.source == "textbook" for r in log.firsts.values()),
         )
         due = max(status.budget, builds)
         if status.repeated or (status.stopped_because == "budget" and spent != due):
@@ -493,20 +513,27 @@ def no_waste(history: History) -> Iterator[str]:
 
 
 def same_scores(history: History) -> Iterator[str]:
-    """Real agents give a key the same bits, however often and wherever they score it."""
+    """Real agents give a key the same bits, however often and wherever they score it.
+
+    Its bounds may differ, but none is worse than its screen.
+    """
     first: dict[tuple[str, str], Submitted] = {}
     for offer in history.all(Submitted):
         earlier = first.setdefault((offer.stage, offer.key), offer)
-        if offer.scores != earlier.scores:
+        if offer.scores != earlier.scores and offer.stage != "bound":
             yield f"{offer}, but {earlier}"
+    for offer in history.all(Submitted):
+        screen = first.get(("screen", offer.key))
+        if offer.stage == "bound" and screen and not is_optimistic(offer.scores, screen.scores):
+            yield f"{offer}, but {screen}"
 
 
 Check = Callable[[History], Iterator[str]]
 PROMISES: tuple[Check, ...] = (
     durable, saved_once, genuine, stored_score, exact_fronts, fresh_reads, true_pages,
     exact_counts, whole_streams, true_cursors, one_campaign, same_input, reuses, stays_removed,
-    backed_up, restored, complete, nothing_left_out, baselines, settled, private, refuses,
-    resumes,
+    backed_up, restored, complete, bounds_beaten, nothing_left_out, baselines, settled, private,
+    refuses, resumes,
 )  # fmt: skip
 
 

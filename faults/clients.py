@@ -31,6 +31,7 @@ ENDLESS_BUDGET = 1_000_000
 WHILE_FLOWING = aiohttp.ClientTimeout(connect=3, sock_read=REQUEST_TIMEOUT_S)
 """A whole log takes as long as it is large."""
 STAGES = ("screen", "fine", "final")
+"""Those that have fronts, and that a user can ask for."""
 GPU_PRICES, BUDGETS = (10**4, 10**8), (10**6, 8 * 10**9, 15 * 10**9)
 CODINGS = ("identity", "gzip", "zstd")
 
@@ -440,7 +441,9 @@ class Clients:
         elif kind < 0.85:
             await self.api.front(server, campaign, stage, dice.choice(seen)["position"])
         elif kind < 0.97:
-            await self.api.lookup(server, campaign, stage, dice.choice(seen)["key"])
+            await self.api.lookup(server, campaign, stage, (known := dice.choice(seen))["key"])
+            if known["stage"] == "bound":
+                await self.api.lookup(server, campaign, "bound", known["key"])
         elif scored := [result for result in seen if result["outcome"] == "scored"]:
             result, target = dice.choice(scored), dice.choice(recent)
             await asyncio.gather(

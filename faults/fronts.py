@@ -4,14 +4,15 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from faults.record import Row
+from faults.record import Row, Scores
 
 
 def non_dominated(rows: Iterable[Row], front: Iterable[Row] = ()) -> list[Row]:
     """A front with more rows offered to it, by plain comparison of pairs."""
     members = list(front)
     for row in rows:
-        if row.scores and not any(_dominates(member, row) for member in members):
+        is_score = row.scores and row.stage != "bound"
+        if is_score and not any(_dominates(member, row) for member in members):
             members = [member for member in members if not _dominates(row, member)] + [row]
     return members
 
@@ -41,6 +42,13 @@ def uncovered(rows: list[Row]) -> Iterator[Row]:
         matched = any(s <= worst[0] and r >= worst[1] and c <= worst[2] for s, r, c in offers)
         if member.key not in fine and not matched:
             yield member
+
+
+def is_optimistic(bound: Scores, screen: Scores) -> bool:
+    """Whether a wiring's bound has its screen's cost, and is otherwise no worse."""
+    if not (bound and screen and bound[2] == screen[2]):
+        return False
+    return bound[0] <= screen[0] * (1 + 1e-9) and bound[1] >= screen[1] - 1e-9
 
 
 def near_the_best(rows: list[Row], stage: str, gpus_cost: float, max_cost: float) -> set[str]:

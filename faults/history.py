@@ -35,8 +35,12 @@ class Log:
         for row in self.rows:
             self.by_stage[row.stage].append(row)
         self._failed = [row for row in self.rows if row.scores is None]
-        budgeted = (row for row in self.by_stage["screen"] if row.source in BUDGETED)
-        self._spent = [row.position for row in budgeted]
+        self.firsts: dict[str, Row] = {}
+        """Each key's first bound or screen."""
+        for row in self.rows:
+            if row.stage in ("bound", "screen"):
+                self.firsts.setdefault(row.key, row)
+        self._spent = [row.position for row in self.firsts.values() if row.source in BUDGETED]
 
     def between(self, after: int, upto: int) -> list[Row]:
         return self.rows[bisect_right(self._positions, after) : bisect_right(self._positions, upto)]
@@ -49,6 +53,9 @@ class Log:
 
     def spent(self, upto: int) -> int:
         return bisect_right(self._spent, upto)
+
+    def wirings(self, upto: int) -> int:
+        return sum(row.position <= upto for row in self.firsts.values())
 
     def position_of(self, stage: str, count: int) -> int:
         """The position at which a stage had so many results, or that of its last."""
@@ -68,6 +75,9 @@ class History:
         self._removals = {(r.campaign, r.deleting, r.confirmed): r.sent for r in self.all(Removal)}
         told: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
         for ack in self.all(Acknowledged):
+            screen = self.logs[ack.campaign].by_key.get(("screen", ack.key))
+            if ack.stage == "bound" and screen and screen.position == ack.position:
+                ack.stage = "screen"  # That answers whoever would be content with a bound.
             told[ack.campaign, ack.stage].append((ack.answered, ack.position))
         for event, row in self.shown():
             told[event.campaign, row.stage].append((event.answered, row.position))

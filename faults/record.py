@@ -152,7 +152,7 @@ class Status(Exchange):
 
     @property
     def counts(self) -> dict[str, int]:
-        return {"final": 0} | self.saved | self.also_saved
+        return {"final": 0, "bound": 0} | self.saved | self.also_saved
 
 
 class Extended(Exchange):

@@ -29,6 +29,7 @@ class Witness:
         subject = message["campaign"], message["stage"], message["key"], attempt
         began, _ = self._first.setdefault(attempt, (now, subject))
         if message["type"] == "submit" and self._is_new(message):
+            self._first[attempt] = began, subject  # The claim of a bound may end in a screen.
             self._record(Submitted(began, now, server, *subject, scores_of(message["result"])))
 
     def received(self, server: str, message: Json) -> None:

@@ -3,7 +3,8 @@
 It is harder on the service than a real agent. It sends its submissions to every server, so that
 a deposed owner hears them too. For a share of its keys a rival attempt submits other scores at the
 same moment, an earlier key is claimed again, and a result that is unfit to save is sent first.
-It finds some wirings dear, and hands those back or gives them up as a real one would.
+It finds some wirings dear, and hands those back or gives them up as a real one would. It saves
+bounds for others, even where no rival beats them.
 
 For large campaigns it submits only to a partition's past and present owners, and its scores do not
 tie. Otherwise its own traffic, and fronts that are mostly ties, would outweigh a real load.
@@ -30,6 +31,7 @@ SLOTS = 16
 TASK_S = 0.1
 RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
+BOUND_SHARE = 0.0
 UNFIT_ATTEMPT = 0
 STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0}
 FLAWS: tuple[Json, ...] = (
@@ -57,6 +59,14 @@ def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
     }
 
 
+def bounded(result: Json, simulator: str) -> Json:
+    """For a share of the keys, a bound in place of the screen."""
+    if result["outcome"] != "scored" or bytes.fromhex(result["key"])[8] >= 256 * BOUND_SHARE:
+        return result
+    step_time_s = result["step_time_s"] - STEP_S["screen"] / 100
+    return result | {"stage": "bound", "simulator": simulator, "step_time_s": step_time_s}
+
+
 def refusal(task: Json, result: Json) -> str | None:
     """The limit under which a wiring is left unscored, if it is. A tie does not beat it."""
     is_dear = bytes.fromhex(result["key"])[4] < 256 * SLOW_SHARE
@@ -81,7 +91,7 @@ class Worker:
         self._record = record
         self._past_owners: dict[int, set[str]] = defaultdict(set)
         self._name, self._cluster, self._release = secrets.token_hex(8), "", ""
-        self._simulators = {"screen": "unknown", "fine": "unknown"}
+        self._simulators: dict[str, str] = defaultdict(lambda: "unknown")
         self._routes: Json = {"revision": -1, "partitions": [], "campaigns": {}}
         self._outboxes: dict[str, asyncio.Queue[Json]] = {}
         self._answers: dict[int, asyncio.Queue[Json]] = {}
@@ -202,12 +212,14 @@ class Worker:
         """Returns what to report."""
         key = result["key"]
         subject = {"campaign": campaign, "stage": task["stage"], "key": key}
+        if task.get("rivals") is not None:
+            subject["stage"], result = "bound", bounded(result, self._simulators["bound"])
         claim = subject | {"type": "claim", "user": task["source"] == "user"}
         attempt = secrets.randbits(63)
         answer = await self._insist(claim, attempt)
         if answer == "go":
             await asyncio.sleep(TASK_S * random.uniform(0.5, 1.5))
-            submit = subject | {"type": "submit", "result": result}
+            submit = subject | {"type": "submit", "stage": result["stage"], "result": result}
             if (
                 result is not task
                 and result["outcome"] == "scored"

@@ -13,6 +13,7 @@ from faults import record as r
 from faults.checker import (
     PROMISES,
     baselines,
+    bounds_beaten,
     complete,
     no_waste,
     reuses,
@@ -208,6 +209,24 @@ def test_a_textbook_build_must_not_be_forgotten(asked, named, cost, broken, budg
     build = r.Row("screen", "d", 5, (3.0, 0.4, cost), "textbook", "4", "zcube")
     events = [*record.values(), r.FinalLog(*at(31)[:3], "other", [build])]
     assert list(violations(History(events), [baselines])) == broken
+
+
+@pytest.mark.parametrize(
+    ("key", "position", "scores", "is_broken"),
+    [
+        ("d", 6, (2.1, 0.5, 10), False),
+        ("d", 6, (2.0, 0.5, 10), True),
+        ("d", 6, (2.1, 0.6, 10), True),
+        ("c", 6, (1.0, 0.9, 10), False),
+        ("c", 7, (2.0, 0.4, 10), True),
+    ],
+)
+def test_a_bound_must_end_dominated_or_be_followed_by_its_screen(key, position, scores, is_broken):
+    record = good_record()
+    record["log"].rows = [*ROWS, r.Row("bound", key, position, scores, "search", "5")]
+    history = History(record.values())
+    assert bool(violations(history, [bounds_beaten])) == is_broken
+    assert history.logs["id"].spent(9) == 3 + (key == "d")
 
 
 @pytest.mark.parametrize(

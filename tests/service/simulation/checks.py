@@ -15,7 +15,7 @@ from fabricsearch.service.api.codings import Encoder
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Progress, decode
-from fabricsearch.simulate.result import STAGES, Result
+from fabricsearch.simulate.result import SCREENS, STAGES, Result
 from fabricsearch.store.base import Span, prefix
 from tests.service.simulation.pool import FATAL, is_beaten
 from tests.service.simulation.promises import require
@@ -24,7 +24,7 @@ _GZIP = Encoder("gzip")
 
 
 def naive_front(results):
-    scored = [r for r in results if r["outcome"] == "scored"]
+    scored = [r for r in results if r["outcome"] == "scored" and r["stage"] != "bound"]
     points = [(r["cost"], r["step_time_s"], -r["resilience"]) for r in scored]
     beaten = {
         point
@@ -141,7 +141,8 @@ async def check_done(world, campaign, exactly):
     log = world.store.results[campaign]
     saved = [r for r in log if r["position"] <= status.final_position]
     screens = [result for result in saved if result["stage"] == "screen"]
-    spent = sum(result["source"] not in ("user", "reused") for result in screens)
+    firsts = {r["key"]: r for r in reversed(saved) if r["stage"] in SCREENS}
+    spent = sum(result["source"] not in ("user", "reused") for result in firsts.values())
     require(spent >= status.budget, "complete")
     require(spent == status.budget or not exactly, "no_waste")
     rechecks = {result["key"]: result["outcome"] for result in saved if result["stage"] == "fine"}
@@ -152,6 +153,10 @@ async def check_done(world, campaign, exactly):
         is_matched = any(is_match(offer, member, fastest_s) for offer in offers)
         require(member["key"] in rechecks or is_matched, "complete")
     front = [(r["cost"], r["step_time_s"], r["resilience"]) for r in members]
+    screened = {result["key"] for result in screens}
+    for r in firsts.values():
+        scores = r["cost"], r["step_time_s"], r["resilience"]
+        require(r["key"] in screened or is_beaten(scores, front), "bounds_beaten")
     [text] = world.store.select(Span(layout.campaign_input(campaign)))
     for key, scores in world.physics.unscored[decode(text, bytes)].items():
         is_saved = any(result["key"] == key for result in screens)
@@ -169,6 +174,7 @@ async def check_done(world, campaign, exactly):
     require(any(result["stage"] == "final" for result in saved) or not offers, "settled")
     counts = Counter(result["stage"] for result in log)
     require((status.spent, status.all_saved) == (spent, counts), "exact_counts")
+    require(status.wirings == len({r["key"] for r in log if r["stage"] in SCREENS}), "exact_counts")
     require(tuple(status.saved) == STAGES, "exact_counts")
 
 

@@ -10,7 +10,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Paused, Refused, Scored
 from fabricsearch.service.pool.pool import EvaluatorPool
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import RECHECKS, SIMULATOR, Result
 from tests.service.simulation.promises import require
 
 _HUNG = "it hung"
@@ -58,6 +58,10 @@ class Physics:
     def still_fits(self, key):
         """Under a new quote."""
         return key[-1] != "0"
+
+    def is_bounded(self, key):
+        """Whether a search's screen of it ends in a bound, even if no rival beats that."""
+        return self.awkward_share > 0 and key[-3] < "0"
 
     def fails_at_last(self, key):
         """Whether its final result has no scores."""
@@ -216,7 +220,7 @@ class _Evaluator:
         physics = self._physics
         await self._work(job, physics.screen_s)
         if physics.still_fits(result.key) and not (
-            physics.loses_rechecks and result.stage != "screen"
+            physics.loses_rechecks and result.stage in RECHECKS
         ):
             afresh = physics.result(result.key, result.stage, job.design, job.campaign_json)
             afresh = msgspec.structs.replace(afresh, known_as=result.known_as)
@@ -244,7 +248,9 @@ class _Evaluator:
             elif kind == "slow in turns":
                 await self._pause(job, "turn")
                 await self._work(job, physics.piece_s)
-        physics.computations[job.campaign_json, job.step, key] += 1
+        if job.rivals is not None and physics.is_bounded(key):
+            result = physics.result(key, "bound", job.design, job.campaign_json)
+        physics.computations[job.campaign_json, result.stage, key] += 1
         return self._answer(Scored, job, result)
 
     async def _round(self, job, number, pieces):

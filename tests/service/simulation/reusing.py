@@ -50,6 +50,9 @@ async def check_reused(world, campaign):
     for result in known:
         if result["outcome"] == "scored" and world.physics.still_fits(result["key"]):
             found = ours.get((result["stage"], result["key"]))
+            screen = ours.get(("screen", result["key"]), {})
+            if result["stage"] == "bound" and screen.get("source") == "user":
+                found = found or screen
             require(found and found["source"] in ("reused", "user"), "reuses", json.dumps(result))
 
 

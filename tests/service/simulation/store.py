@@ -84,6 +84,8 @@ class MemoryStore:
                 self.results[campaign].append(result | {"position": entry.revision})
                 identity = campaign, result["stage"], result["key"]
                 self._first_time(self._saved, identity, "saved_once")
+                if result["stage"] == "bound" and (campaign, "screen", identity[2]) in self._saved:
+                    self.problems.append(Broken("bounds_beaten", f"{identity} follows its screen"))
                 if campaign not in self.states:
                     continue
                 if not exists or (

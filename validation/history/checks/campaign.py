@@ -7,7 +7,8 @@ the furthest chain of whole streams.
 import math
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, groupby
+from operator import itemgetter
 
 from validation.history.record import may_act, ok
 
@@ -71,21 +72,15 @@ class Campaign:
                 and line["got"]
             ):
                 self.complete_to = max(self.complete_to, line["results"][-1]["position"])
-        counts, self.prefixes, self.counts = Counter(), {}, {0: (0, 0, 0, 0, 0, 0)}
-        for r in self.log:
-            counts[r["stage"]] += 1
-            counts[r["stage"], "failed"] += r["outcome"] != "scored"
-            counts["spent"] += r["stage"] == "screen" and r["source"] in ("search", "textbook")
-            self.counts[r["position"]] = (
-                counts["screen"],
-                counts["fine"],
-                counts["screen", "failed"],
-                counts["fine", "failed"],
-                counts["spent"],
-                counts["final"],
-            )
-        for position, (screen, fine, bad_screen, bad_fine, spent, final) in self.counts.items():
-            self.prefixes[screen, fine, bad_screen + bad_fine, spent, final] = position
+        counts, self.prefixes, self.firsts = Counter(), {(0,) * 6: 0}, {}
+        for position, together in groupby(self.log, itemgetter("position")):
+            for r in together:
+                counts[r["stage"]] += 1
+                counts["failed"] += r["outcome"] != "scored" and r["stage"] != "final"
+                if r["stage"] in ("bound", "screen") and self.firsts.setdefault(r["key"], r) is r:
+                    counts["spent"] += r["source"] in ("search", "textbook")
+            names = "screen", "fine", "failed", "spent", "final", "bound"
+            self.prefixes[itemgetter(*names)(counts)] = position
         positions += [
             (line["t1"], self.prefixes.get(counted(s), 0))
             for line, s in self.statuses
@@ -136,6 +131,7 @@ def counted(status):
         status["failed"],
         status["spent"],
         status.get("also_saved", {}).get("final", 0),
+        status.get("also_saved", {}).get("bound", 0),
     )
 
 

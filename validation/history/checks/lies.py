@@ -117,6 +117,12 @@ def no_rechecks(lines):
             lines[index] = line | {"result": line["result"] | {"key": line["result"]["key"][::-1]}}
 
 
+def other_bounds(lines, **changes):
+    for index, line in enumerate(lines):
+        if line["op"] == "result" and line["result"]["stage"] == "bound":
+            lines[index] = line | {"result": line["result"] | changes}
+
+
 def lonely_answer(lines):
     line = status(lines)
     lines.append(
@@ -306,6 +312,8 @@ LIES = [
     ("settled", "a stale standing", lambda r: settled(r, "standing")["got"].update(upto=1)),
     ("verdicts", "no verdicts", lambda r: later(r, early(r, "verdicts", bool), got=[])),
     ("bills", "a bill lacks a line", lambda r: pick(r, "bill", ok)["got"]["lines"].pop()),
+    ("bounds_beaten", "a bound is undominated", lambda r: other_bounds(r, step_time_s=1e-9)),
+    ("sound_bounds", "a bound is too slow", lambda r: other_bounds(r, step_time_s=1e9)),
     ("rechecked", "the front is not re-checked", no_rechecks),
     ("baselines", "textbook builds are not re-checked", no_rechecks),
 ]

@@ -134,6 +134,7 @@ def standings(history, c):
             owed = _owed(c, standing, question, ("fine", "final"), 0)
             if not standing["beyond"]:
                 owed += _owed(c, standing, question, ("screen", "fine"), standing["gap"])
+            owed += _owed(c, standing, question, ("bound", "screen"), 0)
             history.expect(
                 "challengers",
                 not owed,

@@ -34,8 +34,13 @@ def up_to_one_that_searched(sources, time):
     """By then it had all that those before it could give."""
     for each in sources:
         yield each
-        if any(r["source"] in SEARCHED for r in each.upto(each.known.before(time), "screen")):
+        if searched_at(each, each.known.before(time)):
             return
+
+
+def searched_at(c, upto):
+    firsts = c.firsts.values()
+    return [r["position"] for r in firsts if r["source"] in SEARCHED and r["position"] <= upto]
 
 
 def is_seen_whole(c):
@@ -66,7 +71,7 @@ def quotes(history, c):
                     campaign=c.id,
                     key=r["key"],
                 )
-    searched = [r["position"] for r in c.upto(c.complete_to, "screen") if r["source"] in SEARCHED]
+    searched = searched_at(c, c.complete_to)
     if not searched:
         return
     owed = [
@@ -76,6 +81,7 @@ def quotes(history, c):
         r["key"]
         for r in owed
         if c.results.get((r["stage"], r["key"]), {"position": FUTURE})["position"] > searched[0]
+        and not (r["stage"] == "bound" and c.firsts.get(r["key"], {}).get("source") == "user")
     ]
     gone = earlier.sent("archive", math.inf) or earlier.sent("delete", math.inf)
     if gone and c.sent("cancel", math.inf):
@@ -106,6 +112,9 @@ def quotes(history, c):
             # A wiring that a user had scored in the new quote first is not reused.
             reused = sum(r["source"] == "reused" for r in c.log)
             own = sum(r["source"] == "user" and (r["stage"], r["key"]) in offered for r in c.log)
+            own += sum(
+                r["source"] == "user" and ("bound", k) in offered for k, r in c.firsts.items()
+            )
             said, of = (int(number.replace(",", "")) for number in found.groups())
             history.expect(
                 "reuses",
@@ -124,7 +133,8 @@ def scores(history):
     first = {}
     for c in history.campaigns.values():
         for r in c.log:
-            for fields, scope in ((SCORES, ()), (("cost",), (c.submit["prices"],))):
+            same = ("gpus_cut_off", "switches", "links") if r["stage"] == "bound" else SCORES
+            for fields, scope in ((same, ()), (("cost",), (c.submit["prices"],))):
                 other = first.setdefault((c.submit["scores"], r["simulator"], r["key"], *scope), r)
                 if other is not r:
                     differing = {k: (other[k], r[k]) for k in fields if other[k] != r[k]}
@@ -137,3 +147,28 @@ def scores(history):
                         key=r["key"],
                         fields=differing,
                     )
+
+
+def bounds(history):
+    """None is worse than its wiring's screen in any campaign, or follows that in its own."""
+    campaigns = history.campaigns.values()
+    screens = {
+        (c.submit["scores"], r["simulator"], r["key"]): r
+        for c in campaigns
+        for r in c.upto(FUTURE, "screen")
+    }
+    for c in campaigns:
+        for r in c.upto(FUTURE, "bound"):
+            version = r["simulator"].replace("bound", "screen")
+            screen = screens.get((c.submit["scores"], version, r["key"]), r)
+            own = c.results.get(("screen", r["key"]), r | {"position": FUTURE})
+            history.expect(
+                "sound_bounds",
+                r["step_time_s"] <= screen["step_time_s"] * (1 + 1e-9)
+                and r["resilience"] >= screen["resilience"] - 1e-9
+                and r["cost"] == own["cost"]
+                and r["position"] < own["position"],
+                "a bound is worse than its screen, or follows it",
+                campaign=c.id,
+                key=r["key"],
+            )

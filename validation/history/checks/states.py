@@ -150,8 +150,7 @@ def endings(history, c):
     seen, scores = set(), c.submit["scores"]
     alike = [other for other in history.campaigns.values() if other.submit["scores"] == scores]
     most_builds = max(
-        sum((r["stage"], r["source"]) == ("screen", "textbook") for r in other.log)
-        for other in alike
+        sum(r["source"] == "textbook" for r in other.firsts.values()) for other in alike
     )
     most_spent = max((s["spent"] for other in alike for _, s in other.statuses), default=0)
     for line, status in c.statuses:
@@ -186,7 +185,7 @@ def endings(history, c):
             )
         if status["state"] != "done":
             continue
-        found = status["saved"]["screen"]
+        found = status.get("wirings") or status["saved"]["screen"]
         is_dry = {"exhausted": found >= most_spent, "stalled": 2 * found > most_spent}
         history.expect(
             "complete",
@@ -200,6 +199,16 @@ def endings(history, c):
         screens = [r for r in c.upto(end, "screen") if r["outcome"] == "scored"]
         fine = {r["key"] for r in c.upto(end, "fine")}
         rechecked, front = [r for r in screens if r["key"] in fine], c.front("screen", end)
+        screened = {r["key"] for r in screens}
+        for bound in c.upto(end, "bound"):
+            history.expect(
+                "bounds_beaten",
+                bound["key"] in screened or any(beats(member, bound) for member in front),
+                "done with a bound that no screen dominates",
+                line,
+                id=c.id,
+                key=bound["key"],
+            )
         fastest = min((r["step_time_s"] for r in front), default=0)
         for member in front:
             share = (0.25 if member["step_time_s"] <= 1.1 * fastest else 1) + 1e-9

@@ -33,6 +33,7 @@ OF_A_CAMPAIGN = (
 )
 OF_THE_SERVICE = (
     quotes.scores,
+    quotes.bounds,
     service.submissions,
     service.lists,
     service.tokens,

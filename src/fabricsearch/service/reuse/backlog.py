@@ -7,15 +7,21 @@ from msgspec.structs import replace
 
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.own import own_left_out
-from fabricsearch.simulate.result import RECHECKS, SCORED_STAGES, SCREENS, Result, Stage
+from fabricsearch.simulate.result import RECHECKS, SCREENS, Result, Stage
 
 MOST_OUT = 2048
 """Each costs the service as much as a screen does, and a worker far less."""
+_TURNS = 3
 
 
 def is_textbook(result: Result) -> bool:
     """Its source alone does not say, since reuse replaces that."""
     return result.source == "textbook" or result.known_as is not None
+
+
+def _turn_of(result: Result) -> int:
+    """A key's first bound or screen, then a screen that follows its bound, and then re-checks."""
+    return 2 if result.stage in RECHECKS else int(result.after_bound)
 
 
 class Backlog:
@@ -40,9 +46,10 @@ class Backlog:
         self._left_out: dict[str, str] = {}
         """Why each of users' own is, by its key."""
         self._saved = saved
-        self._waiting: dict[Stage, deque[Result]] = {stage: deque() for stage in SCORED_STAGES}
-        self._waiting["bound"] = self._waiting["screen"]
+        self._waiting: list[deque[Result]] = [deque() for _ in range(_TURNS)]
         self._out: set[tuple[Stage, str]] = set()
+        self._turn = 0
+        """That of the results which are out."""
         self._reused = 0
         self._is_whole = True
         """Whether the earlier logs could be read to their ends."""
@@ -50,7 +57,7 @@ class Backlog:
     @property
     def wants_more(self) -> bool:
         if self._is_reading:
-            return len(self._waiting["screen"]) < 2 * MOST_OUT
+            return len(self._waiting[0]) < 2 * MOST_OUT
         return bool(self._links) and self._is_empty()
 
     @property
@@ -79,16 +86,17 @@ class Backlog:
             if result.outcome != "scored":
                 self.refused(carried, "it had no score")
             elif is_own or self._links[0].with_textbook or not is_textbook(result):
-                self._waiting[result.stage].append(carried)
+                self._waiting[_turn_of(result)].append(carried)
         if is_whole is not None:
             self._is_reading, self._is_whole = False, self._is_whole and is_whole
             self._links.popleft()
 
     def take(self) -> Result | None:
-        """The next to price again. Re-checks come last, so each is saved after its screen."""
-        waiting = self._waiting["screen"]
-        if not waiting and not self._is_reading and not self._has_screens_out():
-            waiting = next(filter(None, map(self._waiting.get, RECHECKS)), waiting)
+        """The next to price again. A key's results are saved in the order that they had."""
+        if not self._out:
+            turns = (turn for turn, waiting in enumerate(self._waiting) if waiting)
+            self._turn = 0 if self._is_reading else next(turns, 0)
+        waiting = self._waiting[self._turn]
         while waiting and len(self._out) < MOST_OUT:
             result = waiting.popleft()
             stages = SCREENS if result.stage == "bound" else (result.stage,)
@@ -113,7 +121,7 @@ class Backlog:
     def lost(self, result: Result) -> None:
         if (result.stage, result.key) in self._out:
             self._out.remove((result.stage, result.key))
-            self._waiting[result.stage].appendleft(result)
+            self._waiting[_turn_of(result)].appendleft(result)
 
     def outcome(self, seeds: Container[str | None] = ()) -> str | None:
         """For the status, once it is done. None if no result was inherited.
@@ -134,7 +142,4 @@ class Backlog:
         return f"{reused:,} of the earlier campaign's {saved:,} results are reused. {why}" + own
 
     def _is_empty(self) -> bool:
-        return not (self._out or any(self._waiting.values()))
-
-    def _has_screens_out(self) -> bool:
-        return any(stage in SCREENS for stage, _ in self._out)
+        return not (self._out or any(self._waiting))
