@@ -194,7 +194,11 @@ def trust_section(status: Status) -> Section:
 
 
 def unscored_sections(status: Status) -> list[Section]:
-    """The textbook builds that needed no screen, or what an earlier release found too slow."""
+    """The textbook builds that needed no screen, and the wirings that were put off."""
+    return [*_beaten_sections(status), *_put_off_sections(status)]
+
+
+def _beaten_sections(status: Status) -> list[Section]:
     if (trust := status.search) and trust.beaten:
         builds = Counter(build.known_as for build in trust.beaten)
         sentence = (
@@ -204,15 +208,19 @@ def unscored_sections(status: Status) -> list[Section]:
         )
         cells = [[family, f"{count:,}"] for family, count in sorted(builds.items())]
         return [Section("Left unscored", [sentence], Table(["Family", "Builds"], cells))]
-    if trust is None or not trust.too_slow:
+    return []
+
+
+def _put_off_sections(status: Status) -> list[Section]:
+    if (trust := status.search) is None or not trust.too_slow:
         return []
     named = trust.unscored
     sentences = [f"The search put off {text.count(trust.too_slow, 'wiring')} as too slow to score."]
     if not named:
-        return [Section("Left unscored", sentences)]
-    unmatched = sum(not row.matched for row in named)
+        return [Section("Put off", sentences)]
+    unmatched = trust.too_slow - sum(row.wirings for row in named if row.matched)
     sentences += [
-        f"{unmatched:,} could still improve the front. A campaign scores those before it is done."
+        f"{unmatched:,} could still improve the front. A longer search returns to more of them."
         if unmatched
         else "The front matches the best scores that any of them could have.",
         "Each row gives the best case of its cheapest wiring. To score that wiring, save its "
@@ -232,4 +240,4 @@ def unscored_sections(status: Status) -> list[Section]:
     ]
     if len(named) > UNSCORED_SHOWN:
         sentences.append(f"The JSON has {text.count(len(named) - UNSCORED_SHOWN, 'more row')}.")
-    return [Section("Left unscored", sentences, Table(columns, cells))]
+    return [Section("Put off", sentences, Table(columns, cells))]

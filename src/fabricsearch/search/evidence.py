@@ -59,7 +59,7 @@ def left_out_note(left_out: Sequence[LeftOut]) -> str | None:
 
 
 class Unscored(Struct, frozen=True, kw_only=True):
-    """Wirings that 0.3.0 or earlier put off as too slow, with the best case of the cheapest."""
+    """A family's wirings that were put off as too slow, with the best case of the cheapest."""
 
     family: str
     known_as: str | None = None
@@ -70,7 +70,7 @@ class Unscored(Struct, frozen=True, kw_only=True):
     step_time_s: float
     resilience: float
     matched: bool = False
-    """Whether the front matches each one's best case. If not, it is still to be screened."""
+    """Whether the front matches each one's best case. Only 0.3.0 and earlier list such."""
 
 
 class Trust(Struct, frozen=True, kw_only=True):
@@ -93,8 +93,9 @@ class Trust(Struct, frozen=True, kw_only=True):
     left_out: list[LeftOut] = []
     """With any, the verdict is not `settled`."""
     too_slow: int = 0
-    """The wirings in `unscored`. Only campaigns of 0.3.0 and earlier have any."""
+    """Wirings that were put off, and might extend the front. With any, it is not `settled`."""
     unscored: list[Unscored] = []
+    """The families with the fastest best cases among them."""
 
     def advice(self) -> str:
         """The verdict as a sentence."""

@@ -1,5 +1,6 @@
 """A campaign's search, behind ask and tell. It has no clock, sockets or global randomness."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Iterable
 from typing import Literal
@@ -12,6 +13,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
+from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.handover import Handover, Stopgap
@@ -20,12 +22,13 @@ from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.trust import TrustTracker, with_nothing_left
-from fabricsearch.simulate.result import NO_FRONT, RECHECKS, Result, Rivals
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
 MAX_FRUITLESS = 20_000
 """The search has stalled after this many tasks in a row that built no new wiring."""
 _FRUITLESS_TO_TELL = 100
+_FAMILIES_LISTED = 8
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
 
@@ -67,7 +70,7 @@ class Explorer:
         self._problems: dict[str, str] = {}
         self._fruitless = 0
         self._rivals = Rivals()
-        self._rivals_due = 0
+        self._rivals_due = self._until_review = 0
         for task in self._waiting:
             self.proposer.claim(task.design)
         self._screened: set[Design] = set()
@@ -105,11 +108,19 @@ class Explorer:
         """The task's wiring turned out to be that of a result that is already saved."""
         if task.stage == "screen" and self._end_screen(task):
             self._coverage.ended(task.design, is_saved=False)
+            self.proposer.refused(task.design, "duplicate")
             self.duplicates += 1
             self._fruitless += 1
             self._note_known(task, key)
 
-    def unbuildable(self, task: Task, limit: str, excess: float = 0, problem: str = "") -> None:
+    def unbuildable(
+        self,
+        task: Task,
+        limit: str,
+        excess: float = 0,
+        problem: str = "",
+        best_case: BestCase | None = None,
+    ) -> None:
         """The task's wiring breaks the named limit, is `beaten`, or is too much `effort` yet.
 
         `excess` is the share by which it is over a limit on a total, and `problem` words it.
@@ -118,17 +129,15 @@ class Explorer:
             self._rechecks.abandon(task)
         elif not self._end_screen(task):
             return
+        elif best_case and task.allowance_s and isinstance(task.design, Genome):
+            self._coverage.ended(task.design, is_saved=True)
+            self.proposer.allowances.put_off(task.design, best_case)
         elif limit == "effort":
             self._handed_back.add(task.design)
             self._late.append(task)
         else:
             self._coverage.ended(task.design, is_saved=False)
-            if (
-                excess
-                and isinstance(task.design, Genome)
-                and self.proposer.space.allows(task.design)
-            ):
-                self.proposer.near_misses.add(task.design, excess)
+            self.proposer.refused(task.design, limit, excess)
             self._refusals[limit] += 1
             self._problems.setdefault(limit, problem)
             self._fruitless += 1
@@ -200,7 +209,11 @@ class Explorer:
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
-        trust = self._trust.trust([] if self.proposer.exhausted else self._coverage.open_families())
+        untried = [] if self.proposer.exhausted else self._coverage.open_families()
+        waiting = self.proposer.promising(self._trust.front())
+        trust = self._trust.trust([*untried, *(row.family for row in waiting[:_FAMILIES_LISTED])])
+        too_slow = sum(row.wirings for row in waiting)
+        trust = replace(trust, too_slow=too_slow, unscored=waiting[:_FAMILIES_LISTED])
         if self.stopped_because == "exhausted":
             trust = with_nothing_left(trust)
         return replace(trust, beaten=list(self._beaten.values()))
@@ -272,7 +285,7 @@ class Explorer:
         while self._late and (
             self.spent + len(self._late) >= LATE_SHARE * self.budget or self._is_dry()
         ):
-            late = replace(self._late.popleft(), rivals=self._current_rivals())
+            late = replace(self._late.popleft(), rivals=self._current_rivals(), allowance_s=None)
             if task := self._start_screen(late):
                 return task
         return None
@@ -287,6 +300,9 @@ class Explorer:
         return self.proposer.is_dry or self._fruitless >= MAX_FRUITLESS
 
     def _is_dry(self) -> bool:
+        return self._has_nothing_new() and not len(self.proposer.allowances)
+
+    def _has_nothing_new(self) -> bool:
         """The list of plain wirings is owed even after a long hunt."""
         proposer = self.proposer
         return proposer.exhausted or (self._has_hunted_in_vain() and not proposer.survey.listed)
@@ -301,15 +317,28 @@ class Explorer:
         while self._wanted:
             if task := self._start_screen(self._wanted.popleft()):
                 return task
-        rivals = self._current_rivals()
+        allowances = self.proposer.allowances
+        self._until_review -= 1
+        if self._until_review < 0 and len(allowances):
+            allowances.review(self._trust.front(), self.budget - self.spent)
+            self._until_review = LEAST_IN_FLIGHT + self.spent // 50 + len(allowances) // 8
+        proposal = allowances.next_return() or self._next_new()
+        if not proposal and len(allowances):
+            allowances.review(self._trust.front(), math.inf)
+            proposal = allowances.next_return()
+        if not proposal:
+            return None
+        genome, allowance_s = proposal
+        task = Task("screen", genome, rivals=self._current_rivals(), allowance_s=allowance_s)
+        return self._screening.setdefault(genome, task)
+
+    def _next_new(self) -> Proposal | None:
         genome = None
         if not self._has_hunted_in_vain():
             genome = self._coverage.propose() or self.proposer.propose()
-        if not (genome or self._is_dry()):
+        if not (genome or self._has_nothing_new()):
             genome = self._coverage.next_listed()
-        if not genome:
-            return None
-        return self._screening.setdefault(genome, Task("screen", genome, rivals=rivals))
+        return self.proposer.allowances.first(genome) if genome else None
 
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""

@@ -8,10 +8,12 @@ from random import Random
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.allowances import Allowances
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber, Scout
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.front import Point, as_points, non_dominated, point_of
+from fabricsearch.search.evidence import Unscored
+from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
 from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
@@ -54,6 +56,7 @@ class Proposer:
         self._archive = Archive(tuning, self._dice)
         self._climber = Climber(space, self._dice, self._archive)
         self._scout = Scout(space, self._dice, self._archive)
+        self.allowances = Allowances(tuning)
         self._seen: set[Design] = set()
         self._wished: set[int] = set()
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
@@ -104,6 +107,21 @@ class Proposer:
             if not self.scored % _SIFT_EVERY:
                 self._sift()
 
+    def refused(self, design: Design, limit: str, excess: float = 0) -> None:
+        """Take in a proposal that ended unsaved, and by what share it is over a limit."""
+        if not isinstance(design, Genome):
+            return
+        if limit == "beaten":
+            self.allowances.judged(design, 0)
+        self.allowances.forget(design)
+        if excess and self.space.allows(design):
+            self.near_misses.add(design, excess)
+
+    def promising(self, front: Points) -> list[Unscored]:
+        """The wirings that were put off, and might extend that front."""
+        self._file_arrivals()
+        return self.allowances.promising(front)
+
     def propose(self) -> Genome | None:
         """A new genome, or None if none is left, or none has turned up in a long hunt."""
         self._file_arrivals()
@@ -127,6 +145,7 @@ class Proposer:
             find = self._archive.add(genome, point)
             self._climber.tell(genome, find)
             self._scout.tell(genome, find)
+            self.allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
         del self._backlog[-_CATCH_UP:]
 
     def _candidates(self) -> Iterator[Genome | None]:

@@ -22,6 +22,15 @@ class Task(Struct, frozen=True, gc=False):
     """A dear screen may be refused as `beaten`, or handed back for its `effort`, as they say. With
     None it is scored whatever it takes."""
     challenger: bool = False
+    allowance_s: float | None = None
+    """A proposal's own `Rivals.most_s`, so that all proposals can share one set of rivals."""
+
+    @property
+    def terms(self) -> Rivals | None:
+        """What the evaluator is given."""
+        if self.allowance_s is None:
+            return self.rivals
+        return Rivals(self.rivals.front if self.rivals else b"", self.allowance_s)
 
     @classmethod
     def recheck(cls, stage: Stage, result: Result) -> "Task":

@@ -45,6 +45,16 @@ class Tuning(NamedTuple):
     """The weight of a distance from the front in an untuned niche. It grows by 1 with tuning."""
     thrift: float = 0.04
     """What a tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
+    least_allowance_s: float = 1 / 32
+    """The counted work that any proposal may take."""
+    put_off_share: float = 0.4
+    """That base rises while a larger share of new proposals is put off."""
+    gain_s: float = 3
+    """The work that a find is worth, if the front did not match it."""
+    credit_s: float = 0.002
+    """The work for returns that each proposal earns."""
+    return_share: float = 0.5
+    """One that is put off also earns this share of the base allowance."""
 
 
 TUNED = Tuning()

@@ -34,7 +34,15 @@ from fabricsearch.service.wire.protocol import (
     Report,
     Tasks,
 )
-from fabricsearch.simulate.result import ALL_STAGES, RECHECKS, SCORED_STAGES, Result, Rivals, Stage
+from fabricsearch.simulate.result import (
+    ALL_STAGES,
+    RECHECKS,
+    SCORED_STAGES,
+    BestCase,
+    Result,
+    Rivals,
+    Stage,
+)
 
 _LEASES_A_SPARE = 8
 _SWEEP_S = 0.25
@@ -212,7 +220,7 @@ class Breeder:
         if not report.key:
             if isinstance(task, Task):
                 self._seeds.refused(task, report.problem)
-            self._refused(task, report.limit, report.problem, report.excess)
+            self._refused(task, report.limit, report.problem, report.excess, report.best_case)
         elif isinstance(task, Result):
             pass
         elif report.key in self._saved[task.stage] or not (self._caught_up or report.yours):
@@ -220,9 +228,16 @@ class Breeder:
         else:
             self._reported.setdefault((task.stage, report.key), []).append(task)
 
-    def _refused(self, task: Leased, limit: str, problem: str, excess: float = 0) -> None:
+    def _refused(
+        self,
+        task: Leased,
+        limit: str,
+        problem: str,
+        excess: float = 0,
+        best: BestCase | None = None,
+    ) -> None:
         if isinstance(task, Task):
-            self._explorer.unbuildable(task, limit, excess, problem)
+            self._explorer.unbuildable(task, limit, excess, problem, best)
         elif self._backlog:
             self._backlog.refused(task, problem)
 
@@ -278,6 +293,7 @@ class Breeder:
     def _grant(self, worker: str, ask: Ask, now: float) -> Tasks:
         leases: dict[str, Task] = {}
         screens: dict[str, Genome] = {}
+        allowances_s: list[float] = []
         fine = ask.fine
         offers = self._offers(worker, lambda: fine > 0, lambda: self._next_task(fine > 0), now)
         for task in islice(offers, _count(ask) if self._is_open else 0):
@@ -288,8 +304,9 @@ class Breeder:
             self._rechecks_leased += task.stage in RECHECKS
             name = self._lease(task, worker, now)
             design, rivals = task.design, task.rivals
-            if rivals and type(design) is Genome and task == Task("screen", design, rivals=rivals):
+            if rivals and type(design) is Genome and task.allowance_s:
                 screens[name] = design
+                allowances_s.append(task.allowance_s)
                 if rivals is not self._rivals:
                     self._rivals, self._edition = rivals, name
             else:
@@ -301,6 +318,7 @@ class Breeder:
             ask.ask,
             leases,
             screens,
+            allowances_s,
             rivals=self._rivals if is_news else None,
             edition=self._edition,
             leased_at=self._version,

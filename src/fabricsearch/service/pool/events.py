@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import BestCase, Result
 
 OUT_OF_MEMORY = "ran out of memory"
 SIGNALLED = "killed its evaluator with"
@@ -62,6 +62,7 @@ class Refused(_Event, frozen=True):
     limit: str
     problem: str
     excess: float = 0
+    best_case: BestCase | None = None
 
 
 class Crashed(_Event, frozen=True):

@@ -3,6 +3,7 @@
 Any message may be lost, late or repeated: whoever needs an answer asks again.
 """
 
+from itertools import zip_longest
 from typing import Literal
 
 from msgspec import Raw, Struct
@@ -11,7 +12,7 @@ from msgspec.structs import force_setattr
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.mating import Couple
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import Result, Rivals, Stage
+from fabricsearch.simulate.result import BestCase, Result, Rivals, Stage
 
 PATH = "/internal/worker"
 VERSION = 3
@@ -84,6 +85,8 @@ class Report(_Message, frozen=True, omit_defaults=True):
     """Whether that processor time led to the saved result."""
     setback: Setback | None = None
     """This worker could not score it, for that `problem`. Another may."""
+    best_case: BestCase | None = None
+    """Of a wiring that was put off."""
     excess: float = 0
     """The share by which it is over that `limit`, if that is on a total."""
 
@@ -191,6 +194,8 @@ class Tasks(_Message, frozen=True):
     leases: dict[str, Task]
     screens: dict[str, Genome] = {}
     """Further leases, in short: the search's own screens, with the campaign's rivals."""
+    allowances_s: list[float] = []
+    """One for each of those."""
     rivals: Rivals | None = None
     """Left out if the worker said that it has this `edition`."""
     edition: str = ""
@@ -211,7 +216,10 @@ class Tasks(_Message, frozen=True):
     def tasks(self, rivals: Rivals | None = None) -> dict[str, Task]:
         """Of all the leases. Rivals are saved results, so any edition of them will do."""
         rivals = self.rivals or rivals
-        screens = {n: Task("screen", g, rivals=rivals) for n, g in self.screens.items()}
+        screens = {
+            name: Task("screen", genome, rivals=rivals, allowance_s=most_s)
+            for (name, genome), most_s in zip_longest(self.screens.items(), self.allowances_s)
+        }
         reused = {n: Task(r.stage, r.design, r.source, key=r.key) for n, r in self.reused.items()}
         return self.leases | screens | reused
 

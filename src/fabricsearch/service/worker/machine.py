@@ -144,7 +144,7 @@ class Worker:
         self._runs.drop(job)
         if isinstance(event, Refused):
             refusal = Report(job.campaign, job.lease, "", event.limit, event.problem)
-            self._end(job, replace(refusal, excess=event.excess))
+            self._end(job, replace(refusal, excess=event.excess, best_case=event.best_case))
         elif isinstance(event, Scored):
             job.finish(event.result)
             self._settle_account(job)

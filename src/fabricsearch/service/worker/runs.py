@@ -26,7 +26,7 @@ class Runs:
 
     def score(self, job: Job, number: int) -> None:
         job.phase = Phase.SCORING
-        self._pool.score(number, job.task.stage, job.task.rivals)
+        self._pool.score(number, job.task.stage, job.task.terms)
 
     def drop(self, job: Job) -> None:
         if job.number is not None:

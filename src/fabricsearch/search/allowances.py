@@ -1,0 +1,173 @@
+"""Give each proposal an allowance of counted work, and return to the wirings that needed more.
+
+Cheap wirings build a front early, and that front rules most dear ones out by their best cases.
+All times are the evaluator's counted work, which it scales to the cluster's size.
+"""
+
+import math
+from collections import defaultdict, deque
+from dataclasses import dataclass
+from itertools import compress
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.evidence import Unscored
+from fabricsearch.search.family import family_of
+from fabricsearch.search.front import Point, Points, as_points
+from fabricsearch.search.match import NEAR_FASTEST, matched, reached
+from fabricsearch.search.niches import niche_of
+from fabricsearch.search.tuning import Tuning
+from fabricsearch.simulate.result import BestCase
+
+_FIRST_GAIN, _FIRST_TRIES, _MEMORY = 0.005, 8, 64
+"""An untried niche counts as having had so many tries of that gain. It remembers about 64."""
+_ADAPTATION = 0.01
+_FAST_WORTH, _MATCHED_WORTH = 4, 0.1
+"""Of a best case that is near the fastest, and of one that the front matches."""
+_HEADROOM = 1.5
+"""A forecast may grow as the work is done."""
+_RESULTS_PER_S = 2000
+"""A wiring is returned to only if one core would end it before the budget is spent at this rate."""
+
+
+class Proposal(NamedTuple):
+    """A genome, and the work that its screen may promise before it is put off."""
+
+    genome: Genome
+    allowance_s: float
+
+
+@dataclass(slots=True)
+class _Record:
+    """A niche's moving mean of what a result has added to the front."""
+
+    gain: float = _FIRST_GAIN
+    tries: int = _FIRST_TRIES
+
+    def add(self, gain: float) -> None:
+        self.tries = min(_MEMORY, self.tries + 1)
+        self.gain += (gain - self.gain) / self.tries
+
+
+class _PutOff(NamedTuple):
+    genome: Genome
+    best: Point
+    work_s: float
+    record: _Record
+    family: str
+
+
+class Allowances:
+    """Every proposal gets the base allowance, and more if its niche has been gaining.
+
+    Returns are paid from a credit, which grows with each result, with each wiring that is put off,
+    and with what returns have gained. It goes to the most expected gain for the work.
+    """
+
+    def __init__(self, tuning: Tuning) -> None:
+        self._tuning = tuning
+        self._base_s = tuning.least_allowance_s
+        self._records: dict[object, _Record] = defaultdict(_Record)
+        self._waiting: list[_PutOff] = []
+        self._due: deque[_PutOff] = deque()
+        self._returned: dict[Genome, _PutOff] = {}
+        self._credit_s = 0.0
+
+    def __len__(self) -> int:
+        """The wirings that wait for a return."""
+        return len(self._waiting) + len(self._due)
+
+    def first(self, genome: Genome) -> Proposal:
+        """A new genome's proposal."""
+        record = self._records.get(niche_of(genome))
+        gain = record.gain if record else _FIRST_GAIN
+        return Proposal(genome, _rung(self._base_s + self._tuning.gain_s * gain))
+
+    def judged(self, genome: Genome, gain: float) -> None:
+        """A wiring was saved or shown to be beaten. A find that the front did not match gains 1."""
+        self._records[niche_of(genome)].add(gain)
+        if self._returned.pop(genome, None):
+            self._credit_s += self._tuning.gain_s * gain
+        else:
+            self._adapt(-self._tuning.put_off_share)
+
+    def put_off(self, genome: Genome, best: BestCase) -> None:
+        """A wiring promised more work than its allowance."""
+        if not self._returned.pop(genome, None):
+            self._adapt(1 - self._tuning.put_off_share)
+            self._credit_s += self._tuning.return_share * self._base_s
+        point, record = (
+            (best.cost, best.step_time_s, -best.resilience),
+            self._records[niche_of(genome)],
+        )
+        self._waiting.append(_PutOff(genome, point, best.work_s, record, family_of(genome)))
+
+    def forget(self, genome: Genome) -> None:
+        """A proposal has ended in some other way."""
+        self._returned.pop(genome, None)
+
+    def next_return(self) -> Proposal | None:
+        """One of those that the last review chose."""
+        if not self._due:
+            return None
+        due = self._due.popleft()
+        self._returned[due.genome] = due
+        return Proposal(due.genome, 2 * _rung(_HEADROOM * due.work_s))
+
+    def review(self, front: Points, unspent: float) -> None:
+        """Forget those that the front dominates, and choose returns.
+
+        With an infinite `unspent`, the search has nothing else to try, and needs no credit.
+        """
+        best = as_points(each.best for each in self._waiting)
+        is_open = ~reached(front, best)
+        waiting, best = list(compress(self._waiting, is_open)), best[is_open]
+        is_fast = best[:, 1] <= (1 + NEAR_FASTEST) * front[:, 1].min(initial=np.inf)
+        worth = np.where(is_fast, _FAST_WORTH, 1) * np.where(
+            matched(front, best), _MATCHED_WORTH, 1
+        )
+        worth *= [each.record.gain / each.work_s for each in waiting]
+        stays = np.ones(len(waiting), dtype=np.bool_)
+        for index in np.argsort(-worth, kind="stable").tolist():
+            if self._credit_s <= 0 and unspent < math.inf:
+                break
+            if (each := waiting[index]).work_s * _RESULTS_PER_S <= unspent:
+                self._credit_s -= each.work_s
+                self._due.append(each)
+                stays[index] = False
+        self._waiting = list(compress(self._waiting, stays))
+
+    def promising(self, front: Points) -> list[Unscored]:
+        """The families that wait with best cases that the front does not match, fastest first."""
+        waiting = [*self._returned.values(), *self._due, *self._waiting]
+        is_open = ~matched(front, as_points(each.best for each in waiting))
+        families: dict[str, list[_PutOff]] = defaultdict(list)
+        for each in sorted(compress(waiting, is_open), key=lambda each: each.best[1]):
+            families[each.family].append(each)
+        return list(map(_row, families.values()))
+
+    def _adapt(self, step: float) -> None:
+        """The base rises until no more than the tuned share of new proposals are put off."""
+        tuning = self._tuning
+        self._base_s = max(tuning.least_allowance_s, self._base_s * (1 + _ADAPTATION * step))
+        self._credit_s += tuning.credit_s
+
+
+def _row(alike: list[_PutOff]) -> Unscored:
+    cheapest = min(alike, key=lambda each: each.best)
+    cost, step_time_s, fragility = cheapest.best
+    return Unscored(
+        family=cheapest.family,
+        wirings=len(alike),
+        design=cheapest.genome,
+        cost=cost,
+        step_time_s=step_time_s,
+        resilience=-fragility,
+    )
+
+
+def _rung(work_s: float) -> float:
+    """The power of two at or below it, so that a lease names few allowances."""
+    return math.ldexp(0.5, math.frexp(work_s)[1])
