@@ -26,9 +26,13 @@ from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.paths import path_lengths
+from fabricsearch.fabric.placing import place
 from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.devices import tally_ports
+from fabricsearch.fabric.pricing.purchase import purchase
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.fabric.reach import connectivity
+from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import compile_loops
 from fabricsearch.simulate.result import Result
 
@@ -63,6 +67,11 @@ def measure(campaign: Campaign, designs: list[Design], paths: int) -> dict[str, 
     def wirings(count: int):
         return (assemble(design, campaign, catalogue).wiring for design in designs[:count])
 
+    def placed(wiring: Wiring):
+        compact, floor = wiring.compact, catalogue.floor
+        plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
+        return compact, plan, *tally_ports(compact, catalogue), catalogue, campaign.limits
+
     compile_loops()
     catalogue = Catalogue(campaign)
     needs = [assemble(design, campaign, catalogue).bill.needs for design in designs]
@@ -76,6 +85,7 @@ def measure(campaign: Campaign, designs: list[Design], paths: int) -> dict[str, 
     return {
         "wirings": len(designs),
         "assemble_ms": time_each(lambda design: assemble(design, campaign, catalogue), designs),
+        "price_ms": time_each(lambda each: purchase(*each), map(placed, wirings(len(designs)))),
         "digest_ms": time_each(lambda w: Wiring(w.compact).key, wirings(len(designs))),
         "cut_off_ms": time_each(lambda w: connectivity(w.compact, campaign), wirings(len(designs))),
         "path_lengths_ms": time_each(lambda w: path_lengths(w.graph, server_gpus), wirings(paths)),

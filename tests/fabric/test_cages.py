@@ -6,7 +6,7 @@ from functools import cache
 import numpy as np
 import pytest
 
-from fabricsearch.campaign.hardware import Switch
+from fabricsearch.campaign.parts import Switch
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable

@@ -1,6 +1,5 @@
 """Find numbers in a campaign that don't agree with one another."""
 
-import math
 from collections.abc import Iterable, Iterator
 
 from fabricsearch.campaign.errors import FieldPath, Problem
@@ -28,37 +27,6 @@ def check_cluster(cluster: Cluster) -> Iterator[Problem]:
             "to more than 1; lower one of them"
         )
         yield Problem(("cluster", "drained_share"), text)
-
-
-def check_hardware(hardware: Hardware) -> Iterator[Problem]:
-    """Each part has a name of its own, and the protocols agree."""
-    yield from _price_of_power(hardware.price_per_watt)
-    yield from _protocols(hardware)
-    yield from check_names(("hardware", "switches"), (part.name for part in hardware.switches))
-    yield from check_names(("hardware", "nics"), (part.name for part in hardware.nics))
-    yield from check_names(("hardware", "cables"), (part.name for part in hardware.cables))
-
-
-def _protocols(hardware: Hardware) -> Iterator[Problem]:
-    """Every switch names its protocol or none does, and no other part names one that they lack."""
-    names = sorted({switch.protocol for switch in hardware.switches if switch.protocol})
-    for index, switch in enumerate(hardware.switches):
-        if names and not switch.protocol:
-            text = "is needed, since other switches name theirs; add it"
-            yield Problem(("hardware", "switches", index, "protocol"), text)
-    advice = f"theirs are {', '.join(map(repr, names))}" if names else "add it to the switches"
-    for kind in "nics", "cables":
-        for index, part in enumerate(getattr(hardware, kind)):
-            if part.protocol not in (None, *names):
-                text = f"no switch has the protocol {part.protocol!r}; {advice}"
-                yield Problem(("hardware", kind, index, "protocol"), text)
-
-
-def _price_of_power(price: float) -> Iterator[Problem]:
-    """A bill counts whole billionths for each milliwatt."""
-    if not math.isclose(kept := round(price, 6), price, rel_tol=1e-3):
-        text = f"would be counted as {kept:.6f}; state every price in a smaller unit, or round it"
-        yield Problem(("hardware", "price_per_watt"), text)
 
 
 def check_host_link(cluster: Cluster, hardware: Hardware) -> Iterator[Problem]:

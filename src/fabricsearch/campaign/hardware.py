@@ -9,22 +9,28 @@ from fabricsearch.campaign.fields import (
     Count,
     Gbps,
     Metres,
-    Name,
     Price,
     Section,
     Share,
     Tflops,
-    Watts,
     derived,
+)
+from fabricsearch.campaign.parts import (
+    MAX_PARTS,
+    Cable,
+    Discounts,
+    Extra,
+    Fibre,
+    Module,
+    Nic,
+    Switch,
 )
 from fabricsearch.campaign.presets import GPUS, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
 
 MAX_GPUS = 131_072
-MAX_PARTS = 64
+PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 
 PortPairing = Literal["position", "best"]
-
-Protocol = Annotated[Name, AnyCase] | None
 
 
 def _host_gpus(given: dict[str, Any]) -> int:
@@ -88,75 +94,48 @@ class Cluster(Section):
     """Rack units for switches in a network rack."""
 
 
-class Switch(Section):
-    """A switch model."""
-
-    name: Name
-    price: Price
-    """Of one switch."""
-    watts: Watts = 0
-    """Without optics."""
-    ports: Annotated[
-        dict[Gbps, Annotated[int, Field(ge=1, le=4096)]], Field(min_length=1, max_length=16)
-    ]
-    """For each speed in Gbps, its ports if all run at that speed. Speeds mix by whole cages."""
-    protocol: Protocol = None
-    """Any word, such as ethernet or infiniband. A wiring's switches all have the same one."""
-
-
-class Nic(Section):
-    """A network card model. Each card serves one GPU, which may leave a port unused."""
-
-    name: Name
-    ports: Annotated[int, Field(ge=1, le=8)]
-    """Ports on one card."""
-    gbps: Gbps
-    """Speed of each port."""
-    price: Price
-    """Of one card."""
-    watts: Watts = 0
-    """Without optics."""
-    protocol: Protocol = None
-    """That of the switches with which it works. Default: any."""
-
-
-class Cable(Section):
-    """One whole link, both transceivers included."""
-
-    name: Name
-    gbps: Gbps
-    """Speed of the link."""
-    max_m: Annotated[float, Field(gt=0, le=100_000)]
-    """Its reach."""
-    price: Price
-    """Of one link."""
-    price_per_m: Price = 0
-    """Added for each metre."""
-    watts: Watts = 0
-    """Both ends together."""
-    protocol: Protocol = None
-    """That of the switches with which it works. Default: any."""
-
-
 class Hardware(Section):
     """The catalogue. Prices are plain numbers in one currency."""
 
     switches: Annotated[tuple[Switch, ...], Field(min_length=1, max_length=MAX_PARTS)]
     nics: Annotated[tuple[Nic, ...], Field(min_length=1, max_length=MAX_PARTS)]
-    cables: Annotated[tuple[Cable, ...], Field(min_length=1, max_length=MAX_PARTS)]
+    cables: Annotated[tuple[Cable, ...], Field(max_length=MAX_PARTS)] = ()
+    modules: Annotated[tuple[Module, ...], Field(max_length=MAX_PARTS)] = ()
+    fibres: Annotated[tuple[Fibre, ...], Field(max_length=MAX_PARTS)] = ()
+    extras: Annotated[tuple[Extra, ...], Field(max_length=MAX_PARTS)] = ()
+    discounts: Discounts = ()
+    """On the whole order, by its total before them."""
     price_per_watt: Annotated[float, Field(ge=0, le=10_000)] = 0
     """Price of one watt over the fabric's life."""
+
+    @property
+    def link_speeds(self) -> set[int]:
+        """Those of the cables and the modules."""
+        return {c.gbps for c in self.cables} | {gbps for m in self.modules for gbps in m.ports}
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether every link is one cable, and a wiring costs the sum of its parts' prices."""
+        return not (
+            self.modules
+            or self.extras
+            or self.discounts
+            or any(switch.owned for switch in self.switches)
+            or any(nic.cages and nic.cages < nic.ports for nic in self.nics)
+            or any(p.spares or p.discounts for p in (*self.switches, *self.nics, *self.cables))
+        )
 
     def by_protocol(self) -> list["Hardware"]:
         """For each protocol of the switches, the parts that work together, if any."""
         return [
-            self.model_copy(
-                update={
-                    kind: tuple(
-                        part for part in getattr(self, kind) if part.protocol in (name, None)
-                    )
-                    for kind in ("switches", "nics", "cables")
-                }
-            )
+            self.of_protocol(name)
             for name in sorted({switch.protocol for switch in self.switches}, key=str)
         ]
+
+    def of_protocol(self, name: str | None) -> "Hardware":
+        """The parts that work with the switches of one protocol."""
+        own = {
+            kind: tuple(part for part in getattr(self, kind) if part.protocol in (name, None))
+            for kind in ("switches", "nics", "cables", "modules")
+        }
+        return self.model_copy(update=own)

@@ -8,7 +8,6 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.checks import (
     check_cluster,
-    check_hardware,
     check_host_link,
     check_names,
     check_workload,
@@ -22,6 +21,7 @@ from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.quote_checks import check_hardware
 from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.workload import Workload
 
@@ -68,9 +68,10 @@ def _disagreements(values: object) -> Iterator[Problem]:
     listed = values.get("workloads")
     workloads = [_section(Workload, item) for item in listed] if isinstance(listed, list) else []
     yield from check_names(("workloads",), (w.name if w else None for w in workloads))
+    cluster = _section(Cluster, values.get("cluster"))
     if hardware := _section(Hardware, values.get("hardware")):
-        yield from check_hardware(hardware)
-    if cluster := _section(Cluster, values.get("cluster")):
+        yield from check_hardware(hardware, cluster)
+    if cluster:
         yield from check_cluster(cluster)
         if hardware:
             yield from check_host_link(cluster, hardware)

@@ -47,14 +47,15 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     _check_survival(compact, campaign)
     _check_deadlock(compact, limits.lossless_classes)
     plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
-    bill = purchase(plan, int(compact.tier[-1]), gpus, switches, catalogue, limits).bill
+    bill = purchase(compact, plan, gpus, switches, catalogue, limits).bill
     return Candidate(design, Wiring(compact), bill)
 
 
 def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     """Raise if `assemble` would. The switches are ordered and placed only if that could matter."""
     limits = campaign.limits
-    if not limits.survive_any_switch and limits.max_cost is limits.max_watts is None:
+    is_unlimited = not limits.survive_any_switch and limits.max_cost is limits.max_watts is None
+    if is_unlimited and catalogue.is_plain:
         compact, gpus, switches = _connected(design, campaign, catalogue)
         _check_pairing(compact, campaign)
         longest = most_steps(compact.tier, floor_of(campaign.cluster))

@@ -5,13 +5,17 @@ A job whose traffic no worker could hold is refused too.
 """
 
 from collections.abc import Callable, Iterator
+from itertools import product
+from math import prod
 from operator import attrgetter
 
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of, stock_steps
+from fabricsearch.fabric.pricing.assemblies import Assemblies, End, Policy
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
+from fabricsearch.fabric.pricing.floors import price_floor
 from fabricsearch.fabric.shape import ceil_div
 
 MOST_SERVER_PAIRS = 2**24
@@ -41,14 +45,34 @@ def _quote_problems(campaign: Campaign) -> Iterator[Problem]:
             f"no switch has ports at a NIC's speed ({_listed(nic_speeds)}), so nothing can be "
             "built; add that speed to a switch's ports",
         )
-    elif not speeds & {cable.gbps for cable in hardware.cables}:
+    elif not speeds & hardware.link_speeds:
         yield Problem(
             ("hardware", "cables"),
             f"no cable runs at a speed that both a NIC and a switch have ({_listed(speeds)}), so "
             "nothing can be built; add one",
         )
+    elif hardware.modules and (lack := _missing_part(campaign)):
+        yield Problem(("hardware", "modules"), f"{lack}, so nothing can be built")
     else:
-        yield from _Bounds(campaign, speeds, switch_speeds).problems()
+        cheapest = campaign.model_copy(update={"hardware": price_floor(hardware)})
+        yield from _Bounds(cheapest, speeds, switch_speeds).problems()
+
+
+def _missing_part(campaign: Campaign) -> str | None:
+    """Why the GPU that is farthest from a switch cannot have even one link, if that is so."""
+    catalogue, hardware = Catalogue(campaign), campaign.hardware
+    steps = _steps(catalogue.floor, _farthest_from_a_slot_mm(catalogue.floor))
+    assemblies, lack = Assemblies(catalogue), None
+    for nic, switch in product(hardware.nics, hardware.switches):
+        if nic.gbps in switch.ports and nic.gbps in hardware.link_speeds:
+            counts = range(1, prod(catalogue.cage_of(nic)) + 1), (1, switch.ports[nic.gbps])
+            for in_cage, in_switch in product(*counts):
+                host = End(nic.name, ((nic.gbps, in_cage),), True)
+                link = host, End(switch.name, ((nic.gbps, in_switch),)), nic.gbps, steps
+                if assemblies.cheapest(*link, Policy(steps)):
+                    return None
+                lack = lack or assemblies.lack(*link)
+    return lack
 
 
 def _wide_expert_groups(campaign: Campaign) -> Iterator[Problem]:

@@ -2,7 +2,8 @@
 
 from collections import Counter
 from decimal import Decimal
-from typing import Literal, NamedTuple
+from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,14 +13,25 @@ from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.placing import Plan, place
 from fabricsearch.fabric.positions import leaf_order
+from fabricsearch.fabric.pricing.assemblies import Medium, Plug, rung
 from fabricsearch.fabric.pricing.cages import Upgrades
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.catalogue import (
+    MONEY_UNITS,
+    POWER_UNITS,
+    Catalogue,
+    Kind,
+    Part,
+    Ports,
+    cages_of,
+)
 from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.pricing.mixing import Choice, Mix
+from fabricsearch.fabric.pricing.outfit import Outfit
+from fabricsearch.fabric.pricing.packing import Seat, seats_of
 from fabricsearch.fabric.pricing.purchase import purchase
+from fabricsearch.fabric.pricing.seating import Seating, seating, single_links
+from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order, order_of
 from fabricsearch.fabric.trunks import trunks_of
-
-Kind = Literal["switch", "nic", "cable", "power"]
 
 _ROLES = ("gpu", "leaf", "spine", "core", "super")
 
@@ -34,8 +46,16 @@ class Device(NamedTuple):
     ports: Ports
 
 
+class Socket(NamedTuple):
+    """Where a link enters a device: its cage, from 0, its lane if that splits, and its module."""
+
+    cage: int
+    lane: int | None
+    module: str
+
+
 class Link(NamedTuple):
-    """One cable. `a` and `b` are nodes of the graph, and each device's ports count from 1."""
+    """One cable or fibre. `a` and `b` are nodes of the graph, whose ports count from 1."""
 
     a: int
     a_port: int
@@ -44,6 +64,9 @@ class Link(NamedTuple):
     gbps: int
     cable: str
     length_m: int | float
+    medium: Medium
+    a_socket: Socket
+    b_socket: Socket
 
 
 class Line(NamedTuple):
@@ -55,6 +78,8 @@ class Line(NamedTuple):
     unit_price: Decimal
     total: Decimal
     length_m: int | float | None = None
+    sku: str | None = None
+    status: Status = "new"
 
 
 class Installation(NamedTuple):
@@ -76,8 +101,8 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     floor, offered = floor_of(campaign.cluster), Catalogue(campaign)
     plan = place(trunks_of(compact, floor.gpus_per_rack, offered.speeds), compact.tier, floor)
     of_gpus, of_switches = tally_ports(compact, offered)
-    catalogue, upgrades, *_, mix = purchase(
-        plan, int(compact.tier.max()), of_gpus, of_switches, offered, campaign.limits
+    catalogue, upgrades, *_, mix, outfit = purchase(
+        compact, plan, of_gpus, of_switches, offered, campaign.limits
     )
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
@@ -91,20 +116,27 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     switches: list[Choice] = [(catalogue.switch_for(each),) for each in above]
     if mix:
         nics, switches = mix.devices("nic", below), mix.devices("switch", above)
+    if outfit:
+        switches = [(outfit.models[model],) for model in outfit.model_of.tolist()]
     models = [tuple(part.name for part in parts) for parts in nics + switches]
     places = zip(*(each[node].tolist() for each in plan.places), strict=True)
     racks = [_rack_name(row, column, floor) for row, column in places]
     runs = _runs(graph, node, plan, upgrades, catalogue)
-    cables = _cables(runs, catalogue, mix)
     devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports))
-    orders = [
-        *_device_orders("switch", Counter(switch for [switch] in switches)),
-        *_device_orders("nic", Counter(card for cards in nics for card in cards)),
-        *_cable_orders(runs, cables),
-    ]
-    of_leaf = leaf_order(compact, campaign.cluster.port_pairing == "position")
-    links = _links(compact.gpus, of_leaf, runs, [cable.name for cable in cables])
-    return Installation(devices, links, _lines(orders, catalogue), catalogue.protocol)
+    if outfit:
+        items, ends = outfit.items, _assembled_ends(outfit, runs, len(devices))
+    else:
+        cables = _cables(runs, catalogue, mix)
+        items = [
+            *_device_items("switch", Counter(switch for [switch] in switches)),
+            *_device_items("nic", Counter(card for cards in nics for card in cards)),
+            *_cable_items(runs, cables),
+        ]
+        models_of = dict(catalogue.switches)
+        lanes = [cages_of(models_of[switch]).lanes for [switch] in switches]
+        ends = _cabled_ends([cable.name for cable in cables], runs, graph.gpus, lanes)
+    links = _links(compact.gpus, leaf_order(compact, catalogue.pairs_by_position), runs, ends)
+    return Installation(devices, links, _lines(items, catalogue), catalogue.protocol)
 
 
 def _device_names(tiers: Integers) -> list[str]:
@@ -163,21 +195,61 @@ def _cables(runs: _Runs, catalogue: Catalogue, mix: Mix | None) -> list[Part]:
     return [mixed.get(link, cable) for link, cable in enumerate(usual)]
 
 
-def _links(gpus: int, of_leaf: Integers, runs: _Runs, cables: list[str]) -> list[Link]:
-    a, b, gbps, steps, *_ = runs
-    a_port, b_port = _port_numbers(gpus, of_leaf, runs, np.unique(cables, return_inverse=True)[1])
+class _Ends(NamedTuple):
+    """Each link's cable or fibre. Then, for every `a` end and every `b` end, its seat and place."""
+
+    cables: list[str]
+    seats: list[Seat]
+    seat: Integers
+    seating: Seating
+
+
+def _cabled_ends(cables: list[str], runs: _Runs, gpus: int, lanes: list[dict[int, int]]) -> _Ends:
+    device, peer = np.append(runs.a, runs.b), np.append(runs.b, runs.a)
+    kinds: dict[tuple[int, str, int], int] = {}
+    seat = [
+        kinds.setdefault((gbps, name, 1 if node < gpus else lanes[node - gpus][gbps]), len(kinds))
+        for node, gbps, name in zip(
+            device.tolist(), runs.gbps.tolist() * 2, cables * 2, strict=True
+        )
+    ]
+    seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), (), (), 0, 0) for kind in kinds]
+    return _Ends(cables, seats, np.array(seat), seating(device, peer, seats, np.array(seat)))
+
+
+def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
+    assemblies, (assembly, host_cage) = outfit.cabling.assemblies, single_links(outfit)
+    device, peer = np.append(runs.a, runs.b), np.append(runs.b, runs.a)
+    device[: len(host_cage)] = nodes + host_cage
+    seats = [seat for each in assemblies for seat in seats_of(each)]
+    seated = seating(device, peer, seats, seat := np.append(2 * assembly, 2 * assembly + 1))
+    name = cache(lambda index, steps: rung(assemblies[index].stock, steps)[0].name)
+    own = np.take([each.steps for each in assemblies], assembly)
+    steps = np.maximum(own, seated.steps.reshape(2, -1).max(axis=0))
+    return _Ends(list(map(name, assembly.tolist(), steps.tolist())), seats, seat, seated)
+
+
+def _links(gpus: int, of_leaf: Integers, runs: _Runs, ends: _Ends) -> list[Link]:
+    @cache
+    def socket(seat: int, cage: int, lane: int, reach: int) -> Socket:
+        _, modules, connectors, width, _ = ends.seats[seat].plug
+        module = rung(modules, reach)[0].name if modules else ""
+        return Socket(cage, lane if connectors * width > 1 else None, module)
+
+    (a, b, gbps, steps, *_), (cage, lane, _, reach) = runs, ends.seating
+    a_port, b_port = _port_numbers(gpus, of_leaf, runs, cage * (lane.max() + 1) + lane)
+    sockets = list(map(socket, *(column.tolist() for column in (ends.seat, cage, lane, reach))))
+    media = [ends.seats[seat].plug.medium for seat in ends.seat[: len(a)].tolist()]
     columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
-    return list(map(Link, *columns, cables, map(_metres, steps.tolist())))
+    lengths = map(_metres, steps.tolist())
+    return list(map(Link, *columns, ends.cables, lengths, media, sockets, sockets[len(a) :]))
 
 
-def _port_numbers(gpus: int, of_leaf: Integers, runs: _Runs, cable: Integers) -> list[Integers]:
-    """A switch's ports go by speed and cable, so that the lanes of a cage adjoin, then by peer.
-
-    A GPU has no cages, and its ports go by their `positions`.
-    """
+def _port_numbers(gpus: int, of_leaf: Integers, runs: _Runs, lane: Integers) -> list[Integers]:
+    """A switch's ports go by their cages' lanes, and a GPU's by their `positions`."""
     device, peer = np.concatenate((runs.a, runs.b)), np.concatenate((runs.b, runs.a))
     of_node = np.append(np.zeros(gpus, np.int32), of_leaf)
-    kind = np.where(device < gpus, of_node[peer], np.tile(cable, 2))
+    kind = np.where(device < gpus, of_node[peer], lane)
     order = np.lexsort((peer, kind, np.tile(runs.gbps, 2), device))
     port = np.empty_like(order)
     port[order] = np.arange(len(order)) - np.searchsorted(device[order], device[order]) + 1
@@ -188,34 +260,28 @@ def _metres(steps: int) -> int | float:
     return steps / STEPS_PER_M if steps % STEPS_PER_M else steps // STEPS_PER_M
 
 
-class _Order(NamedTuple):
-    kind: Kind
-    part: Part
-    quantity: int
-    steps: int = 0
+def _device_items(kind: Kind, parts: Counter[Part]) -> list[Item]:
+    return [Item(kind, part, quantity) for part, quantity in sorted(parts.items())]
 
 
-def _device_orders(kind: Kind, parts: Counter[Part]) -> list[_Order]:
-    return [_Order(kind, part, quantity) for part, quantity in sorted(parts.items())]
-
-
-def _cable_orders(runs: _Runs, parts: list[Part]) -> list[_Order]:
+def _cable_items(runs: _Runs, parts: list[Part]) -> list[Item]:
     """By speed and length, with the upgraded ones last."""
     columns = runs.reach != runs.steps, runs.gbps, runs.steps, runs.reach
     counts = Counter(zip(*(column.tolist() for column in columns), parts, strict=True))
     cables: Counter[tuple[Part, int]] = Counter()
     for (_, _, length, _, part), quantity in sorted(counts.items()):
         cables[part, length if part.cost_per_step else 0] += quantity
-    return [_Order("cable", part, quantity, length) for (part, length), quantity in cables.items()]
+    return [Item("cable", part, quantity, length) for (part, length), quantity in cables.items()]
 
 
-def _lines(orders: list[_Order], catalogue: Catalogue) -> list[Line]:
-    lines = []
-    for kind, part, quantity, steps in orders:
-        unit = part.price + part.cost_per_step * steps
-        amounts = Decimal(quantity), _money(unit), _money(unit * quantity)
-        lines.append(Line(kind, part.name, *amounts, _metres(steps) or None))
-    milliwatts = sum(order.part.milliwatts * order.quantity for order in orders)
+def _lines(installed: list[Item], catalogue: Catalogue) -> list[Line]:
+    lines, items = [], order_of(installed, catalogue)
+    for item in items:
+        kind, part, quantity, steps, status = item
+        amounts = Decimal(quantity), _money(item.unit_price), _money(item.unit_price * quantity)
+        sku = product.sku if (product := catalogue.products.get((kind, part.name))) else None
+        lines.append(Line(kind, part.name, *amounts, _metres(steps) or None, sku, status))
+    milliwatts = amounts_of_order(items, catalogue).milliwatts
     if total := milliwatts * catalogue.cost_per_milliwatt:
         per_watt = _money(catalogue.cost_per_milliwatt * POWER_UNITS)
         lines.append(

@@ -46,6 +46,16 @@ def port_rows(compact: Compact, by_position: bool) -> Int32s:
     return rows.reshape(-1, width)
 
 
+def sorted_port_rows(compact: Compact, of_leaf: Int32s | None) -> Int32s:
+    """The row of each port of each GPU of a class, in turn or by speed and `leaf_order`."""
+    servers = compact.servers
+    width = _most_ports(servers.first_row, servers.links)
+    rows = _rows_in_turn(servers.first_row, servers.links, width)
+    if of_leaf is not None:
+        _sort_ports(rows, width, servers, of_leaf)
+    return rows
+
+
 def of_ports(column: Int32s, rows: Int32s, empty: int = EMPTY) -> Int32s:
     """A column of the rows, in the shape of `port_rows`."""
     values: Int32s = np.append(column, np.int32(empty)).take(rows)

@@ -8,8 +8,8 @@ from itertools import count, product
 from math import gcd
 from typing import NamedTuple
 
-from fabricsearch.campaign.hardware import Nic, Switch
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.parts import Nic, Switch
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div, tier_sizes
 
@@ -93,11 +93,8 @@ def textbook_builds(campaign: Campaign, family: str | None = None) -> Iterator[B
 
 def _work_together(switch: Switch, nic: Nic, gbps: int, campaign: Campaign) -> bool:
     """Whether they have one protocol, and the switch has ports and cables of that speed."""
-    own = switch.protocol, None
-    cables = (each for each in campaign.hardware.cables if each.protocol in own)
-    return (
-        nic.protocol in own and gbps in switch.ports and any(each.gbps == gbps for each in cables)
-    )
+    speeds = campaign.hardware.of_protocol(switch.protocol).link_speeds
+    return nic.protocol in (switch.protocol, None) and gbps in switch.ports and gbps in speeds
 
 
 def _builds(family: str, name: str, parts: _Parts) -> Iterator[Build]:
@@ -180,9 +177,16 @@ def _clos(
     joined_rails = 1 if separate_rails else rails
     group = _leaf_group(parts, rails, min(uplinks * per_uplink, gpus // rails))
     leaves = ceil_div(gpus // rails, group) * joined_rails
-    level = _Level(leaves, ceil_div(group, per_uplink), planes, joined_rails)
-    if above := _tiers_above(level, up_gbps, parts.switch.ports[up_gbps]):
+    used, up_radix = ceil_div(group, per_uplink), parts.switch.ports[up_gbps]
+    if group == gpus // rails and leaves <= up_radix:  # 31 servers get 32 uplinks, not 31 spines.
+        used = min(range(used, uplinks + 1), key=lambda each: _top_switches(leaves, each, up_radix))
+    if above := _tiers_above(_Level(leaves, used, planes, joined_rails), up_gbps, up_radix):
         yield Genome((Attached(gbps, group, copies, rails), *above))
+
+
+def _top_switches(below: int, uplinks: int, radix: int) -> int:
+    """Only a divisor of the uplinks gives every switch below the same links to each top one."""
+    return next(n for n in count(1) if uplinks % n == 0 and below * uplinks // n <= radix)
 
 
 def _leaf_group(parts: _Parts, rails: int, most: int) -> int:
@@ -211,8 +215,7 @@ def _tiers_above(level: _Level, gbps: int, radix: int) -> list[Upper] | None:
     for parent in range(_MAX_CLOS_TIERS - 1):
         switches, uplinks, planes, together = level
         if switches <= radix:
-            # Only a divisor of the uplinks gives every switch below the same links to each top one.
-            top = next(n for n in count(1) if uplinks % n == 0 and switches * uplinks // n <= radix)
+            top = _top_switches(switches, uplinks, radix)
             return [*tiers, Upper(parent, gbps, uplinks, top, planes=planes)]
         pod = radix // 2 // together * together or radix // 2
         if pod == 0:

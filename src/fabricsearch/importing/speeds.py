@@ -191,7 +191,7 @@ def _fitting(
     if not reading.campaign:
         return []
     catalogue = Catalogue(reading.campaign)
-    offered = sorted(catalogue.cables, reverse=True)
+    offered = catalogue.speeds.tolist()[::-1]
     if len(offered) ** len(levels) > _MOST_READINGS:
         return []
     readings = (

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
-from fabricsearch.campaign.hardware import Cable
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.parts import Cable
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import Lifelines, unpacked

@@ -6,7 +6,9 @@ from msgspec import Struct
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
-from fabricsearch.fabric.installation import Kind, install
+from fabricsearch.fabric.installation import install
+from fabricsearch.fabric.pricing.catalogue import Kind
+from fabricsearch.fabric.pricing.terms import Status
 from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
@@ -50,6 +52,8 @@ class BillLine(Struct, frozen=True):
     unit_price: Decimal
     total: Decimal
     length_m: int | float | None
+    sku: str | None = None
+    status: Status = "new"
 
 
 class BillOfMaterials(Struct, frozen=True):

@@ -21,8 +21,6 @@ from fabricsearch.report.exports.order import bom_csv
 from fabricsearch.report.placements import placement_section
 from fabricsearch.simulate.evaluator import Evaluator
 
-_KINDS = {"switch": "Switch", "nic": "NIC", "cable": "Cable", "power": "Power"}
-
 
 def sketch(campaign: Campaign, design: Design) -> Dossier:
     """The description, the diagram and the bill, which need no simulation."""
@@ -81,9 +79,9 @@ def _sketch(
 
 def _bill_section(candidate: Candidate, installation: Installation) -> Section:
     """One row a part. The exported bill also splits cables by length."""
-    parts: dict[tuple[str, str], list[Line]] = {}
+    parts: dict[tuple[str, ...], list[Line]] = {}
     for line in installation.lines:
-        parts.setdefault((line.kind, line.name), []).append(line)
+        parts.setdefault((line.kind, line.name, line.status), []).append(line)
     cost = sum((line.total for line in installation.lines), Decimal(0))
     rows = [_bill_row(lines, cost) for lines in parts.values()]
     racks = {device.rack for device in installation.devices if device.tier}
@@ -108,9 +106,10 @@ def _bill_section(candidate: Candidate, installation: Installation) -> Section:
 def _bill_row(lines: list[Line], cost: Decimal) -> list[str]:
     prices = sorted({line.unit_price for line in lines})
     total = sum((line.total for line in lines), Decimal(0))
+    kind, name, *_, sku, status = lines[0]
     return [
-        _KINDS[lines[0].kind],
-        lines[0].name,
+        ("NIC" if kind == "nic" else kind.capitalize()) + f", {status}" * (status != "new"),
+        name + f" ({sku})" * (sku not in (None, name)),
         f"{sum(line.quantity for line in lines):,f}",
         "-".join(f"{price:,f}" for price in dict.fromkeys([prices[0], prices[-1]])),
         f"{total:,f}",

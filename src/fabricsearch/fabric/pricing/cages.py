@@ -36,7 +36,7 @@ class Upgrades(NamedTuple):
         return *others, *(Band(gbps, at, at, n, 0, reach) for (gbps, at, reach), n in counts)
 
 
-class _Room(NamedTuple):
+class Room(NamedTuple):
     """Switch v is of `model[v]`, which has `cages[m]`, each of `lanes[m * kinds + k]` of kind k.
 
     A *kind* is a model of cable. Kinds go by `gbps`, and then by the longest of the wiring's
@@ -65,14 +65,21 @@ def upgrades_for(
     lanes = [model.lanes.get(gbps, 1) for model in models for gbps in speeds]
     columns = [model.number for model in models], lanes, speeds
     cages, each, gbps = (np.array(column, np.int32) for column in columns)
-    room = _Room(switches.kind, cages, each, gbps, max(lanes))
+    room = Room(switches.kind, cages, each, gbps, max(lanes))
     of_band = np.array([kinds.index(reaches[part]) for part in parts], np.int32)
     kind, (low, high, _, links, _) = of_band.take(cheapest.of_trunk), plan.trunks
-    first_link, rise = _mend(room, low, high, links, kind, plan.by_high_end)
-    if not len(link := np.flatnonzero(rise != 0)):
-        return None
+    trunk, link, new = rises(room, low, high, links, kind, plan.by_high_end)
+    return Upgrades(trunk, link, np.array(kinds)[new, 1]) if len(trunk) else None
+
+
+def rises(
+    room: Room, low: Int32s, high: Int32s, links: Int32s, kind: Int32s, by_high_end: Groups
+) -> tuple[Integers, Integers, Int32s]:
+    """For each link that is upgraded: its trunk, its place in that, and its new kind."""
+    first_link, rise = _mend(room, low, high, links, kind, by_high_end)
+    link = np.flatnonzero(rise != 0)
     trunk = np.searchsorted(first_link, link.astype(np.int32), "right") - 1
-    return Upgrades(trunk, link - first_link[trunk], np.array(kinds)[kind[trunk] + rise[link], 1])
+    return trunk, link - first_link[trunk], kind[trunk] + rise[link]
 
 
 def same_upgrades(needs: Needs, old: Catalogue, new: Catalogue) -> bool:
@@ -105,7 +112,7 @@ def always_fits(ports: Ports, kinds: Counter[int], model: Cages) -> bool:
 
 @loop
 def _mend(
-    room: _Room, low: Int32s, high: Int32s, links: Int32s, kind: Int32s, by_high_end: Groups
+    room: Room, low: Int32s, high: Int32s, links: Int32s, kind: Int32s, by_high_end: Groups
 ) -> tuple[Int32s, Int32s]:
     """Each trunk's first link, and by how many kinds each link rises.
 
@@ -135,7 +142,7 @@ def _mend(
             for link in range(first_link[trunk], first_link[trunk + 1]):
                 if moves < number and kind[trunk] + rise[link] == old:
                     rise[link], moved[moves], moves = new - kind[trunk], trunk, moves + 1
-        under[nodes], over[under[node]], over[node] = under[node], nodes, 0
+        under[nodes], over[under[node]], over[node] = under[node], nodes, -1
         for move in range(2 * moves):
             node = low[moved[move]] if move < moves else high[moved[move - moves]]
             counts[node * kinds + old] -= 1
@@ -147,9 +154,9 @@ def _mend(
 
 @inner
 def _put_on_top(under: Int32s, over: Int32s, node: int) -> None:
-    """The stack is a ring through a last, spare node. A node that is not in it has 0 `over` it."""
+    """The stack is a ring through a last, spare node. A node outside it has -1 `over` it."""
     lid = len(under) - 1
-    if over[node]:
+    if over[node] >= 0:
         under[over[node]], over[under[node]] = under[node], over[node]
     under[node], over[node] = under[lid], lid
     over[under[lid]] = node
@@ -157,7 +164,7 @@ def _put_on_top(under: Int32s, over: Int32s, node: int) -> None:
 
 
 @inner
-def _next_move(room: _Room, counts: Int32s, node: int, racks: int) -> tuple[int, int, int]:
+def _next_move(room: Room, counts: Int32s, node: int, racks: int) -> tuple[int, int, int]:
     """A kind with a partly used cage, the next, and the links in that cage: 0 if it fits."""
     kinds, model = len(room.gbps), room.model[node - racks]
     cages, old, new, left, partly, loose = 0, 0, 0, 0, 0, 0
@@ -168,7 +175,7 @@ def _next_move(room: _Room, counts: Int32s, node: int, racks: int) -> tuple[int,
             old, new = (kind, new) if partly == 0 else (old, kind if partly == 1 else new)
             partly, loose = partly + 1, loose + count % lanes
         if not left and (kind == kinds - 1 or room.gbps[kind + 1] != room.gbps[kind]):
-            if partly > (loose + lanes - 1) // lanes:
-                left = counts[node * kinds + old] % lanes
+            if partly > 1 and (partly - 1) * room.lanes[model * kinds + new] >= loose:
+                left = counts[node * kinds + old] % room.lanes[model * kinds + old]
             partly = loose = 0
     return old, new, left if cages > room.cages[model] else 0

@@ -5,18 +5,19 @@ includes the price of power; ties go to fewer watts, and then to the first name.
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from functools import cache, cached_property, lru_cache, partial
-from math import lcm
-from typing import NamedTuple
+from math import lcm, prod
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import numpy as np
 
-from fabricsearch.campaign.hardware import Cable, Hardware, Nic, Switch
+from fabricsearch.campaign.hardware import Hardware
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.parts import Nic, Product, Switch
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.floor import STEPS_PER_M
+from fabricsearch.fabric.floor import STEPS_PER_M, floor_of
 from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
 from fabricsearch.kernels.portable import Int32s
 
@@ -26,8 +27,11 @@ ANY_LENGTH = 2**31 - 1
 COPPER_REACH_M = 7
 """A cable that reaches further has a transceiver at each end."""
 _KEPT_VARIANTS = 256
+_LAST_RESORT = 2**200
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
+T = TypeVar("T")
+Kind = Literal["switch", "nic", "cable", "module", "fibre", "extra", "discount", "power"]
 Ports = tuple[tuple[int, int], ...]
 """A device's ports in use, as (gbps, count) in order of speed."""
 
@@ -74,8 +78,8 @@ def from_units(count: int, units: int) -> int | float:
 
 
 def cages_of(switch: Switch) -> Cages:
-    """A switch has a cage for each port at the speed that has fewest. Other speeds split them."""
-    cages = min(switch.ports.values())
+    """Speeds with more ports than the switch has cages split them."""
+    cages = switch.cages or min(switch.ports.values())
     return Cages(cages, {gbps: ceil_div(ports, cages) for gbps, ports in switch.ports.items()})
 
 
@@ -113,17 +117,35 @@ class Catalogue:
         switches = hardware.switches
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
-        self.switches = [(self._part(switch, premiums.switch), switch) for switch in switches]
-        self.nics = [(self._part(nic, premiums.nic), nic) for nic in hardware.nics]
+        self.products: dict[tuple[Kind, str], Product] = {}
+        self.switches = [(self._part("switch", each, premiums.switch), each) for each in switches]
+        self.modules = [(self._part("module", m, premiums.cable), m) for m in hardware.modules]
+        self.fibres = [(self._part("fibre", each), each) for each in hardware.fibres]
+        self.extras = [(self._part("extra", each), each) for each in hardware.extras]
+        self.nics = [(self._card(nic, premiums.nic), nic) for nic in hardware.nics]
         self.cables: dict[int, list[tuple[Part, int]]] = {}
         """For each speed, its cables and their reach in half metres."""
         for cable in hardware.cables:
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
-            part = self._part(cable, premiums.cable)._replace(cost_per_step=per_step)
+            part = self._part("cable", cable, premiums.cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
         self.copper = {cable.name for cable in hardware.cables if cable.max_m <= COPPER_REACH_M}
-        self.speeds = np.array(sorted({cable.gbps for cable in campaign.hardware.cables}), np.int32)
+        self.speeds = np.array(sorted(campaign.hardware.link_speeds), np.int32)
         """Those of the whole quote, so that a plan's trunks serve each protocol."""
+        self._optical_speeds = {gbps for module in hardware.modules for gbps in module.ports}
+        self.is_plain = campaign.hardware.is_plain
+        self.discounts = hardware.discounts
+        by_size = sorted(switches, key=lambda each: max(map(prod, each.ports.items())))
+        self.owned = {each.name: each.owned for each in by_size if each.owned}
+        cluster = campaign.cluster
+        self.floor, self.pairs_by_position = floor_of(cluster), cluster.port_pairing == "position"
+        self.in_cluster = {
+            "server": cluster.gpus // cluster.gpus_per_server,
+            "host": cluster.gpus // cluster.gpus_per_host,
+            "gpu": cluster.gpus,
+            "fabric": 1,
+        }
+        self._derived: dict[object, Any] = {}
         self.switch_for = cache(self._switch_for)
         self.cages_for = cache(self._cages_for)
         self.nics_for = cache(self._nics_for)
@@ -137,6 +159,21 @@ class Catalogue:
         self.protocols: list[Catalogue] = [self]
         if len(groups) > 1:
             self.protocols = [Catalogue(campaign, group, premiums) for group in groups]
+
+    def derived(self, make: Callable[["Catalogue"], T]) -> T:
+        """What `make` gives for this catalogue, made once."""
+        if make not in self._derived:
+            self._derived[make] = make(self)
+        made: T = self._derived[make]
+        return made
+
+    def cage_of(self, nic: Nic) -> tuple[int, int]:
+        """The GPUs that share one of a NIC's cages, and the ports that each has in it."""
+        own = [m for _, m in self.modules if m.goes_in(nic) and nic.gbps in m.ports]
+        gpus = own[0].gpus_per_cage if own else 1
+        if nic.cages:
+            return gpus, ceil_div(nic.ports, nic.cages)
+        return gpus, max([1, *(module.ports[nic.gbps] // gpus for module in own)])
 
     def protocols_for(
         self,
@@ -157,7 +194,8 @@ class Catalogue:
             for ports in switches:
                 catalogue.switch_for(ports)
             for gbps, steps in cables:
-                catalogue.cable_for(gbps, steps)
+                if gbps not in catalogue._optical_speeds:
+                    catalogue.cable_for(gbps, steps)
 
         check(self)
         if len(self.protocols) == 1:
@@ -174,8 +212,21 @@ class Catalogue:
             raise Unbuildable("protocol", f"a wiring's parts have one protocol: {reasons}")
         return fitting
 
-    def _part(self, model: Switch | Nic | Cable, premium: int) -> Part:
-        price, milliwatts = to_units(model.price, MONEY_UNITS), to_units(model.watts, POWER_UNITS)
+    def _card(self, nic: Nic, premium: int) -> Part:
+        """Its weight has that of its modules. If only other NICs take any, it is a last resort."""
+        part, (gpus, lanes) = self._part("nic", nic, premium), self.cage_of(nic)
+        weights = [
+            own.weight if module.goes_in(nic) else _LAST_RESORT
+            for own, module in self.modules
+            if nic.gbps in module.ports
+        ]
+        modules = min(weights, default=0) * ceil_div(nic.ports, lanes) // gpus
+        return part._replace(weight=part.weight + modules)
+
+    def _part(self, kind: Kind, model: Product, premium: int = 0) -> Part:
+        self.products[kind, model.name] = model
+        price = to_units(model.price, MONEY_UNITS)
+        milliwatts = to_units(getattr(model, "watts", 0), POWER_UNITS)
         cost = price + milliwatts * self.cost_per_milliwatt
         return Part(cost + milliwatts * premium, milliwatts, model.name, price, cost)
 

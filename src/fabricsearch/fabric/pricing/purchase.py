@@ -8,6 +8,8 @@ from operator import add, sub
 from typing import NamedTuple
 
 from fabricsearch.campaign.model import Limits
+from fabricsearch.fabric.compact import Compact
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
 from fabricsearch.fabric.pricing.bill import (
@@ -29,6 +31,8 @@ from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.pricing.mixing import Mix, mix_within
 from fabricsearch.fabric.pricing.needs import Needs
+from fabricsearch.fabric.pricing.outfit import Outfit, outfit
+from fabricsearch.fabric.pricing.terms import amounts_of_order, order_of
 
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
 """From a thousandth to four million for a watt, and then one that outweighs any price."""
@@ -44,15 +48,19 @@ class Purchase(NamedTuple):
     amounts: Amounts
     mix: Mix | None = None
     """What overrules the catalogue's choices."""
+    outfit: Outfit | None = None
+    """All of its choices, if the catalogue is not plain."""
 
 
 def purchase(
-    plan: Plan, tiers: int, gpus: Tally, switches: Tally, catalogue: Catalogue, limits: Limits
+    compact: Compact, plan: Plan, gpus: Tally, switches: Tally, catalogue: Catalogue, limits: Limits
 ) -> Purchase:
     """The cheapest within the limits. Raises Unbuildable."""
-    needs = Needs(tiers, gpus.devices(), switches.devices(), ())
+    needs = Needs(int(compact.tier[-1]), gpus.devices(), switches.devices(), ())
 
-    def offer(protocol: Catalogue, cables: Banding | None = None) -> Purchase:
+    def buy(protocol: Catalogue, cables: Banding | None = None) -> Purchase:
+        if not protocol.is_plain:
+            return _outfitted(outfit(compact, plan, gpus, switches, protocol), needs, protocol)
         cables = cables or bands_of(plan, protocol)
         upgrades = upgrades_for(plan, cables, switches, protocol)
         bands = upgrades.bands(plan, protocol) if upgrades else cables.bands
@@ -62,23 +70,47 @@ def purchase(
         bill = bill_of(own, amounts, own.copper(protocol))
         return Purchase(protocol, upgrades, bill, own, amounts)
 
-    cheapest_cables = bands_of(plan, catalogue)
-    protocols = needs._replace(bands=cheapest_cables.bands).protocols(catalogue)
-    offers = [offer(each, cheapest_cables if each is catalogue else None) for each in protocols]
-    if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in offers], limits):
-        for hot in [each for each in offers if each.bill.watts > most]:
-            offers += (cooler := [*_cooler(hot.catalogue, offer, most)])
+    if catalogue.is_plain:
+        cables = bands_of(plan, catalogue)
+        protocols = needs._replace(bands=cables.bands).protocols(catalogue)
+        ways = [buy(each, cables if each is catalogue else None) for each in protocols]
+    else:
+        ways = _buildable(buy, needs.protocols(catalogue))
+    if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in ways], limits):
+        for hot in [each for each in ways if each.bill.watts > most]:
+            ways += (cooler := [*_cooler(hot.catalogue, buy, most)])
             cost = min((each.bill.cost for each in cooler if each.bill.watts <= most), default=0)
-            if limits.max_cost and hot.bill.cost <= limits.max_cost < cost:
+            if catalogue.is_plain and limits.max_cost and hot.bill.cost <= limits.max_cost < cost:
                 both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
-                offers += _mixed(plan, [hot, *cooler], both)
-    cheapest = cheapest_bill((each.bill for each in offers), limits)
-    return next(each for each in offers if each.bill is cheapest)
+                ways += _mixed(plan, [hot, *cooler], both)
+    cheapest = cheapest_bill((each.bill for each in ways), limits)
+    return next(each for each in ways if each.bill is cheapest)
 
 
-def _mixed(plan: Plan, offers: list[Purchase], most: Amounts) -> Iterator[Purchase]:
-    """Each offer is a start of its own, since links that are in no bundle keep its cables."""
-    for each in {offer.bill: offer for offer in offers}.values():
+def _outfitted(parts: Outfit, needs: Needs, catalogue: Catalogue) -> Purchase:
+    needs = needs._replace(bands=parts.bands)
+    amounts = amounts_of_order(order_of(parts.items, catalogue), catalogue)
+    cables = (item for item in parts.items if item.kind == "cable")
+    copper = sum(item.quantity for item in cables if item.part.name in catalogue.copper)
+    return Purchase(catalogue, None, bill_of(needs, amounts, copper), needs, amounts, outfit=parts)
+
+
+def _buildable(buy: Callable[[Catalogue], Purchase], protocols: list[Catalogue]) -> list[Purchase]:
+    """Raises the first refusal if there is none."""
+    found, refusals = [], []
+    for each in protocols:
+        try:
+            found.append(buy(each))
+        except Unbuildable as refusal:
+            refusals.append(refusal)
+    if not found:
+        raise refusals[0]
+    return found
+
+
+def _mixed(plan: Plan, ways: list[Purchase], most: Amounts) -> Iterator[Purchase]:
+    """Each purchase is a start of its own, since links that are in no bundle keep its cables."""
+    for each in {each.bill: each for each in ways}.values():
         room = Amounts(*map(sub, most, each.amounts))
         if found := mix_within(plan, each.needs, each.upgrades, each.catalogue, room):
             mix, amounts = found[0], Amounts(*map(add, each.amounts, found[1]))
@@ -87,7 +119,7 @@ def _mixed(plan: Plan, offers: list[Purchase], most: Amounts) -> Iterator[Purcha
 
 
 def _cooler(
-    protocol: Catalogue, offer: Callable[[Catalogue], Purchase], most_watts: float
+    protocol: Catalogue, buy: Callable[[Catalogue], Purchase], most_watts: float
 ) -> Iterator[Purchase]:
     """The coolest parts. If those keep the limit, also the least premiums that do so.
 
@@ -95,7 +127,7 @@ def _cooler(
     """
 
     def under(kinds: tuple[int, ...], premium: int) -> Purchase:
-        return offer(protocol.under(Premiums(*(premium * kind for kind in kinds))))
+        return buy(protocol.under(Premiums(*(premium * kind for kind in kinds))))
 
     def keeps_limit(kinds: tuple[int, ...], premium: int) -> bool:
         return under(kinds, premium).bill.watts <= most_watts

@@ -26,6 +26,7 @@ class Repricer:
     def __init__(self, old: Campaign, new: Campaign) -> None:
         had, has = (campaign.limits.lossless_classes or inf for campaign in (old, new))
         self._needs_tell = floor_of(old.cluster) == floor_of(new.cluster) and has >= had
+        self._needs_tell &= old.hardware.is_plain and new.hardware.is_plain
         self._old_catalogue, self._catalogue = Catalogue(old), Catalogue(new)
         self._limits = new.limits
         self._had_cheapest = old.limits.max_watts is None

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Upper
+from fabricsearch.fabric.pricing.floors import price_floor
 from fabricsearch.fabric.shape import tier_sizes
 
 
@@ -27,7 +28,7 @@ class Bounds:
     def __init__(self, campaign: Campaign) -> None:
         self._gpus = campaign.cluster.gpus
         self._limits = campaign.limits
-        self._hardware = hardware = campaign.hardware
+        self._hardware = hardware = price_floor(campaign.hardware)
         speeds = {cable.gbps for cable in hardware.cables}
         self._cable = {
             gbps: self._least([(c.price, c.watts, 1) for c in hardware.cables if c.gbps == gbps])

@@ -43,7 +43,7 @@ class Legal:
         self._catalogue = Catalogue(campaign)
         self._models = hardware.switches
         self._gpus = gpus = cluster.gpus
-        cabled = {cable.gbps for cable in hardware.cables}
+        cabled = hardware.link_speeds
         self.speeds = tuple(sorted(cabled & {s for model in self._models for s in model.ports}))
         self._most_nic_ports = campaign.limits.max_nics_per_gpu * max(
             n.ports for n in hardware.nics

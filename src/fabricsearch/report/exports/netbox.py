@@ -4,7 +4,7 @@ from functools import cache
 from hashlib import sha256
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.hardware import Cable
+from fabricsearch.campaign.parts import Cable, Module
 from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.netbox import Facts
 from fabricsearch.report.exports.options import ExportOptions
@@ -121,7 +121,9 @@ def _is_infiniband(plan: Plan) -> bool:
 
 def _cables(plan: Plan) -> str:
     site, safe = inert(plan.options.site), cache(inert)
-    parts = {part.name: (_medium(part), inert(part.name)) for part in plan.campaign.hardware.cables}
+    hardware = plan.campaign.hardware
+    types = {(each.name, True): _cable_type(each.name, each) for each in hardware.cables}
+    types |= {(each.medium, False): _cable_type(each.medium, each) for each in hardware.modules}
 
     def facts(link: Link) -> Facts:
         if link.a >= plan.campaign.cluster.gpus:
@@ -132,7 +134,7 @@ def _cables(plan: Plan) -> str:
         (
             *(site, safe(a.host), "dcim.interface", safe(a.port)),
             *(site, safe(b.host), "dcim.interface", safe(b.port)),
-            *(parts[link.cable][0], "planned", link.length_m, "m", parts[link.cable][1]),
+            *(types[link.medium[1:]], "planned", link.length_m, "m", safe(link.cable)),
             facts(link).comment(),
         )
         for link, a, b in plan.cables
@@ -140,11 +142,11 @@ def _cables(plan: Plan) -> str:
     return csv_text(_CABLE_COLUMNS, rows)
 
 
-def _medium(cable: Cable) -> str:
-    """A catalogue does not give the medium, so it is told from the name, reach and power."""
+def _cable_type(name: str, part: Cable | Module) -> str:
+    """NetBox's, as told from the name of a cable or a medium, and from reach and power."""
     for medium in ("aoc", "mmf", "smf"):
-        if medium in cable.name.lower():
+        if medium in name.lower():
             return medium
-    if cable.max_m < 10:
-        return "dac-active" if cable.watts else "dac-passive"
-    return "mmf" if cable.max_m <= 100 else "smf"
+    if isinstance(part, Cable) and part.max_m < 10:
+        return "dac-active" if part.watts else "dac-passive"
+    return "mmf" if part.max_m <= 100 else "smf"

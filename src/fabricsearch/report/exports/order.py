@@ -21,13 +21,22 @@ def bom(plan: Plan) -> dict[str, str]:
 
 
 def bom_csv(lines: list[Line]) -> str:
-    """Exact decimals, whose totals add up to the cost."""
-    return csv_text(BOM_COLUMNS, map(_bom_row, lines))
+    """Exact decimals, whose totals add up to the cost. Unused last columns are left out."""
+    is_quote = any(line.sku or line.status != "new" for line in lines)
+    columns = BOM_COLUMNS + ("sku", "status") * is_quote
+    return csv_text(columns, (_bom_row(line)[: len(columns)] for line in lines))
 
 
 def _bom_row(line: Line) -> list[object]:
     amounts = (f"{amount:f}" for amount in (line.quantity, line.unit_price, line.total))
-    return [line.kind, inert(line.name), *amounts, line.length_m]
+    return [
+        line.kind,
+        inert(line.name),
+        *amounts,
+        line.length_m,
+        inert(line.sku or ""),
+        line.status,
+    ]
 
 
 def cables(plan: Plan) -> dict[str, str]:
@@ -37,18 +46,21 @@ def cables(plan: Plan) -> dict[str, str]:
     """
     devices, safe = plan.installation.devices, cache(inert)
     names = [*map(safe, plan.names)]
+    modules = 2 * bool(plan.campaign.hardware.modules)
+    columns = CABLE_COLUMNS + ("a_module", "b_module")[:modules]
     rows = (
         (
             *(names[link.a], link.a_port, names[link.b], link.b_port),
             *(link.gbps, safe(link.cable), link.length_m),
             *(devices[link.a].rack, devices[link.b].rack),
             *(f"{safe(a.host)}:{safe(a.port)}", f"{safe(b.host)}:{safe(b.port)}"),
+            *(safe(link.a_socket.module), safe(link.b_socket.module))[:modules],
         )
         for link, a, b in plan.cables
     )
-    blanks = [""] * (len(CABLE_COLUMNS) - 3)
+    blanks = [""] * (len(columns) - 3)
     gpus = [device.name for device in devices if not device.ports]
     is_ours = plan.names == [device.name for device in devices]
     gpus += [OTHER_GPUS] * (not is_ours and plan.has_odd_gpus)
     bare = ((gpu, "", NOTHING, *blanks) for gpu in gpus)
-    return {"cables.csv": csv_text(CABLE_COLUMNS, chain(rows, bare))}
+    return {"cables.csv": csv_text(columns, chain(rows, bare))}

@@ -4,18 +4,16 @@ import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import count, groupby
-from operator import itemgetter
+from itertools import count
 from typing import NamedTuple
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.hardware import Switch
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.parts import Switch
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.cable_list import plain_port
-from fabricsearch.fabric.installation import Installation, Link
+from fabricsearch.fabric.installation import Installation, Link, Socket
 from fabricsearch.fabric.pricing.catalogue import cages_of
-from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.importing.links import uneven_gpus
@@ -172,7 +170,7 @@ class Plan:
                 cages[plain_port(lane[1])].append(link)
         for links in cages.values():
             is_cage = len(links) <= max(lanes[link.gbps] for link in links)
-            if is_cage and len({link.cable for link in links}) > 1:
+            if is_cage and len({link.medium for link in links}) > 1:
                 return (
                     "get our numbering of their ports, since in the list's one split port would "
                     "hold two models of cable, such as copper and optics"
@@ -185,33 +183,17 @@ class Plan:
 
     def _switch_ports(self) -> list[list[str]]:
         devices, gpus = self.installation.devices, self.campaign.cluster.gpus
-        ends = Counter(
-            (end, link.gbps, link.cable)
-            for link in self.installation.cables
-            for end in (link.a, link.b)
-            if end >= gpus
-        )
-        return [
-            _port_names(
-                self._models[devices[switch].parts[0]], [(end[1], ends[end]) for end in own]
-            )
-            for switch, own in groupby(sorted(ends), itemgetter(0))
-        ]
+        names = [[""] * sum(links for _, links in switch.ports) for switch in devices[gpus:]]
+        for a, a_port, b, b_port, *_, a_socket, b_socket in self.installation.cables:
+            names[b - gpus][b_port - 1] = _port_name(b_socket)
+            if a >= gpus:
+                names[a - gpus][a_port - 1] = _port_name(a_socket)
+        return names
 
 
-def _port_names(switch: Switch, groups: list[tuple[int, int]]) -> list[str]:
-    """`swp1`, `swp2` and so on; `swp1s0`, `swp1s1` where a cage splits into slower ports.
-
-    Each group is the speed and the number of the links that have one model of cable.
-    """
-    used, names = 0, []
-    for gbps, number in groups:
-        lanes = cages_of(switch).lanes[gbps]
-        for port in range(number):
-            cage, lane = divmod(port, lanes)
-            names.append(f"swp{used + cage + 1}" + (f"s{lane}" if lanes > 1 else ""))
-        used += ceil_div(number, lanes)
-    return names
+def _port_name(socket: Socket) -> str:
+    """`swp1`, `swp2` and so on; `swp1s0`, `swp1s1` where a cage splits into slower ports."""
+    return f"swp{socket.cage + 1}" + ("" if socket.lane is None else f"s{socket.lane}")
 
 
 def _fill(template: str, **numbers: int) -> str:

@@ -1,0 +1,44 @@
+"""A plain catalogue that is no dearer than a whole quote, for lower bounds."""
+
+from collections.abc import Iterator
+from math import prod
+from typing import TypeVar
+
+from fabricsearch.campaign.hardware import Hardware
+from fabricsearch.campaign.parts import Cable, Discounts, Product
+
+P = TypeVar("P", bound=Product)
+
+
+def price_floor(hardware: Hardware) -> Hardware:
+    """Every discount is taken, owned models are free, and modules are bought by the port."""
+
+    def cheapest(part: P) -> P:
+        share = _paid(hardware.discounts) * _paid(part.discounts) * (not getattr(part, "owned", 0))
+        prices = {n: getattr(part, n) * share for n in ("price", "price_per_m") if hasattr(part, n)}
+        return part.model_copy(update=prices)
+
+    parts = {
+        kind: tuple(map(cheapest, getattr(hardware, kind)))
+        for kind in ("switches", "nics", "cables", "modules", "fibres")
+    }
+    links = *parts["cables"], *_optical_links(hardware.model_copy(update=parts))
+    return hardware.model_copy(update=parts | {"cables": links, "modules": (), "fibres": ()})
+
+
+def _optical_links(hardware: Hardware) -> Iterator[Cable]:
+    for gbps, medium in sorted({(gbps, m.medium) for m in hardware.modules for gbps in m.ports}):
+        modules = [m for m in hardware.modules if m.medium == medium and gbps in m.ports]
+        fibres = [fibre for fibre in hardware.fibres if fibre.medium == medium]
+        yield Cable.model_construct(
+            name=f"{gbps}G {medium}",
+            gbps=gbps,
+            max_m=max(module.max_m for module in modules),
+            price=2 * min(module.price / module.ports[gbps] for module in modules)
+            + min(fibre.price / prod(fibre.ends) for fibre in fibres),
+            watts=2 * min(module.watts * 1000 // module.ports[gbps] for module in modules) / 1000,
+        )
+
+
+def _paid(discounts: Discounts) -> float:
+    return 1 - max((each.off for each in discounts), default=0)

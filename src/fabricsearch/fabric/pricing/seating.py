@@ -1,0 +1,65 @@
+"""Put each end of each link in a cage and a lane, as `packing` counted them."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.graph import Integers
+from fabricsearch.fabric.pricing.outfit import Outfit
+from fabricsearch.fabric.pricing.packing import Seat
+
+
+class Seating(NamedTuple):
+    """For each end: its cage, from 0 in each device, its lane, and what the longest link needs
+    that is in its connector and in its cage."""
+
+    cage: Integers
+    lane: Integers
+    steps: Integers
+    reach: Integers
+
+
+def single_links(outfit: Outfit) -> tuple[Integers, Integers]:
+    """Each link's assembly, in the order of the graph's rows, and for a GPU's its host's cage."""
+    hosts, cabling = outfit.hosts, outfit.cabling
+    links, of_hosts = hosts.trunks.links, len(hosts.row)
+    first = np.cumsum(links) - links
+    assembly = np.repeat(cabling.of_trunk, links)
+    assembly[first[cabling.trunk] + cabling.link] = cabling.upgrade
+    trunk = np.repeat(np.arange(of_hosts), links[:of_hosts])
+    node, copy = hosts.trunks.low[trunk], np.arange(len(trunk)) - first[trunk]
+    order = np.lexsort((hosts.row[trunk], hosts.server[node] + copy))
+    assembly[: len(order)] = assembly[order]
+    return assembly, (np.cumsum(hosts.copies)[node] - 1 - copy)[order]
+
+
+def seating(device: Integers, peer: Integers, seats: list[Seat], seat: Integers) -> Seating:
+    """End i is on `device[i]` and asks for `seats[seat[i]]`. Cages go by speed and medium."""
+    media = sorted({each.plug.medium for each in seats})
+    families = sorted({each[:3] for each in seats})
+    rows = [
+        (media.index(s.plug.medium), families.index(s[:3]), s.steps, s.reach, *s.plug[2:4])
+        for s in seats
+    ]
+    medium, family, steps, reach, connectors, width = np.array(rows)[seat].T
+    connector, in_connector = _fill((device, family), (-steps, -reach, peer), width)
+    first = np.flatnonzero(in_connector == 0)
+    first = first[np.argsort(connector[first])]
+    cage, in_cage = _fill((device[first], medium[first]), (-reach[first],), connectors[first])
+    longest = np.empty(cage.max() + 1, np.int64)
+    longest[cage[in_cage == 0]] = first[in_cage == 0]
+    number = np.arange(len(longest)) - np.searchsorted(device[longest], device[longest])
+    cage, lane = cage[connector], in_cage[connector] * width + in_connector
+    return Seating(number[cage], lane, steps[first][connector], reach[longest][cage])
+
+
+def _fill(
+    group: tuple[Integers, Integers], order_by: tuple[Integers, ...], size: Integers
+) -> tuple[Integers, Integers]:
+    """Each one's unit and its place in it. A group's members fill units of `size` in order."""
+    key = group[0].astype(np.int64) * (group[1].max() + 1) + group[1]
+    order = np.lexsort((*order_by[::-1], key))
+    unit, place = np.empty_like(order), np.empty_like(order)
+    place[order] = (np.arange(len(order)) - np.searchsorted(key[order], key[order])) % size[order]
+    unit[order] = np.cumsum(place[order] == 0) - 1
+    return unit, place

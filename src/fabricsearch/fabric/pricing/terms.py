@@ -1,0 +1,96 @@
+"""From the parts that are installed to what is paid: owned stock, spares, extras and discounts."""
+
+from collections import Counter
+from collections.abc import Iterator
+from fractions import Fraction
+from functools import lru_cache
+from typing import Literal, NamedTuple
+
+from fabricsearch.campaign.parts import Discounts
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Kind, Part, Ports
+from fabricsearch.fabric.pricing.knapsack import Amounts
+from fabricsearch.fabric.shape import ceil_div
+
+Status = Literal["new", "owned", "spare"]
+_CENT = MONEY_UNITS // 100
+
+
+class Item(NamedTuple):
+    """Like parts. `steps` is the length of a fibre, or of a cable that is priced by the metre."""
+
+    kind: Kind
+    part: Part
+    quantity: int
+    steps: int = 0
+    status: Status = "new"
+
+    @property
+    def unit_price(self) -> int:
+        return (self.part.price + self.part.cost_per_step * self.steps) * (self.status != "owned")
+
+
+def extras_for(switches: list[tuple[Part, Ports, int]], catalogue: Catalogue) -> Iterator[Item]:
+    """`switches` has each model with its ports in use, and how many are so."""
+    for part, extra in catalogue.extras:
+        quantity = catalogue.in_cluster.get(extra.per) or sum(
+            number * (sum(links for _, links in ports) if extra.per == "port" else 1)
+            for model, ports, number in switches
+            if model.name in extra.fits or not extra.fits
+        )
+        if quantity:
+            yield Item("extra", part, quantity)
+
+
+def order_of(installed: list[Item], catalogue: Catalogue) -> list[Item]:
+    """The same with the owned switches apart, and then the spares and the discounts."""
+    items, spares = list[Item](), list[Item]()
+    for item in installed:
+        if item.kind == "switch" and (stock := catalogue.owned.get(item.part.name)):
+            items.append(owned := item._replace(quantity=min(stock, item.quantity), status="owned"))
+            item = item._replace(quantity=item.quantity - owned.quantity)
+        if item.quantity:
+            items.append(item)
+            if share := catalogue.products[item.kind, item.part.name].spares:
+                spares.append(item._replace(quantity=_share(item.quantity, share), status="spare"))
+    items += spares
+    quantities, totals = Counter[tuple[Kind, str]](), Counter[tuple[Kind, str]]()
+    for item in items:
+        if catalogue.products[item.kind, item.part.name].discounts:
+            quantities[item.kind, item.part.name] += item.quantity * (item.status != "owned")
+            totals[item.kind, item.part.name] += item.quantity * item.unit_price
+    for (kind, name), total in totals.items():
+        offered = catalogue.products[kind, name].discounts
+        items += _discount(offered, quantities[kind, name], total, name)
+    if catalogue.discounts:
+        total = _total(items)
+        items += _discount(catalogue.discounts, total / MONEY_UNITS, total, "the order")
+    return items
+
+
+def amounts_of_order(items: list[Item], catalogue: Catalogue) -> Amounts:
+    """The cost includes that of the power. Spares draw none."""
+    milliwatts = sum(i.part.milliwatts * i.quantity for i in items if i.status != "spare")
+    return Amounts(_total(items) + milliwatts * catalogue.cost_per_milliwatt, milliwatts)
+
+
+def _total(items: list[Item]) -> int:
+    return sum(item.unit_price * item.quantity for item in items)
+
+
+def _discount(offered: Discounts, volume: float, total: int, what: str) -> list[Item]:
+    """The largest that the volume reaches, if any, in whole cents."""
+    off = max((each.off for each in offered if volume >= each.least), default=0)
+    price = -(_share(total, off) // _CENT * _CENT)
+    part = Part(price, 0, f"{100 * off:.10g}% off {what}", price, price)
+    return [Item("discount", part, 1)] if price else []
+
+
+def _share(whole: int, share: float) -> int:
+    """Rounded up."""
+    numerator, denominator = _as_written(share)
+    return ceil_div(whole * numerator, denominator)
+
+
+@lru_cache(maxsize=1024)
+def _as_written(share: float) -> tuple[int, int]:
+    return Fraction(repr(share)).as_integer_ratio()
