@@ -172,6 +172,7 @@ class Evaluator:
         scores: Sequence[WorkloadScore],
         relative_error: float | None = None,
         failure_error: float = 0.0,
+        work_s: float = 0.0,
     ) -> Result:
         campaign, bill, cut_off = self.campaign, candidate.bill, int(reach.gpus_cut_off.max())
         step_s = mean_step_s(campaign, scores)
@@ -191,6 +192,7 @@ class Evaluator:
             cost=bill.cost,
             failure_slowdown=slowdown,
             failure_error=round(failure_error, 6) or None,
+            work_s=round(work_s, 3) or None,
             gpus_cut_off=cut_off,
             lifelines=fatal,
             workloads={w.name: s for w, s in zip(campaign.workloads, scores, strict=True)},

@@ -139,6 +139,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     failure_slowdown: float | None = None
     failure_error: float | None = None
     """The standard error of a fine result's step with its worst switch down, as a share."""
+    work_s: float | None = None
+    """What a re-check's runs cost a typical core. It is counted, and never timed."""
     gpus_cut_off: int | None = None
     lifelines: tuple[int, int] | None = None
     """The links to GPUs, and those between switches, of which the loss of any one cuts GPUs off."""

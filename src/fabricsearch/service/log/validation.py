@@ -41,6 +41,7 @@ class _Ranges(Struct):
     cost: _Amount | None
     failure_slowdown: _Positive | None
     failure_error: _Amount | None
+    work_s: _Amount | None
     gpus_cut_off: _Count | None
     lifelines: tuple[_Count, _Count] | None
     workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS)]

@@ -53,7 +53,7 @@ class Choice(NamedTuple):
 
 
 def choices(lengths: Lengths, job: Transfers, effort: float = FULL) -> list[Choice]:
-    """In the order in which they are tried. `effort` scales the work of all but the very last.
+    """In the order in which they are tried. `effort` scales their work.
 
     A scattered job's flows on one spot go on to many different others, so it loses little if they
     are not followed. With no all-to-all to couple them, that is better than a coarser detail.
@@ -66,4 +66,5 @@ def choices(lengths: Lengths, job: Transfers, effort: float = FULL) -> list[Choi
             scaled = detail._replace(most_work=effort * share * detail.most_work)
             is_last = detail in (FOLLOWED[-1], UNCOUPLED[-1])
             found += [Choice(scaled, place) for place in places[: None if is_last else 1]]
-    return [*found, Choice(LAST_RESORT, places[-1])]
+    last = LAST_RESORT._replace(most_work=effort * LAST_RESORT.most_work)
+    return [*found, Choice(last, places[-1])]

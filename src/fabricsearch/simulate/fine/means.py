@@ -23,6 +23,8 @@ class FineTimes(NamedTuple):
     """The standard error of their geometric mean, over that mean."""
     failure_error: float
     """The same, each with its worst switch down."""
+    work_s: float
+    """Counted."""
 
 
 class Draws:
@@ -77,7 +79,8 @@ def fine_times(
         )
         scores.append(score)
     error = _error_of_mean(stage.weights.values(), [*means.values()])
-    return FineTimes(tuple(scores), error, _error_of_mean(stage.workload_weights, failed))
+    work_s = math.fsum(outcome.work_s for outcome in found.values())
+    return FineTimes(tuple(scores), error, _error_of_mean(stage.workload_weights, failed), work_s)
 
 
 def _error_of_mean(weights: Iterable[float], outcomes: Sequence[Outcome]) -> float:

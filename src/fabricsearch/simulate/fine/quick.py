@@ -1,17 +1,18 @@
 """The fine stage: one round of light runs, under draws that the screen never saw."""
 
+import math
 from collections.abc import Mapping
 
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.means import FineTimes, fine_times
 from fabricsearch.simulate.fine.runs import Aim
-from fabricsearch.simulate.fine.stage import Outcome, Part, PlacedJob, Recheck
+from fabricsearch.simulate.fine.stage import FineStage, Outcome, Part, PlacedJob, Recheck
 from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW = 1000
 """Those below are the screen's and the stress test's."""
-_DRAWS = {"packed": 1, "drained": 3, "scattered": 2}
-"""The first of each is replayed, and the others are one paced seed."""
+_DRAWS, _MOST_DRAWS = 12, 3
+"""Placed jobs share the first by weight. A job's further draws are one paced seed."""
 _WIDE = 64
 """A scattered all-to-all of so many gets one draw, since it is dear and averages its own luck."""
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
@@ -31,10 +32,10 @@ def quick_times(
     stage = site.stage
     parts, failed = [], {}
     for job in stage.weights:
-        is_wide = stage.campaign.workloads[job.workload].parallel.ep >= _WIDE
-        draws = 1 if is_wide and job.placement == "scattered" else _DRAWS[job.placement]
-        parts.append(Part(NONE, job, FIRST_DRAW, LIGHT, _AIM, stage.importance(job) / draws))
-        parts += [Part(NONE, job, FIRST_DRAW + draw) for draw in range(1, draws)]
+        draws = _draws(stage, job)
+        first = FIRST_DRAW + _MOST_DRAWS * job.workload * (job.placement != "packed")
+        parts.append(Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws))
+        parts += [Part(NONE, job, first + draw) for draw in range(1, draws)]
     for workload, (node, _) in worst.items() if survives else ():
         weight = stage.workload_weights[workload]
         failed[workload] = Part(node, PlacedJob(workload), FIRST_DRAW, 0.0, _AIM, weight)
@@ -47,3 +48,10 @@ def quick_times(
         missed = packed.short_cut_error + _UNTRIED * (1 - 1 / slowdown)
         failures[workload] = Outcome(slowdown * packed.step_s, run.paced_s, run.error, missed)
     return fine_times(stage, found, failures)
+
+
+def _draws(stage: FineStage, job: PlacedJob) -> int:
+    is_wide = stage.campaign.workloads[job.workload].parallel.ep >= _WIDE
+    if job.placement == "packed" or (is_wide and job.placement == "scattered"):
+        return 1
+    return min(_MOST_DRAWS, math.ceil(_DRAWS * stage.weights[job]))

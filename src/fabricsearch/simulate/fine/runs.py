@@ -32,6 +32,8 @@ _UNSEEN, _DOUBT = 0.01, 0.005
 takes the place of the first, if it is more."""
 _UNSEEN_REPLAYED = 0.5
 """As a share of the replays' correction, or of the spread of the paced times if that is less."""
+_LIGHT_SLACK = 0.005
+"""A light run of weight w is not replayed if that could take off at most 1 / sqrt(w) of this."""
 _OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
 """The errors of a coarse replay, as shares of its correction of pacing and, if it has an
 all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
@@ -59,7 +61,7 @@ class Run:
     ) -> None:
         self._lengths, self._job, self._first_seed, self._weight = lengths, job, first_seed, weight
         self._effort, self._choices = effort, choices(lengths, job.transfers, effort)
-        self._is_coarse = False
+        self._is_coarse, self._slack = False, _LIGHT_SLACK / math.sqrt(weight) * (effort < FULL)
         self._first = Trial(lengths, job, first_seed, self._effort)
         self.levels, self._seeds, self._spent_s = (Level(), Level(), Level()), 1, 0.0
         self._unseen = _UNSEEN if job.hashed_hops.any() else 0.0
@@ -79,7 +81,8 @@ class Run:
         """Later seeds are replayed in the same detail, or else in less."""
         trial = self._first
         del self._first  # Its loads can be large.
-        self.levels[REPLAYED].add(trial.replayed_s(self._choices), trial.paced_s(), trial.work_s)
+        replayed_s = trial.replayed_s(self._choices, self._slack)
+        self.levels[REPLAYED].add(replayed_s, trial.paced_s(), trial.work_s)
         self._is_coarse = trial.is_coarse
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
 

@@ -67,13 +67,14 @@ class Trial:
         gained_s = exposed_s - (self._pace(1, False).step_s - lengths.halvings[1].least_s)
         return lengths.least_s + exposed_s + lengths.beyond * max(0.0, gained_s)
 
-    def replayed_s(self, among: Sequence[Choice]) -> float:
+    def replayed_s(self, among: Sequence[Choice], slack: float = 0.0) -> float:
         """By the first choice that is within its work. With none, or no need, it is the paced time.
 
         A replay of fewer micro-batches scales the whole step's exposed communication like its own.
+        There is also no need if pacing is within the share `slack` of a lower bound.
         """
         lengths, whole_s = self._lengths, self.paced_s(peaks=True)
-        for choice in () if self._is_near_bound() else among:
+        for choice in () if self._is_near_bound(slack) else among:
             length = lengths.halvings[choice.length]
             if flows := self._flows(length.plan, self._pace(0, True), choice.detail):
                 paced, sender_bytes = (
@@ -107,10 +108,11 @@ class Trial:
             self.work_s += _TASK_S * len(plan.size) + _READ_S * paced.reads
         return paced
 
-    def _is_near_bound(self) -> bool:
+    def _is_near_bound(self, slack: float) -> bool:
         plan, least_s = self._lengths.halvings[0]
         bound_s = self.pacer.bound_s(plan)
         close_s = min(CLOSE_STEP * bound_s, CLOSE_EXPOSED * (bound_s - least_s))
+        close_s = max(close_s, slack * bound_s)
         return self._pace(0, True).step_s - bound_s <= close_s + TOGETHER * bound_s
 
     def _flows(self, plan: Plan, paced: Paced, detail: Detail) -> Flows | None:
