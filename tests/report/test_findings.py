@@ -9,7 +9,8 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.point import points
-from fabricsearch.report.study import sketch, study
+from fabricsearch.report.sketch import sketch
+from fabricsearch.report.study import study
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.report import samples
 

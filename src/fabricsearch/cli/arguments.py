@@ -46,6 +46,9 @@ SourceArgument = Annotated[
 StageOption = Annotated[
     StageName, typer.Option(help="The quick screen, the fine re-check, or the finalists' scores.")
 ]
+NoPricesOption = Annotated[
+    bool, typer.Option("--no-prices", help="Leave every price out, to send it to a vendor.")
+]
 
 _ROLES = (
     "recommended|likely best value|cheapest|fastest|most resilient|knee|as fast,? for less|"

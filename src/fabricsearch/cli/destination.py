@@ -15,11 +15,15 @@ from fabricsearch.service.system.files import atomic_path, nameless
 _WORKBOOKS = (".xlsx", ".xlsm", ".xls", ".ods")
 
 
-def check_destination(path: Path, inputs: Iterable[str | Path] = ()) -> None:
+def check_destination(
+    path: Path, inputs: Iterable[str | Path] = (), is_workbook: bool = False
+) -> None:
     """Refuse one of the command's inputs or of a run's files, by whatever link it is named."""
     if str(path) == "-":
         raise InputError("- would be a file. Name another, or /dev/stdout for the standard output.")
-    if path.suffix.lower() in _WORKBOOKS:
+    if is_workbook and path.suffix.lower() not in ("", ".xlsx", ".zip"):
+        raise InputError(f"{path} would hold a workbook. Name a file that ends in .xlsx.")
+    if not is_workbook and path.suffix.lower() in _WORKBOOKS:
         raise InputError(f"{path} would be no workbook. Name another file, such as a .csv.")
     named = [Path(each) for each in inputs if Path(each).is_file()]
     read = [*named, *(mapping for each in named for mapping in mappings_of(each))]
@@ -29,9 +33,9 @@ def check_destination(path: Path, inputs: Iterable[str | Path] = ()) -> None:
         raise InputError(f"{path} belongs to the run in its folder. Name another file.")
 
 
-def check_report_destination(path: Path, source: str) -> None:
-    """The same, but a run's report may be written again from that run."""
-    if path.resolve() != Path(source).resolve() / REPORT:
+def check_report_destination(path: Path, source: str, is_whole: bool) -> None:
+    """The same, but a run's whole report may be written again from that run."""
+    if not is_whole or path.resolve() != Path(source).resolve() / REPORT:
         check_destination(path, [source])
 
 

@@ -22,7 +22,8 @@ from fabricsearch.report.pick import pick_rows
 from fabricsearch.report.point import points
 from fabricsearch.report.rivals import family_bests
 from fabricsearch.report.shortlist import shortlist
-from fabricsearch.report.study import sketch, study
+from fabricsearch.report.sketch import sketch
+from fabricsearch.report.study import study
 from fabricsearch.simulate.result import Result
 
 MOST_DESIGNS = 400

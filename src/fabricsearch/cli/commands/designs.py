@@ -10,6 +10,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import (
     CampaignArgument,
     DesignArgument,
+    NoPricesOption,
     StageOption,
     file_to_write,
     names_a_role,
@@ -116,6 +117,7 @@ def export(
     gpu_type: Annotated[
         GpuType | None, typer.Option(help="For simai, in place of the campaign's GPU.")
     ] = None,
+    no_prices: NoPricesOption = False,
     stage: StageOption = "fine",
     max_cost: MaxCost = None,
     max_step_time: MaxStepTime = None,
@@ -124,7 +126,7 @@ def export(
     gpu_price: GpuPrice = None,
     json: JsonOption = False,
 ) -> None:
-    """Write a wiring's bill of materials, cable list or graph.
+    """Write a wiring's order, bill of materials, cable list or graph.
 
     With a role such as recommended, give the options that you gave to `shortlist`. Like that,
     this first scores what the pick lacks.
@@ -143,7 +145,9 @@ def export(
         raise InputError("Filters, --gpu-price and --stage need a role, such as recommended.")
     question, source = open_campaign(campaign)
     ports = tuple(nics.replace(",", " ").split())
-    options = ExportOptions(server_name, server_port, site, manufacturer, gpu_type, ports)
+    options = ExportOptions(
+        server_name, server_port, site, manufacturer, gpu_type, ports, not no_prices
+    )
     notes, has_run = [], False
     if saved := open_saved(design, source, Question(gpu_price, filters), stage):
         holder, result = saved
@@ -162,7 +166,7 @@ def export(
     if Path(out) in files:
         file_to_write(out)
     for path in files:
-        check_destination(path, [campaign, design])
+        check_destination(path, [campaign, design], is_workbook=export_format == "order")
     for path, data in files.items():
         with output_path(path) as unfinished:
             unfinished.write_bytes(data)

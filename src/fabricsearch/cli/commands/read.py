@@ -9,6 +9,7 @@ import typer
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import (
+    NoPricesOption,
     SourceArgument,
     StageName,
     StageOption,
@@ -181,20 +182,28 @@ def results(
 @app.command()
 def report(
     source: SourceArgument,
-    out: Annotated[str, typer.Option(metavar="FILE", help="The file to write.")] = "report.html",
+    out: Annotated[
+        str,
+        typer.Option(metavar="FILE", help="By default report.html, or report-without-prices.html."),
+    ] = "",
     stage: StageOption = "fine",
+    no_prices: NoPricesOption = False,
 ) -> None:
     """Write the report: one HTML file that works offline."""
     from fabricsearch.cli.destination import check_report_destination
-    from fabricsearch.cli.local.report import write_report_file
+    from fabricsearch.cli.local.report import write_report_file, write_unpriced_report
     from fabricsearch.service.pool.engine import prove
     from fabricsearch.service.system.resources import usable_cores
 
-    check_report_destination(path := file_to_write(out), source)
+    out = out or f"report{'-without-prices' * no_prices}.html"
+    check_report_destination(path := file_to_write(out), source, is_whole=not no_prices)
     campaign = open_source(source)
     overview = campaign.whole_overview(stage)
-    prove()  # Or on a new machine each of the report's processes would compile for itself.
-    write_report_file(overview, path, usable_cores())
+    if no_prices:
+        write_unpriced_report(overview, path)
+    else:
+        prove()  # Or on a new machine each of the report's processes would compile for itself.
+        write_report_file(overview, path, usable_cores())
     say(f"Wrote {path}.")
 
 

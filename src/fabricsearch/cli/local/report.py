@@ -10,6 +10,7 @@ from fabricsearch.report.filters import Filters
 from fabricsearch.report.firmness import firmness_section, screen, trials
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.unpriced import unpriced_html, wirings_to_quote
 from fabricsearch.service.system.lifetime import map_in_parallel
 
 
@@ -23,6 +24,13 @@ def write_report_file(
     spread = partial(map_in_parallel, cores, meanwhile=meanwhile)
     with output_path(path) as unfinished:
         return write_report(overview, unfinished, cores, spread)
+
+
+def write_unpriced_report(overview: Overview, path: Path) -> None:
+    """The report for a vendor."""
+    html = unpriced_html(overview.campaign, wirings_to_quote(overview))
+    with output_path(path) as unfinished:
+        unfinished.write_text(html, encoding="utf-8")
 
 
 def try_firmness(overview: Overview, filters: Filters, cores: int) -> Section:

@@ -2,7 +2,7 @@
 
 import io
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,12 +10,13 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import install
-from fabricsearch.report.exports import graphs, netbox, order, simai
+from fabricsearch.report.exports import graphs, netbox, order, simai, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
 
-_WRITERS: dict[ExportFormat, Callable[[Plan], dict[str, str]]] = {
+_WRITERS: dict[ExportFormat, Callable[[Plan], Mapping[str, str | bytes]]] = {
     "bom": order.bom,
+    "order": workbook.workbook,
     "cables": order.cables,
     "graphml": graphs.graphml,
     "dot": graphs.dot,
@@ -63,5 +64,6 @@ def export(
     """Raises Unbuildable if the campaign cannot build the design."""
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     plan = Plan(campaign, candidate, install(candidate, campaign), options)
-    files = {name: text.encode() for name, text in _WRITERS[format](plan).items()}
+    written = _WRITERS[format](plan).items()
+    files = {name: data.encode() if isinstance(data, str) else data for name, data in written}
     return Export(format, files, list(dict.fromkeys(plan.notes)))

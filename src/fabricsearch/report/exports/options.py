@@ -2,7 +2,7 @@
 
 from typing import Literal, NamedTuple
 
-ExportFormat = Literal["bom", "cables", "graphml", "dot", "netbox", "simai"]
+ExportFormat = Literal["bom", "order", "cables", "graphml", "dot", "netbox", "simai"]
 GpuType = Literal["A100", "A800", "H100", "H800"]
 
 
@@ -21,3 +21,5 @@ class ExportOptions(NamedTuple):
     """The GPU that SimAI is told of, in place of the campaign's."""
     nics: tuple[str, ...] = ()
     """In place of `server_port`: the names of a host's ports, GPU by GPU."""
+    prices: bool = True
+    """False leaves them out of a bill or an order, for a vendor to fill in."""

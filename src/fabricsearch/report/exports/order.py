@@ -17,22 +17,29 @@ CABLE_COLUMNS = (
 
 def bom(plan: Plan) -> dict[str, str]:
     """The bill of materials."""
-    return {"bom.csv": bom_csv(plan.installation.lines)}
+    return {"bom.csv": bom_csv(plan.installation.lines, plan.options.prices)}
 
 
-def bom_csv(lines: list[Line]) -> str:
+def goods(lines: list[Line]) -> list[Line]:
+    """The lines that are parts or licences, and not only money."""
+    return [line for line in lines if line.kind not in ("discount", "power")]
+
+
+def bom_csv(lines: list[Line], prices: bool = True) -> str:
     """Exact decimals, whose totals add up to the cost. Unused last columns are left out."""
     is_quote = any(line.sku or line.status != "new" for line in lines)
     columns = BOM_COLUMNS + ("sku", "status") * is_quote
-    return csv_text(columns, (_bom_row(line)[: len(columns)] for line in lines))
+    rows = (_bom_row(line, prices) for line in (lines if prices else goods(lines)))
+    return csv_text(columns, (row[: len(columns)] for row in rows))
 
 
-def _bom_row(line: Line) -> list[object]:
-    amounts = (f"{amount:f}" for amount in (line.quantity, line.unit_price, line.total))
+def _bom_row(line: Line, prices: bool) -> list[object]:
+    money = (f"{amount:f}" * prices for amount in (line.unit_price, line.total))
     return [
         line.kind,
         inert(line.name),
-        *amounts,
+        f"{line.quantity:f}",
+        *money,
         line.length_m,
         inert(line.sku or ""),
         line.status,

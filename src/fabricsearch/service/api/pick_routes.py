@@ -6,7 +6,7 @@ from fabricsearch.report.recommendation import BillOfMaterials, Recommendation, 
 from fabricsearch.service.api.call import Call, reply
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.shapes import QuestionQuery
-from fabricsearch.service.web.designs import DESIGNS
+from fabricsearch.service.web.designs import DESIGNS, ExportQuery, UnpricedQuery
 from fabricsearch.service.web.picks import answer
 
 
@@ -23,8 +23,23 @@ async def bill(call: Call) -> web.Response:
     return reply(await call.request.app[DESIGNS].bill(call))
 
 
+async def export(call: Call) -> web.Response:
+    """A saved wiring's order workbook, or any other export, as a file."""
+    return await call.request.app[DESIGNS].export(call.request)
+
+
+async def unpriced_report(call: Call) -> web.Response:
+    """The shortlist's wirings and their parts with no price, as an HTML file for a vendor."""
+    return await call.request.app[DESIGNS].unpriced(call)
+
+
+_FILE = "application/octet-stream"
 _ONE = "/v1/campaigns/{id}"
 OPERATIONS = [
     Operation("GET", f"{_ONE}/pick", pick, Recommendation, QuestionQuery),
     Operation("GET", f"{_ONE}/results/{{key}}/bill", bill, BillOfMaterials),
+    Operation("GET", f"{_ONE}/results/{{key}}/export", export, str, ExportQuery, media_type=_FILE),
+    Operation(
+        "GET", f"{_ONE}/unpriced-report", unpriced_report, str, UnpricedQuery, media_type=_FILE
+    ),
 ]

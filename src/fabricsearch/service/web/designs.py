@@ -41,7 +41,7 @@ _LONGEST_NOTE = 600
 _USUAL = ExportOptions()
 
 
-class _ExportQuery(StageQuery, frozen=True):
+class ExportQuery(StageQuery, frozen=True):
     format: ExportFormat = "bom"
     server_name: str | None = None
     server_port: str | None = None
@@ -49,6 +49,11 @@ class _ExportQuery(StageQuery, frozen=True):
     site: str = _USUAL.site
     manufacturer: str = _USUAL.manufacturer
     gpu_type: GpuType | None = None
+    prices: bool = True
+
+
+class UnpricedQuery(msgspec.Struct, frozen=True):
+    stage: ScoredStage = "fine"
 
 
 class _FirmnessQuery(QuestionQuery, frozen=True):
@@ -103,8 +108,8 @@ class Designs:
 
     async def export(self, request: web.Request) -> web.Response:
         call = Call(request)
-        query = call.query(_ExportQuery)
-        result = await _result(call, query.stage)
+        query = call.query(ExportQuery)
+        result = await _result(call, query.stage, *SCORED_STAGES)
         async with self._whole(call, [result]) as [whole]:
             work = partial(_export, await call.campaign(), whole, query)
             exporting = self._offload.run_for(call.grant.team, work)
@@ -113,6 +118,13 @@ class Designs:
         answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data)
         answer.headers["Export-Notes"] = json.dumps([note[:_LONGEST_NOTE] for note in notes])
         return answer
+
+    async def unpriced(self, call: Call) -> web.Response:
+        await call.campaigns.header(call.team, call.id)
+        query = call.query(UnpricedQuery)
+        sources = await read_sources(call.backend, self._logs, call.id, query.stage)
+        writing = self._offload.run_for(call.grant.team, _unpriced, sources)
+        return download("report-without-prices.html", await while_wanted(call.request, writing))
 
     async def bill(self, call: Call) -> BillOfMaterials:
         """A key has one bill at every stage."""
@@ -174,6 +186,13 @@ def _study(campaign: Campaign, result: Result) -> str:
     return pages.render("design.html", dossier=dossier, offline=False)
 
 
+def _unpriced(sources: Sources) -> bytes:
+    from fabricsearch.report.unpriced import unpriced_html, wirings_to_quote
+
+    overview = sources.overview()
+    return unpriced_html(overview.campaign, wirings_to_quote(overview)).encode()
+
+
 def _trials(sources: Sources, question: Question) -> list[Trial]:
     return trials(sources.overview().at_gpu_price(question.gpu_price), question.filters)
 
@@ -192,14 +211,18 @@ def _firmness(
     return pages.render("section.html", section=section)
 
 
-def _export(
-    campaign: Campaign, result: Result, query: _ExportQuery
-) -> tuple[str, bytes, list[str]]:
+def _export(campaign: Campaign, result: Result, query: ExportQuery) -> tuple[str, bytes, list[str]]:
     from fabricsearch.report.exports.formats import export
 
     nics = tuple(query.nics.replace(",", " ").split())
     options = ExportOptions(
-        query.server_name, query.server_port, query.site, query.manufacturer, query.gpu_type, nics
+        query.server_name,
+        query.server_port,
+        query.site,
+        query.manufacturer,
+        query.gpu_type,
+        nics,
+        query.prices,
     )
     exported = export(*as_saved(campaign, result), query.format, options)
     return *exported.packed(), exported.notes

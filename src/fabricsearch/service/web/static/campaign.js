@@ -91,6 +91,9 @@ function campaignView(root, signal, id) {
   byId("front-csv").addEventListener("click", ({ target }) =>
     attempt(target, () => download(`${ui}/front.csv?stage=${stage.value}`)),
   );
+  byId("unpriced").addEventListener("click", ({ target }) =>
+    attempt(target, () => download(`${api}/unpriced-report?stage=${stage.value}`)),
+  );
   onClick(root, "export", (format, button) => {
     const place = button.closest(".design");
     const given = [...new FormData(place.querySelector(".export-options"))].filter(([, v]) => v);

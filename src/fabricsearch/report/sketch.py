@@ -1,0 +1,82 @@
+"""The part of a design's dossier that needs no simulation."""
+
+from decimal import Decimal
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import Candidate, assemble
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.installation import Installation, Line, install
+from fabricsearch.fabric.site_names import node_names, site_names
+from fabricsearch.importing.notes import stored_notes
+from fabricsearch.report import text
+from fabricsearch.report.anatomy import dissect
+from fabricsearch.report.describe import describe
+from fabricsearch.report.diagram import tier_diagram
+from fabricsearch.report.document import Section, Table
+from fabricsearch.report.dossier import Dossier
+from fabricsearch.report.exports.order import bom_csv, goods
+
+
+def sketch(campaign: Campaign, design: Design, prices: bool = True) -> Dossier:
+    """The description, the diagram and the bill, which need no simulation."""
+    candidate = assemble(design, campaign)
+    installation = install(candidate, campaign)
+    names = node_names(installation, site_names(design, campaign))
+    return sketch_of(campaign, candidate, installation, names, prices)
+
+
+def sketch_of(
+    campaign: Campaign,
+    candidate: Candidate,
+    installation: Installation,
+    names: list[str],
+    prices: bool = True,
+) -> Dossier:
+    """The same for a design that is installed already."""
+    anatomy = dissect(candidate.wiring.graph, campaign.cluster.gpus_per_server)
+    return Dossier(
+        key=candidate.wiring.key,
+        description=Section("The wiring", [*describe(anatomy), *stored_notes(candidate.design)]),
+        diagram=tier_diagram(anatomy, names),
+        bill=_bill_section(candidate, installation, prices),
+        bom_csv=bom_csv(installation.lines, prices),
+    )
+
+
+def _bill_section(candidate: Candidate, installation: Installation, prices: bool) -> Section:
+    """One row a part. The exported bill also splits cables by length."""
+    parts: dict[tuple[str, ...], list[Line]] = {}
+    for line in installation.lines if prices else goods(installation.lines):
+        parts.setdefault((line.kind, line.name, line.status), []).append(line)
+    cost = sum((line.total for line in installation.lines), Decimal(0))
+    rows = [_bill_row(lines, cost) for lines in parts.values()]
+    table = Table(["Kind", "Part", "Quantity"], [row[:3] for row in rows], words=(0, 1))
+    if prices:
+        total = ["Total", "", "", "", f"{cost:,f}", ""]
+        table = Table([*table.columns, "Unit price", "Total", "Share"], rows, table.words, total)
+    racks = {device.rack for device in installation.devices if device.tier}
+    own_racks = len(racks - {d.rack for d in installation.devices if not d.tier})
+    bill, cables = candidate.bill, installation.cables
+    return Section(
+        "Bill of materials",
+        [
+            f"{text.count(bill.switches, 'switch')}, {text.count(own_racks, 'network rack')} and "
+            f"{text.count(bill.links, 'cable')} of up to {max(c.length_m for c in cables):g} m. "
+            f"The fabric draws {text.power(bill.watts)}."
+        ],
+        table,
+    )
+
+
+def _bill_row(lines: list[Line], cost: Decimal) -> list[str]:
+    prices = sorted({line.unit_price for line in lines})
+    total = sum((line.total for line in lines), Decimal(0))
+    kind, name, *_, sku, status = lines[0]
+    return [
+        ("NIC" if kind == "nic" else kind.capitalize()) + f", {status}" * (status != "new"),
+        name + f" ({sku})" * (sku not in (None, name)),
+        f"{sum(line.quantity for line in lines):,f}",
+        "-".join(f"{price:,f}" for price in dict.fromkeys([prices[0], prices[-1]])),
+        f"{total:,f}",
+        f"{total / (cost or 1):.0%}",
+    ]
