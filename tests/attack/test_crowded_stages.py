@@ -30,6 +30,6 @@ def test_a_staggered_time_never_falls_when_a_pace_rises(ep_overlap, order):
     job = Loads(CAMPAIGN).screened(place_job(workload, CAMPAIGN.cluster))
     random = np.random.default_rng(0)
     paces, more = 10 ** random.uniform(-4, 0, (2, 500, job.width))
-    job = job.on(lambda load: paces[0, job.columns[load]])
+    job = job.on(lambda load: 10 ** random.uniform(-4, 0, load.lanes + 1))
     slower = paces + more * (random.random(more.shape) < 0.1)
     assert (job.times_s(slower) >= job.times_s(paces)).all()

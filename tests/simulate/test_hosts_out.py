@@ -77,14 +77,7 @@ def test_a_wiring_that_bears_one_tray_out_of_a_rack_but_not_two_is_charged_for_i
     assert score.drained_s > 1.05 * score.packed_s
 
 
-NOT_HELD_UP = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the screen has no all-to-all wait for the weights' gather: 1.1% for 3.3%",
-)
-
-
-@pytest.mark.parametrize("stage", [pytest.param("screen", marks=NOT_HELD_UP), "fine"])
+@pytest.mark.parametrize("stage", ["screen", "fine"])
 def test_missing_trays_make_wide_all_to_alls_meet_the_gather_on_the_uplinks(stage):
     campaign = racks(parallel={"ep": 128, "virtual_stages": 2})
     design = Genome((LEAVES, Upper(0, 200, 6, 1, planes=2)))

@@ -6,13 +6,14 @@ into an expected maximum.
 
 from collections import defaultdict, deque
 from functools import cache
-from itertools import pairwise, permutations, product
+from itertools import pairwise, permutations, product, repeat
 from math import inf
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.simulate.screen.load import batches_of
+from fabricsearch.simulate.screen.sums import Sum
 from validation.screen.peaks import expected_peaks
 from validation.screen.rules import carriers, ports_in_order, shares_by_position
 
@@ -110,11 +111,17 @@ class NaiveFabric:
                 shares[a, b, min(a[2], b[2]) / -best[0]] += 1 / len(ranked[best])
         return shares
 
-    def loads(self, messages, masks):
-        """Each link's four moments and stages, and each (load a Gbps, stages) within servers."""
+    def loads(self, messages, masks, only=None, repeats=None):
+        """Each link's four moments and stages, and each (load a Gbps, stages) within servers.
+
+        Between leaves, `only` may say which links to load. A message may be sent at several sizes:
+        `repeats` then has the sums of those and of their squares, for each.
+        """
         moments, scale_up, longest = defaultdict(lambda: [0.0] * 4), defaultdict(float), 0
         size, between = self.cluster.gpus_per_server, defaultdict(int)
-        for sender, receiver, amount, group in messages:
+        for message, (times, square) in zip(messages, repeats or repeat((1, 1)), strict=False):
+            sender, receiver, amount, group = message
+            amount, each = amount * times, amount * square / times
             hops, shares = [(sender, receiver)], {}
             if sender // size != receiver // size:
                 out, into, shares = self.route(sender, receiver, group)
@@ -123,13 +130,14 @@ class NaiveFabric:
                 scale_up[a, "out"] += amount
                 scale_up[b, "in"] += amount
             for (port, (gpu, leaf, *rest), share), taken in shares.items():
-                whole = amount * share
-                flow = whole * taken
+                whole, flow = each * share, amount * share * taken
                 longest = max(longest, self.distance_to(leaf)[port[1]] + 2 + len(hops))
                 between[port[1], leaf] |= masks[sender // size][0] & masks[receiver // size][1]
                 moments[port][0] += flow
                 moments[leaf, gpu, *rest][0] += flow
                 for link, (chance, squared, certain) in self.chances(port[1], leaf).items():
+                    if only is not None and link not in only:
+                        continue
                     row = moments[link]
                     if certain:
                         row[0] += flow
@@ -192,6 +200,9 @@ def naive_paces(graph, cluster, forwarding, loads, switches):
     fabrics = {failed: NaiveFabric(graph, cluster, forwarding, failed) for failed in switches}
     paces = {failed: {} for failed in (None, *switches)}
     for load in loads:
+        if isinstance(load, Sum):
+            paces[None][load] = _pace(healthy, *_summed(healthy, load), leaf_gbps, load, 0.0)[1]
+            continue
         messages = messages_of(load, cluster.gpus_per_server)
         masks, usual_stages = masks_of(load), defaultdict(int)
         usual = healthy.loads(messages, masks)
@@ -204,6 +215,17 @@ def naive_paces(graph, cluster, forwarding, loads, switches):
             pace = _pace(fabric, loaded, stages, leaf_gbps, load, floor)[1]
             paces[failed][load] = np.maximum(pace, paces[None][load])
     return paces
+
+
+def _summed(fabric, load):
+    """A sum's loads, and the stages of each link. Its background only adds to the others' links."""
+    messages, repeats, stages = [], [], defaultdict(int)
+    for part, size, square, background in load.parts:
+        messages += (own := messages_of(part, fabric.cluster.gpus_per_server))
+        repeats += [(size, square)] * len(own)
+        if not background:
+            fabric.mark_stages(fabric.loads(own, masks_of(part)).between, stages)
+    return fabric.loads(messages, masks_of(load), set(stages), repeats), stages
 
 
 def _pace(fabric, loaded, stages, leaf_gbps, load, floor):

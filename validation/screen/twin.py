@@ -11,6 +11,7 @@ from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.workload.job import SCATTERED, place_job
 from validation.screen.cases import random_case
 from validation.screen.naive import naive_paces
@@ -37,7 +38,11 @@ def differences(case):
     switches = (graph.gpus + np.flatnonzero(cut_off == 0)).tolist()
     naive = naive_paces(graph, cluster, forwarding, packed.loads, switches)
     drained = loads.screened(place_job(campaign.workloads[0], cluster).placed("drained"))
-    unfailed = [load for job in (scattered, drained) for load in (*job.loads, *job.whole)]
+    jobs, shuffled = [packed, scattered, drained], place_job(campaign.workloads[0], cluster, 0)
+    shared = Loads(campaign, many_servers=0).screened(shuffled)
+    jobs += [] if stranded(graph, cluster, forwarding, [shared]) else [shared]
+    every = {load.of_stages or load for job in jobs for load in job.healthy + job.whole}
+    unfailed = every - set(packed.loads)
     healthy = naive[None] | naive_paces(graph, cluster, forwarding, unfailed, [])[None]
     gaps = {"healthy": _gap([screen.pace(load) for load in healthy], list(healthy.values()))}
     if switches:

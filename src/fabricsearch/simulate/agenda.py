@@ -42,7 +42,7 @@ class Agenda:
         self.placed, self.jobs = placed, placed.packed + placed.moved
         errands: dict[Load, Errand] = {}
         for index, job in enumerate(self.jobs):
-            for load in job.loads:
+            for load in dict.fromkeys(k.of_stages or k for k in job.loads + job.healthy):
                 errand = Errand(load, Kind(job.placement, load.relays), [], [])
                 errands.setdefault(load, errand).jobs.append(index)
             for transfer in job.transfers:
@@ -50,8 +50,8 @@ class Agenda:
                     errands[transfer.load].pooled.append(transfer.pooled)
         every = [errands[load] for load in sorted(errands, key=_size)]
         telling = {load for job in self.jobs for load in _telling(job)}
-        self.packed = [each for each in every if not each.load.shuffled]
-        self.moved = [each for each in every if each.load.shuffled]
+        self.packed = [each for each in every if each.kind.placement == "packed"]
+        self.moved = [each for each in every if each.kind.placement != "packed"]
         self.telling_packed = [each for each in self.packed if each.load in telling]
         self.telling_moved = [each for each in self.moved if each.load in telling]
         self.counts = Counter(each.kind for each in every)

@@ -26,7 +26,7 @@ def least_step_s(
 
     With all it is exact, but for a moved job's `floor`.
     """
-    if all(load in known for load in job.loads):
+    if all(load in known for load in job.healthy):
         return job.on(lambda load: known.get(load, _UNROUTED)).healthy_s
     exact = np.zeros(job.width)
     for load, columns in job.columns.items():

@@ -4,12 +4,14 @@ Staggering charges a stage for only a share of the others' traffic, so it can fa
 """
 
 from collections.abc import Callable, Container, Mapping, Sequence
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.simulate.screen.load import Load
-from fabricsearch.simulate.screen.transfers import GIGABITS_PER_BYTE, Transfer
+from fabricsearch.simulate.screen.sums import Sum
+from fabricsearch.simulate.screen.transfers import GIGABITS_PER_BYTE, Transfer, by_spread
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
@@ -41,6 +43,20 @@ def whole_of(job: Job, load_of: Callable[..., Load]) -> Whole | None:
     return Whole(load, most_bytes * GIGABITS_PER_BYTE)
 
 
+def summed_whole(job: Job, load_of: Callable[..., Load]) -> Whole | None:
+    """The same from loads that have one lane, each at the mean of its stages' sizes."""
+    sized = []
+    for collective, times in zip(job.collectives, job.program.times_sent.sum(axis=1), strict=True):
+        for traffic, steps in collective.rounds:
+            for part in by_spread(traffic):
+                sent_bytes = fmean((part.message_bytes * steps * times[part.stage]).tolist())
+                sized.append((load_of((part, 1.0)), sent_bytes * GIGABITS_PER_BYTE))
+    if job.workload.parallel.pp == 1 or not sized:
+        return None
+    most = max(size for _, size in sized)
+    return Whole(Sum([(load, size / most) for load, size in sized], flows=0), most)
+
+
 class Floor:
     """For tables of paces in which each load has its `columns`.
 
@@ -65,8 +81,8 @@ class Floor:
         return least_s
 
     def raised_s(self, step_s: float, paces: Floats, pace_of: Callable[[Load], Floats]) -> float:
-        """The step of a table's one row. A load that it lacks is routed only if it may count."""
-        if self._columns is not None or (in_turn_s := self._in_turn_s(paces)[0]) <= step_s:
+        """The step of a table's one row. The whole load is routed only if it may count."""
+        if (in_turn_s := self._in_turn_s(paces)[0]) <= step_s:
             return step_s
         whole_s = pace_of(self._whole.load)[0] * self._whole.gigabits
         return max(step_s, float(min(whole_s, in_turn_s)))

@@ -1,18 +1,22 @@
 """The kernels that work out a load's pace with every switch up."""
 
+import numpy as np
+
 from fabricsearch.kernels.arena import (
     Arena,
-    address_of,
     copied,
     empty,
     new,
     release,
+    struct_at,
     vector_of,
 )
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.moments import same
+from fabricsearch.kernels.portable import Int64s
 from fabricsearch.kernels.structs import Struct, Vector
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.load import Pattern
 from fabricsearch.simulate.screen.loads.circles import Circles, circles_of
@@ -50,39 +54,57 @@ class Order(Struct):
     share: Share
 
 
-@kernel
-def route(
-    engine: Engine,
-    order: Order,
-    folding: Folding,
-    ranks: tuple[int, int],
-    most_ns: int,
-    pace: Floats,
-) -> tuple[int, int, int, tuple[int, int, int]]:
-    """Route it to the leaves of some ranks until the work passes a limit, and then write its pace.
+class Errand(Struct):
+    """A load to route to the leaves of some ranks. `route` fills in the fields from `loaded` on."""
 
-    Returns the address of its `Loaded`, the rank that was reached, the work, and its `Needs`. If
-    it ends early or `pace` is empty, there is no tally, and the caller releases the scratch space.
+    order: Order
+    folding: Folding
+    first: int
+    end: int
+    """It is lowered to the rank that was reached."""
+    column: int
+    """Where its pace goes, or NONE."""
+    loaded: Loaded
+    work_ns: int
+
+
+@kernel
+def route(engine: Engine, errands: Int64s, most_ns: int, paces: Floats) -> int:
+    """Do some errands in turn, until their work passes a limit. Returns how many were begun.
+
+    Each is a row of words. The last ends early if it passes that limit by itself. If it does, or
+    has no column, it gets no tally, and the caller releases the scratch space.
     """
-    workspace, circles, share = engine.workspace, order.circles, order.share
+    start_ns = engine.workspace.work_ns
+    for index in range(len(errands)):
+        errand = struct_at(Errand, int(np.int64(errands[index].ctypes.data)))
+        _route(engine, errand, most_ns, vector_of(paces))
+        if engine.workspace.work_ns - start_ns > most_ns:
+            return index + 1
+    return len(errands)
+
+
+@helper
+def _route(engine: Engine, errand: Errand, most_ns: int, paces: Vector[float]) -> None:
+    workspace, order, folding, end = engine.workspace, errand.order, errand.folding, errand.end
     arena, top = workspace.lasting if order.lasts else workspace.scratch, workspace.scratch.top
-    start_ns, engine.spreader.folding, end = workspace.work_ns, folding, ranks[1]
+    circles, share, start_ns = order.circles, order.share, workspace.work_ns
+    engine.spreader.folding = folding
     if not circles:
         circles = _circles(engine, arena, order.pattern)
     if len(order.parts):
-        share = mixed_share(arena, engine.spreader, engine.servers, order.parts)
+        share = mixed_share(arena, engine.spreader, engine.servers, order.parts, circles)
     elif not share:
         gatherer = new_gatherer(engine.planner, circles, engine.demands, folding.weight)
-        share = routed_share(arena, gatherer, engine.spreader, ranks[0], end, most_ns)
-        end = share.end
-    loaded, work_ns = new(arena, Loaded), workspace.work_ns - start_ns
+        share = routed_share(arena, gatherer, engine.spreader, errand.first, end, most_ns)
+        errand.end = share.end
+    loaded = errand.loaded = new(arena, Loaded)
     loaded.circles, loaded.folding, loaded.share = circles, folding, share
-    needs = share.longest, share.relayed, share.indirect
-    if end >= ranks[1] and len(pace):
-        loaded.pace = vector_of(pace)
+    if errand.end >= end and errand.column != NONE:
+        loaded.pace = paces[errand.column :][: circles.pattern.lanes + 1]
         _tally(engine, arena, loaded, order.lasts)
         release(workspace.scratch, top)
-    return address_of(loaded), end, work_ns, needs
+    errand.work_ns = workspace.work_ns - start_ns
 
 
 @kernel
@@ -105,7 +127,8 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
     tally = new_tally(scratch, pattern.lanes, pattern.flows, len(share.slots) + ports)
     _count_all_links(engine.spreader.styles, loaded, tally)
     loaded.link_floor, unchanged = copied(arena, tally.floor), empty(scratch, Sum, 0)
-    count_servers(hosts, loaded, server_tokens(scratch, loaded), tally)
+    loaded.tokens = server_tokens(arena, loaded)
+    count_servers(hosts, loaded, loaded.tokens, tally)
     if engine.forwarding:
         index_rows(arena, loaded)
         sort_servers(arena, scratch, loaded, engine.servers)

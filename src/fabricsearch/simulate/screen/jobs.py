@@ -10,10 +10,12 @@ from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.floor import Floor, Whole, whole_of
+from fabricsearch.simulate.screen.floor import Floor, Whole, summed_whole, whole_of
 from fabricsearch.simulate.screen.load import Load, key_of
+from fabricsearch.simulate.screen.scattering import MANY_SERVERS, with_shared_rounds
 from fabricsearch.simulate.screen.stagger import Staggering
-from fabricsearch.simulate.screen.transfers import Transfer, Transfers
+from fabricsearch.simulate.screen.sums import Sum, exact_parts
+from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
@@ -39,15 +41,20 @@ class ScreenedJob:
         listed = [] if job.shuffled else self.whole
         self.loads = list(dict.fromkeys([*self.together, *lone, *listed]))
         """Those that a failure can change the step through, each once."""
-        self._healthy = self.loads + [transfer.pooled for transfer in transfers if transfer.pooled]
+        meetings = list(meetings_of(job, transfers))
+        derived = [one.pooled for one in transfers if one.pooled] + [one.load for one in meetings]
+        self.healthy = [load for load in self.loads + derived if load not in self.whole]
+        """Those whose paces `on` always asks for."""
+        self._unpaced = {load: np.zeros(load.lanes + 1) for load in listed}
         columns, end = {}, 0
-        for load in self._healthy:
+        for load in self.loads + derived:
             columns[load] = slice(end, end := end + load.lanes + 1)
+        self._every = list(columns)
         self.columns = {load: columns[load] for load in self.loads}
         """Each load's place in a table of paces that is `width` wide."""
         self.width = max((place.stop for place in self.columns.values()), default=0)
         self._ends = np.array([place.stop for place in self.columns.values()], np.int32)
-        self._staggering = Staggering(job, transfers, columns)
+        self._staggering = Staggering(job, transfers, meetings, columns)
         self._floor = Floor(whole, transfers, columns) if whole else None
         self._paces: Floats = np.zeros(0)
         self.healthy_s = job.program.least_s
@@ -57,7 +64,11 @@ class ScreenedJob:
     def named_loads(self) -> list[tuple[str, Load]]:
         """Those of its collectives with all stages sending, each with the collective's title."""
         titles = dict(enumerate(one.title for one in self.collectives))
-        named = ((titles.get(each.collective), each.load) for each in self.transfers)
+        named = (
+            (titles.get(each.collective), load)
+            for each in self.transfers
+            for load in (each.load.bases if isinstance(each.load, Sum) else [each.load])
+        )
         return list(dict.fromkeys((title, load) for title, load in named if title))
 
     def on(self, pace_of: PaceOf) -> "ScreenedJob":
@@ -65,7 +76,8 @@ class ScreenedJob:
         if not self.loads:
             return self
         fitted = object.__new__(ScreenedJob)
-        vars(fitted).update(vars(self), _paces=np.concatenate([*map(pace_of, self._healthy)]))
+        paces = [self._unpaced[k] if k in self._unpaced else pace_of(k) for k in self._every]
+        vars(fitted).update(vars(self), _paces=np.concatenate(paces))
         fitted.healthy_s = fitted._step_s(fitted._paces[None], pace_of)
         return fitted
 
@@ -150,21 +162,31 @@ def _write_keys(bits: Keys, keys: Keys) -> None:
 class Loads:
     """The distinct loads of one campaign's jobs."""
 
-    def __init__(self, campaign: Campaign) -> None:
-        self._campaign = campaign
+    def __init__(self, campaign: Campaign, many_servers: int = MANY_SERVERS) -> None:
+        """On `many_servers` or more, scattered jobs share their rounds. See `scattering`."""
+        self._campaign, cluster = campaign, campaign.cluster
+        self._shares_rounds = cluster.gpus >= many_servers * cluster.gpus_per_server
         self._known: dict[bytes, Load] = {}
 
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads."""
         flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
-        load_of = partial(self._load, job.workload.parallel.pp, flows, job.shuffled)
-        # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
-        # As if packed, the load is not summed from parts that only some other job may have.
-        whole = whole_of(job, partial(self._load, 1, 0, False))
-        return ScreenedJob(job, list(Transfers(job, load_of)), whole)
+        if job.placement == "scattered" and self._shares_rounds:
+            job, load_of = with_shared_rounds(job), partial(self._in_one_lane, flows)
+            transfers, whole = list(Transfers(job, load_of)), summed_whole(job, load_of)
+        else:
+            kind = job.workload.parallel.pp, flows, job.shuffled
+            transfers = list(Transfers(job, partial(self._summed, *kind)))
+            # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
+            whole = whole_of(job, partial(self._load, 1, 0, False))
+        screened = ScreenedJob(job, transfers, whole)
+        for load in [*self._known.values(), *screened.healthy, *screened.whole]:
+            for part in load.parts:
+                part.load.is_part = True
+        return screened
 
     def by_key(self, key: bytes) -> Load:
-        """One that a screened job has."""
+        """One that a screened job has, or that is routed for one."""
         return self._known[key]
 
     def _load(self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]) -> Load:
@@ -172,3 +194,19 @@ class Loads:
         if (key := key_of(parts, stages, flows, shuffled)) not in self._known:
             self._known[key] = Load(parts, stages, cluster, flows, shuffled, key)
         return self._known[key]
+
+    def _summed(
+        self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]
+    ) -> Load:
+        load, kind = self._load(stages, flows, shuffled, *parts), (stages, flows, shuffled)
+        load.parts = load.parts or exact_parts(
+            load, parts, lambda one: self._summed(*kind, (one, 1.0))
+        )
+        return load
+
+    def _in_one_lane(self, flows: int, *parts: tuple[Traffic, float]) -> Load:
+        sized = [
+            (self._load(1, flows, True, (traffic._replace(stage=0 * traffic.stage), 1.0)), size)
+            for traffic, size in parts
+        ]
+        return sized[0][0] if [size for _, size in sized] == [1.0] else Sum(sized, flows)

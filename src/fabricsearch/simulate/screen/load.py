@@ -12,8 +12,7 @@ from collections.abc import Sequence
 from copy import copy
 from functools import cache, cached_property
 from itertools import product
-from typing import Any
-from weakref import WeakValueDictionary
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -117,8 +116,23 @@ def key_of(parts: Parts, stages: int, flows: int, shuffled: bool) -> bytes:
     return hashlib.sha256(repr((flows, stages, shuffled, each)).encode()).digest()
 
 
+class Summand(NamedTuple):
+    """A part of a load that is a sum. See `peaks.mixing.Part`."""
+
+    load: "Load"
+    size: float
+    square: float
+    background: bool = False
+
+
 class Load:
     """Traffic to be routed, on any wiring of one cluster."""
+
+    of_stages: "Load | None" = None
+    """If it is another load with all the stages in lane 0, that load."""
+    parts: Sequence[Summand] = ()
+    """If it has any, it is their sum, and costs little once they are routed."""
+    is_part = has_small_groups = False
 
     def __init__(
         self,
@@ -136,25 +150,25 @@ class Load:
         """Whether it has an all-to-all."""
         self.shuffled = shuffled
         """Whether it is of a scattered job, under which no switch is failed."""
-        self.of_stages: Load | None = None
-        """If it is another load with all the stages in lane 0, that load."""
-        self._size = size = cluster.gpus_per_server
+        self.gpus_per_server = size = cluster.gpus_per_server
         where = size, cluster.gpus // size, lane_of_stage(stages)
         seatings = [seating_of(traffic, *where) for traffic, _ in parts]
         masks = np.bitwise_or.reduce([each.masks for each in seatings])
         self._motifs: dict[int, tuple[int, Motif, list[tuple[bytes, bytes]]]] = {}
-        self.pattern, self._masks = self._pattern_of(parts, seatings, masks), masks
+        self.pattern, self.masks = self._pattern_of(parts, seatings, masks), masks
         self.has_small_groups = np.diff(self.pattern.first_seat).max() <= _SMALL_GROUP
-        self.is_part = False
-        self.parts = self._shared_parts(parts, stages, cluster) if shuffled else []
-        """If it is the sum of some loads that have messages of size 1, those and their sizes."""
-        _alive[self.key, len(masks[0]), size] = self
 
     def motif(self, source: int, target: int | None = None) -> Motif | None:
         """That from a server of one role to another server of a role, or else within itself."""
         local, between = self.pattern.local_motif, self.pattern.motif_to
         number = local[source] if target is None else between[target * len(local) + source]
         return None if number == NONE else list(self._motifs.values())[number][1]
+
+    @property
+    def bases(self) -> list["Load"]:
+        """The loads that are routed for it: itself, unless it follows from others."""
+        others = [self.of_stages] if self.of_stages else [part.load for part in self.parts]
+        return [base for load in others for base in load.bases] or [self]
 
     def pooled(self) -> "Load":
         """The same, with all its stages in lane 0."""
@@ -166,7 +180,7 @@ class Load:
     def turns(self) -> tuple[int, ...]:
         """The places in `rotations_in` of the turns that leave the traffic as it is."""
         every = [batches for _, _, batches in self._motifs.values()]
-        turns = enumerate(divisors(self._size)[:-1])
+        turns = enumerate(divisors(self.gpus_per_server)[:-1])
         return tuple(
             place for place, turn in turns if all(_turned(each, turn) == each for each in every)
         )
@@ -174,7 +188,7 @@ class Load:
     @cached_property
     def rotations(self) -> Indices:
         """Those of all the rotations that do."""
-        every = rotations_in(len(self._masks[0]), self._size)
+        every = rotations_in(len(self.masks[0]), self.gpus_per_server)
         kept = np.zeros(len(every), np.bool_)
         _keep_shifts(self.pattern, _Rotations(listed=every), kept)
         return np.append(self.turns, np.flatnonzero(kept)).astype(np.int32)
@@ -182,19 +196,11 @@ class Load:
     @cached_property
     def by_server(self) -> Pattern:
         """With a seat for each server and no groups. Small groups are listed as exchanges."""
-        pattern, (sends, receives) = self.pattern, self._masks
-        seats, seats_of = _one_seat_each(len(sends))
-        return Pattern(
-            lanes=self.lanes,
-            flows=self.flows,
-            seats=seats,
-            seats_of=seats_of,
-            busy=pattern.busy,
-            sends=sends,
-            receives=receives,
-            motifs=pattern.motifs,
-            exchanges=self._exchanges() if self.has_small_groups else [],
-        )
+        pattern = server_pattern(self.lanes, self.flows, self.masks)
+        pattern.motifs = self.pattern.motifs
+        if self.has_small_groups and not self.parts:
+            pattern.exchanges = self._exchanges()
+        return pattern
 
     def _exchanges(self) -> NDArray[Any]:
         seats, first, local = map(
@@ -212,35 +218,10 @@ class Load:
         motif = np.where(one == other, local[seats["role"][one]], between)
         source, target = seats["server"][one], seats["server"][other]
         rows = np.column_stack(
-            [source, target, motif, self._masks[0][source] & self._masks[1][target]]
+            [source, target, motif, self.masks[0][source] & self.masks[1][target]]
         )
         rows = rows[motif != NONE].astype(np.int32)
         return np.ravel(rows[np.argsort(rows[:, 2], kind="stable")].view(dtype_of(Exchange)))
-
-    def _shared_parts(
-        self, parts: Parts, stages: int, cluster: Cluster
-    ) -> list[tuple["Load", float]]:
-        """None unless each part alone has the same stages, and folds as the whole does.
-
-        A part with large groups may be routed in pieces, so it must be a load of some job.
-        """
-        shared = []
-        for traffic, size in parts if len(parts) > 1 else ():
-            alone = [(traffic, 1.0)]
-            known = _alive.get(
-                (key_of(alone, stages, self.flows, True), len(self._masks[0]), self._size)
-            )
-            part = known or Load(alone, stages, cluster, self.flows, True)
-            sources, targets = traffic.senders // self._size, traffic.receivers // self._size
-            sends = np.bitwise_or.reduce(self._masks[0][sources], axis=1, keepdims=True)
-            alike = (part._masks[0] == self._masks[0])[sources].all()
-            alike &= not ((part._masks[1] ^ self._masks[1])[targets] & sends).any()
-            if not (alike and part.turns == self.turns and (known or part.has_small_groups)):
-                return []
-            shared.append((part, size))
-        for part, _ in shared:
-            part.is_part = True
-        return shared
 
     def _pattern_of(self, parts: Parts, seatings: list[Seating], masks: Indices) -> Pattern:
         groups, servers, roles, between = [], [], [], {}
@@ -287,7 +268,7 @@ class Load:
         unit_key = _number_for((relays, local, batches))
         if (key := _number_for((size, unit_key))) not in self._motifs:
             flags = np.frombuffer(b"".join(map(b"".join, batches)), np.bool_)
-            side, gpus = np.nonzero(flags.reshape(-1, self._size))
+            side, gpus = np.nonzero(flags.reshape(-1, self.gpus_per_server))
             first = np.searchsorted(side, np.arange(2 * len(batches) + 1))
             motif = Motif(size=size, local=local, relays=relays, first=first, gpus=gpus)
             motif.key, motif.unit_key = key, unit_key
@@ -295,8 +276,18 @@ class Load:
         return self._motifs[key][0]
 
 
-_alive: WeakValueDictionary[tuple[bytes, int, int], Load] = WeakValueDictionary()
-"""By key, servers and GPUs in each."""
+def server_pattern(lanes: int, flows: int, masks: Indices) -> Pattern:
+    """One with a seat for each server, and no messages. `masks` is as in a `Seating`."""
+    (seats, seats_of), (sends, receives) = _one_seat_each(masks.shape[1]), masks
+    return Pattern(
+        lanes=lanes,
+        flows=flows,
+        seats=seats,
+        seats_of=seats_of,
+        busy=np.flatnonzero(sends | receives),
+        sends=sends,
+        receives=receives,
+    )
 
 
 def _number_for(value: object) -> int:

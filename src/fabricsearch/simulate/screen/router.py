@@ -1,8 +1,8 @@
 """Python's side of one engine. It calls the kernels, and keeps what they have worked out."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, cached_property
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -38,6 +38,7 @@ from fabricsearch.simulate.screen.portable import (
     PortableShare,
     portable,
 )
+from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.screen.wiring.network import Network
 from fabricsearch.simulate.screen.wiring.servers import ClassRows
 from fabricsearch.simulate.screen.wiring.slots import Folding
@@ -61,18 +62,13 @@ class Routed:
     """And their sum, if it is too dear for another machine to route again."""
     listed: int | None = None
     """How many leaves' demands are kept, once that has been decided."""
+    listings: Sequence[PortableListing] = ()
+    """Its demands, if they were listed in pieces."""
 
-    def __init__(
-        self, router: "Router", load: Load, order: Order, ranks: Ranks, most_ns: int
-    ) -> None:
-        self.pace, self._order = np.zeros(load.lanes + 1), order
-        self.address, self.end, work_ns, self._needs = route(
-            router.engine, order, router.folding(load), ranks, most_ns, self.pace
-        )
+    def __init__(self, pace: Floats, end: int, address: int, work_ns: int) -> None:
+        self.pace, self.end, self.address = pace, end, address
         self.work_s = 1e-9 * work_ns
-        """What routing it takes."""
-        self.listings: list[PortableListing] = []
-        """Its demands, if they were listed in pieces."""
+        """What routing it takes, with all its parts."""
 
     @property
     def loaded(self) -> Loaded:
@@ -82,7 +78,8 @@ class Routed:
     @property
     def needs(self) -> Needs:
         """What it needs of the routing."""
-        return Needs(*self._needs)
+        share = self.loaded.share
+        return Needs(share.longest, share.relayed, share.indirect)
 
     @cached_property
     def exposed(self) -> Exposed:
@@ -162,12 +159,19 @@ class Router:
         """On leaving it, all that kernels have left in the scratch space is released."""
         return self._released
 
-    def begin(self, load: Load, most_s: float, part_s: float) -> Begun | None:
-        """Route a load. If that passes a limit, the rest is cut into parts that take so long."""
-        routed = Routed(self, load, self._order(load), (0, self.leaves), int(most_s * 1e9))
-        if routed.end >= self.leaves:
-            self.routed[load] = routed
-            return None
+    def begin(
+        self, loads: Sequence[Load], most_s: float, part_s: float
+    ) -> tuple[int, Begun | None]:
+        """Route loads in turn until the work passes a limit, and count those that were begun.
+
+        If the last passes it by itself, its rest is cut into parts that take `part_s`.
+        """
+        *done, last = self._call(loads, [*map(self._order, loads)], most_ns=int(most_s * 1e9))
+        is_whole = last.end >= self.leaves
+        self.routed.update(zip(loads, [*done, last] if is_whole else done, strict=False))
+        return len(done) + 1, None if is_whole else self._cut(last, part_s)
+
+    def _cut(self, routed: Routed, part_s: float) -> Begun:
         with self.scratch():
             pairs, end = self._pairs_up_to(routed.loaded.circles), routed.end
             part = (pairs[end:] - pairs[end - 1]) // max(
@@ -178,12 +182,42 @@ class Router:
             work_s = routed.work_s + part_s * (len(parts) - 1.5)
             return Begun(portable(routed.loaded.share), parts, work_s)
 
-    def mix(self, load: Load) -> None:
-        """Add up a load from its `parts`, which have been routed."""
-        rows = [(self.routed[part].address, size) for part, size in load.parts]
-        order = _orders(load).by_server
-        order.parts = np.array(rows, dtype_of(Part))
-        self.routed[load] = Routed(self, load, order, (0, self.leaves), NO_LIMIT)
+    def missing(self, loads: Iterable[Load]) -> tuple[list[Load], list[Load]]:
+        """What some loads still need: those to route, and then the sums, each after its parts.
+
+        With switches apart few loads are wanted, so those that can be routed are.
+        """
+        is_sum: dict[Load, bool] = {}
+        self._find_missing(loads, is_sum)
+        return [*filterfalse(is_sum.get, is_sum)], [*filter(is_sum.get, is_sum)]
+
+    def _find_missing(self, loads: Iterable[Load], is_sum: dict[Load, bool]) -> None:
+        for load in (each.of_stages or each for each in loads):
+            if load not in self.routed and load not in is_sum:
+                if summed := bool(load.parts) and (not len(self.apart) or isinstance(load, Sum)):
+                    self._find_missing([part.load for part in load.parts], is_sum)
+                is_sum[load] = summed
+
+    def add_up(self, loads: Sequence[Load]) -> Iterator[tuple[Load, Routed]]:
+        """Work out some loads from their `parts`, in one call for each depth of sums."""
+        while ready := [k for k in loads if all(part.load in self.routed for part in k.parts)]:
+            orders, parts = [], [[self.routed[part.load] for part in k.parts] for k in ready]
+            for own, routed_parts in zip(map(_orders, ready), parts, strict=True):
+                own.addresses[:] = [each.address for each in routed_parts]
+                orders.append(own.summed)
+            for load, routed, own_parts in zip(
+                ready, self._call(ready, orders), parts, strict=True
+            ):
+                routed.work_s += sum(each.work_s for each in own_parts)
+                self.routed[load] = routed
+                yield load, routed
+            loads = [load for load in loads if load not in self.routed]
+
+    def parts_of(self, routed: Routed, part_s: float) -> list[Ranks]:
+        """For a load that lasts: stretches of leaves that take about so long to route to."""
+        pairs = self._pairs_up_to(routed.loaded.circles)
+        part = pairs // max(1.0, pairs[-1] * (part_s / routed.work_s))
+        return list(pairwise([0, *(1 + np.flatnonzero(np.diff(part))).tolist(), self.leaves]))
 
     def take(self, load: Load, share: PortableShare) -> Routed:
         """A load that was routed in pieces, or elsewhere."""
@@ -191,7 +225,8 @@ class Router:
         order = Order(
             pattern=load.pattern, lasts=usual.lasts, circles=usual.circles, share=share.share()
         )
-        routed = self.routed[load] = Routed(self, load, order, (0, self.leaves), NO_LIMIT)
+        routed = self.routed[load] = self._call([load], [order])[0]
+        vars(routed)["order"] = order  # It owns the share.
         return routed
 
     def glance(self, load: Load) -> tuple[Floats, float]:
@@ -199,18 +234,21 @@ class Router:
 
         The links down to those leaves carry all that they will, so its own pace is not much more.
         """
+        if isinstance(load, Sum):
+            pace, work_s = self.glance(load.parts[0].load)
+            pace[:-1] *= load.parts[0].size
+            return pace, work_s * len(load.parts)
         with self.scratch():
             pairs = self._pairs_up_to(circles := find_circles(self.engine, load.pattern))
             first, last = np.searchsorted(pairs, [1, max(1, pairs[-1] // _GLANCED)]).tolist()
-            seen = Routed(self, load, Order(circles=circles), (first, last + 1), NO_LIMIT)
+            seen = self._call([load], [Order(circles=circles)], (first, last + 1))[0]
             return seen.pace, seen.work_s * float(pairs[-1] / pairs[last])
 
     def portable_share(self, load: Load, ranks: Ranks) -> PortableShare:
         """That of some leaves."""
         with self.scratch():
-            order, folding = Order(pattern=load.pattern), self.folding(load)
-            address = route(self.engine, order, folding, ranks, NO_LIMIT, np.zeros(0))[0]
-            return portable(Loaded.at(address).share)
+            [routed] = self._call([load], [Order(pattern=load.pattern)], ranks, paced=False)
+            return portable(routed.loaded.share)
 
     def portable_listings(self, load: Load, ranks: Ranks) -> list[PortableListing]:
         """Those of some leaves."""
@@ -293,10 +331,31 @@ class Router:
         """By merged node: whether it is on a path between two leaves."""
         return np.bitwise_or.reduce(np.reshape(self.ways.passes, (-1, self._nodes))) != 0  # type: ignore[no-any-return]
 
+    def _call(
+        self,
+        loads: Sequence[Load],
+        orders: Sequence[Order],
+        ranks: Ranks | None = None,
+        most_ns: int = NO_LIMIT,
+        paced: bool = True,
+    ) -> list[Routed]:
+        """One call of `route`, with a row of words for each `Errand`."""
+        (first, end), rows, columns = ranks or (0, self.leaves), [], [0]
+        for load, order in zip(loads, orders, strict=True):
+            column = columns[-1] if paced else NONE
+            rows.append((order.address, self.folding(load).address, first, end, column, 0, 0))
+            columns.append(columns[-1] + load.lanes + 1)
+        errands, paces = np.array(rows, np.int64), np.zeros(columns[-1])
+        done = errands[: route(self.engine, errands, most_ns, paces), 3:].tolist()
+        return [
+            Routed(paces[start:stop], end, address, work_ns)
+            for (end, start, address, work_ns), stop in zip(done, columns[1:], strict=False)
+        ]
+
     def _order(self, load: Load) -> Order:
         """A load that is routed by exchanges has a member for each server."""
         orders = _orders(load)
-        return orders.by_server if self.is_light and orders.by_exchanges else orders.by_circles
+        return orders.by_exchanges if self.is_light else orders.by_circles
 
     def _pairs_up_to(self, circles: Circles) -> Int64s:
         """By rank: the pairs of members whose receivers are on that leaf or an earlier one."""
@@ -311,11 +370,16 @@ class _Orders:
 
     def __init__(self, load: Load) -> None:
         self.is_part, lasts = load.is_part, load.is_part or not load.shuffled
-        self.by_circles = self.by_server = Order(pattern=load.pattern, lasts=lasts)
-        self.by_exchanges = load.shuffled and load.has_small_groups
-        if self.by_exchanges or load.parts:
+        self.by_circles = self.by_exchanges = Order(pattern=load.pattern, lasts=lasts)
+        parts = np.array([(0, *part[1:]) for part in load.parts], dtype_of(Part))
+        self.summed = Order(pattern=load.pattern, lasts=lasts, parts=parts)
+        self.addresses = parts["loaded"]
+        """Those of its parts are written here for each wiring."""
+        if load.shuffled and (load.has_small_groups or load.parts):
             circles = Circles(pattern=load.by_server, member_at=load.by_server.seats_of.members)
-            self.by_server = Order(lasts=lasts, circles=circles)
+            self.summed.circles = circles
+            if not load.parts:
+                self.by_exchanges = self.summed
 
 
 def _orders(load: Load) -> _Orders:

@@ -32,6 +32,7 @@ from fabricsearch.simulate.screen.portable import (
     PortableListing,
     PortableShare,
     ShareSum,
+    portable,
 )
 from fabricsearch.simulate.screen.router import Begun, Ranks, Routed, Router
 from fabricsearch.simulate.workload.costs import Floats
@@ -194,22 +195,22 @@ class Screen:
         return router.routed[load]
 
     def _route(self, router: Router, loads: Iterable[Load]) -> None:
-        fresh = [load for load in dict.fromkeys(loads) if load not in router.routed]
-        # First shares stay here, but many are long together, so the score may pause between them.
-        spread: Spread = in_turn if router.is_light or len(fresh) < 2 else self._spread
-        rests = zip(fresh, spread(self._begin, fresh, 0, router), strict=True)
-        if begun := {load: rest for load, rest in rests if rest}:
+        bases, sums = router.missing(loads)
+        self._named |= {load.key: load for load in bases + sums}
+        begun, most_s = {}, SHARE_S * (0.5 if router.is_light else 0.1)
+        spread: Spread = in_turn
+        while bases:
+            [(count, rest)] = spread(router.begin, [bases], 0, most_s, SHARE_S)
+            if rest:
+                begun[bases[count - 1]] = rest
+            # First shares stay here, but many are long together, so the score may pause now.
+            bases, spread = bases[count:], self._spread
+        if begun:
             self._finish(router, begun)
-
-    def _begin(self, load: Load, router: Router) -> Begun | None:
-        if load in router.routed:  # It was a part of an earlier one.
-            return None
-        self._named[load.key] = load
-        if load.parts and router.is_light:
-            self._route(router, (part for part, _ in load.parts))
-            router.mix(load)
-            return None
-        return router.begin(load, SHARE_S * (0.5 if router.is_light else 0.1), SHARE_S)
+        for load, routed in router.add_up(sums):
+            if routed.work_s > BATCH_S and not load.shuffled:
+                routed.parts = router.parts_of(routed, SHARE_S)
+                routed.whole = portable(routed.loaded.share)
 
     def _finish(self, router: Router, begun: dict[Load, Begun]) -> None:
         parts = [(load.key, ranks) for load, rest in begun.items() for ranks in rest.parts[1:]]
@@ -259,7 +260,7 @@ class Screen:
             parts.append(Batch(keys, table.nodes[rows], table.asked[rows][:, columns]))
             for key, routed in zip(keys, map(table.routed.__getitem__, columns), strict=True):
                 if routed.whole:
-                    given[key] = Healthy(routed.whole, routed.listings)
+                    given[key] = Healthy(routed.whole, [*routed.listings])
         each_s = max(work_s for _, _, work_s in batches)
         outcomes = self._spread(self._fail, parts, each_s, table.router.apart, given)
         for (rows, columns, work_s), settled in zip(batches, outcomes, strict=True):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.terms import MIXED, TINY, tables_of
-from fabricsearch.simulate.screen.transfers import Transfer
+from fabricsearch.simulate.screen.transfers import Meeting, Transfer
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.longest_path import add_durations
@@ -22,8 +22,8 @@ from fabricsearch.simulate.workload.traffic import Timing
 
 _USUAL, _FIRST, _LAST = map(int, Moment)
 _BETWEEN, _IN_PASSES, _AFTER = map(int, Timing)
-_TOGETHER, _ALONE, _REDUCED, _OPENING, _WHOLE, _IDLE, _PARTS = range(_SUMS := 7)
-"""Rows of sums. By rule: J and A. By stage: the all-reduce's J, each cover's time, the
+_TOGETHER, _ALONE, _OPENING, _WHOLE, _IDLE, _PARTS = range(_SUMS := 6)
+"""Rows of sums. By rule: J and A. By stage: each cover's time, the
 computation that outlasts the sends beside it, and the time of the mix's parts in turn."""
 _REFINEMENTS = 3
 _ROOM = 1 / 6
@@ -37,8 +37,10 @@ class _Stagger(NamedTuple):
     """By term: its pace over that of the lone stage that stands for it, with all stages sending."""
     sends_s: Floats
     """By rule: the time of the stage's sends between passes that falls on one send in them."""
-    held_up: Floats
-    """By rule: the share of the all-reduce's J that one of the last sends in a pass loses."""
+    shared: Floats
+    """By rule: how far a send in a pass shares its links with the all-reduce, from 0 to 1."""
+    alone: Floats
+    """By rule: if its stage's all-reduce is not routed alone, the first stage's A over its J."""
     unlucky_s: float
     """What hashing costs the unluckiest stage's all-reduce, beyond what any one stage expects."""
 
@@ -47,10 +49,14 @@ class Staggering:
     """A job's transfers, for tables of paces in which each load begins at its one of `columns`."""
 
     def __init__(
-        self, job: Job, transfers: Sequence[Transfer], columns: Mapping[Load, slice]
+        self,
+        job: Job,
+        transfers: Sequence[Transfer],
+        meetings: Sequence[Meeting],
+        columns: Mapping[Load, slice],
     ) -> None:
         program = job.program
-        self._shape, self._tables = program.path.shape, tables_of(job, transfers, columns)
+        self._shape, self._tables = program.path.shape, tables_of(job, transfers, meetings, columns)
         self._side_by_side = job.workload.parallel.stages_side_by_side
         self._at_once = [
             *(index for index, one in enumerate(job.collectives) if one.timing == _AFTER),
@@ -95,6 +101,7 @@ def _write_times(
     fitted, sums_s = len(healthy) > 0 and not kindest, np.empty((_SUMS, len(rules)))
     stagger = _Stagger(
         np.empty(terms.shape),
+        np.zeros(len(rules)),
         np.zeros(len(rules)),
         np.zeros(len(rules)),
         _unlucky_s(terms, healthy) if fitted else 0.0,
@@ -158,26 +165,27 @@ def _meet(
     healthy: Floats,
     stagger: _Stagger,
 ) -> None:
-    """Write `sends_s` and `held_up`.
+    """Write `sends_s`, `shared` and `alone`.
 
-    Senders share a link equally, so there a send waits for as many bytes of the all-reduce as
-    it has itself. The two share their busiest links as far as the mix outlasts either part.
+    A send waits for its slowest flow. So it is held up as far as the all-reduce lengthens it on any
+    link that it uses, against the all-reduce's time on its own busiest link.
     """
     for index in range(len(meetings)):
         for stage in range(terms.shape[1]):
-            sends_s = mixed_s = own_s = others_s = 0.0
+            sends_s = own = others = lone = 0.0
             for row in range(len(terms)):
                 term, met = terms[row, stage], meetings[index, row, stage]
                 pace, longest = healthy[term["together"]], healthy[term["longest"]]
                 sends_s += met["sends"] * pace + met["sends_latency_s"] * longest
-                mixed_s, own_s = mixed_s + met["mixed"] * pace, own_s + met["own"] * pace
-                others_s += met["others"] * pace
-            rule, added_s = meetings[index, 0, stage]["rule"], mixed_s - max(own_s, others_s)
-            shared = max(0.0, added_s) / max(min(own_s, others_s), added_s, TINY)
-            stagger.sends_s[rule], stagger.held_up[rule] = (
-                sends_s,
-                rules[rule]["most_held"] * shared,
-            )
+                own, others = own + met["own"] * pace, others + met["others"] * pace
+                first = terms[row, 0]
+                if term["alone"] == term["together"] and healthy[first["together"]]:
+                    pace *= healthy[first["alone"]] / healthy[first["together"]]
+                lone += met["others"] * pace
+            met = meetings[index, 0, stage]
+            shared = min(1.0, max(0.0, healthy[met["held"]] - own) / max(others, TINY))
+            stagger.sends_s[met["rule"]], stagger.shared[met["rule"]] = sends_s, shared
+            stagger.alone[met["rule"]] = lone / max(others, TINY)
 
 
 @inner_kernel
@@ -196,7 +204,7 @@ def _stagger(
 
     In a pass it takes A + ((J - A) c + S b) u, for the sends S, its `crowd` c and `busy` b, and the
     share u of the passes that sends of that length fill. A pass that has none counts as long as
-    one that has. The last of them are also held up by the all-reduce.
+    one that has. The first and the last of them are also held up by the all-reduce.
 
     The mix has the largest stage's sizes, so it is cut to the time of a stage's own parts in turn.
 
@@ -204,7 +212,7 @@ def _stagger(
     So does the mix. The unluckiest stage has a lead of L / 2 on average. The weights' gather has
     none, since it starts on all stages at once. The covers set the least that it and the step take.
     """
-    likeness, sends_s, held_up, unlucky_s = stagger
+    likeness, sends_s, shared, alone, unlucky_s = stagger
     for row in range(_SUMS):
         for place in range(len(rules)):
             sums_s[row, place] = 0.0
@@ -221,16 +229,12 @@ def _stagger(
             sums_s[_ALONE, term["rule"]] += lone * term["gigabits"] + wait_s
             sums_s[_OPENING, stage] += lone * term["opening"]
             sums_s[_WHOLE, stage] += lone * term["whole"]
-            if rules[term["rule"]]["timing"] == _AFTER:
-                sums_s[_REDUCED, stage] += crowded * term["gigabits"] + wait_s
-    for stage in range(1, terms.shape[1]):
-        if not sums_s[_REDUCED, stage]:  # It lies side by side with the one before.
-            sums_s[_REDUCED, stage] = sums_s[_REDUCED, stage - 1]
     for place in range(len(rules)):
         sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, place)
     for place in range(len(rules)):
         rule, together_s, alone_s = rules[place], sums_s[_TOGETHER, place], sums_s[_ALONE, place]
         time_s, collective, stage = together_s, rule["collective"], rule["stage"]
+        quiet_s = 0.0
         if rule["timing"] == MIXED:
             times_s[collective, _USUAL, stage] = sums_s[_WHOLE, stage]
             times_s[collective, _FIRST, stage] = sums_s[_OPENING, stage]
@@ -254,8 +258,41 @@ def _stagger(
         time_s = max(time_s, rule["least_s"])
         times_s[collective, _USUAL, stage] = time_s
         at_once_s = together_s if rule["timing"] == _AFTER else 0.0
-        times_s[collective, _FIRST, stage] = max(time_s, at_once_s)
-        times_s[collective, _LAST, stage] = time_s + held_up[place] * sums_s[_REDUCED, stage]
+        send, scatter = (time_s, quiet_s, rule["most_held"], shared[place]), rule["scatter"]
+        reduced_s, lone_s = (
+            sums_s[_TOGETHER, rule["reduced"]],
+            sums_s[_ALONE, rule["reduced_alone"]],
+        )
+        first_s = _held_up_s(rule["gather"], reduced_s, *send)
+        times_s[collective, _FIRST, stage] = max(first_s, at_once_s)
+        reduced_s = max(
+            alone[place] * rule["lone"] * lone_s, reduced_s - lead_s / max(scatter["share"], TINY)
+        )
+        times_s[collective, _LAST, stage] = _held_up_s(scatter, reduced_s, *send)
+
+
+@inner_kernel
+def _held_up_s(
+    overlap: np.void, reduced_s: float, send_s: float, quiet_s: float, most: float, shared: float
+) -> float:
+    """One time for an overlap's sends, of which the first meet an all-reduce of `reduced_s`.
+
+    Senders share a link equally, so a send waits for the share `most` of the all-reduce, but it
+    gets all of a link that the all-reduce cannot use. That goes on until the overlap's share ends.
+    Computation hides a send only so far, so the mean is taken of what each adds to its stretch.
+    """
+    wait_s = min(most, overlap["share"]) * reduced_s
+    wait_s = shared * min(wait_s, send_s / max(TINY, 1 - shared))
+    if not wait_s:
+        return send_s
+    compute_s, exposed = overlap["compute_s"], max(TINY, 1 - overlap["hidden"])
+    usual_s = max(exposed * send_s, send_s - compute_s)
+    slow_s = max(exposed * (send_s + wait_s), send_s + wait_s - compute_s)
+    turn_s = quiet_s + compute_s + slow_s - shared * send_s
+    met = min(1.0, overlap["share"] * reduced_s / turn_s / overlap["sends"])
+    added_s = (1 - met) * usual_s + met * slow_s
+    mean_s: float = max(send_s, min(added_s + compute_s, added_s / exposed))
+    return mean_s
 
 
 @inner_kernel

@@ -7,9 +7,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.covers import opening_cover, whole_cover
-from fabricsearch.simulate.screen.load import Load
-from fabricsearch.simulate.screen.transfers import Transfer
+from fabricsearch.simulate.screen.load import Load, lane_of_stage
+from fabricsearch.simulate.screen.transfers import Meeting, Transfer, leaves_servers, peers
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.step import Moment
@@ -20,9 +21,9 @@ MIXED = len(Timing)
 TINY = 1e-30
 
 
-def _record(places: str, numbers: str) -> np.dtype[np.void]:
-    fields = [(name, np.uint32) for name in places.split()]
-    return np.dtype([*fields, *((name, np.float64) for name in numbers.split())], align=True)
+def _record(places: str, numbers: str, **records: np.dtype[np.void]) -> np.dtype[np.void]:
+    fields = dict.fromkeys(places.split(), "u4") | dict.fromkeys(numbers.split(), "f8")
+    return np.dtype([*fields.items(), *records.items()], align=True)
 
 
 _TERM = _record(
@@ -32,21 +33,29 @@ _TERM = _record(
 sending; the lone stage's that stands for it, and that stage's with all sending; the longest route;
 and all stages' in one lane, or 0 if there is none. Last come its gigabits in `covers`, and in the
 mix."""
+_OVERLAP = _record("", "share sends compute_s hidden")
+"""A `share` of the all-reduce, beside which so many of a stage's `sends` may be made. The last two
+are as in a rule, for those sends."""
 _RULE = _record(
-    "timing collective stage",
-    "least_s busy crowd having count compute_s free_s period_s hidden closing most_held",
+    "timing collective stage reduced reduced_alone",
+    "least_s busy crowd having count compute_s free_s period_s hidden closing most_held lone",
+    gather=_OVERLAP,
+    scatter=_OVERLAP,
 )
-"""One stage's part in a collective. `least_s` is its time within servers.
+"""One stage's part in a collective. `least_s` is its time within servers. The rules `reduced` and
+`reduced_alone` have the time of its all-reduce with all stages sending, and with one, which
+counts `lone` times.
 
 In passes, `busy` is the share of the step that the average stage spends in them, `crowd` the share
 of the other senders that are in one meanwhile, `having` the share of its passes that send it,
-`compute_s` the computation that goes with each of its `count` sends, `free_s` all that goes with no
-send, and `most_held` the share of the all-reduce that is sent while one of the last sends is.
+`compute_s` the computation that goes with each of its `count` sends, and `free_s` all that goes
+with no send. `most_held` is the share of the all-reduce that has as many bytes as one send.
 Between them, `period_s` is the computation of a forward and a backward pass.
 After them, `closing` is the share that ends the step."""
-_MEETING = _record("rule", "sends sends_latency_s mixed own others")
+_MEETING = _record("rule held", "sends sends_latency_s own others")
 """What a transfer's term is to a rule in the passes: its gigabits and latency between passes that
-fall on one send; and its gigabits as the mix, as the rule's part of that, and as another part."""
+fall on one send; and its size in the rule's `Meeting`, whose pace is at `held`, as the rule's own
+part or as the all-reduce."""
 
 
 class Tables(NamedTuple):
@@ -60,17 +69,23 @@ class Tables(NamedTuple):
     """By collective in the passes, and then as the terms."""
 
 
-def tables_of(job: Job, transfers: Sequence[Transfer], columns: Mapping[Load, slice]) -> Tables:
+def tables_of(
+    job: Job, transfers: Sequence[Transfer], met: Sequence[Meeting], columns: Mapping[Load, slice]
+) -> Tables:
     """For tables of paces in which each load begins at its one of `columns`."""
     terms, rules = _terms_of(job, transfers, columns), _rules_of(job)
-    meeting = [
-        index
-        for index, one in enumerate(job.collectives)
-        if one.timing == Timing.IN_PASSES and one.rounds and job.workload.parallel.pp > 1
-    ]
-    meetings = np.zeros((len(meeting), *terms.shape), _MEETING)
-    for index, own in zip(meeting, meetings, strict=True):
-        rules["most_held"][index] = _write_meetings(job, index, transfers, terms, own)
+    collective = np.array([transfer.collective for transfer in transfers], np.int32)
+    timing, gigabits = rules["timing"][collective, 0], terms["gigabits"]
+    in_passes = np.unique(collective[timing == Timing.IN_PASSES]).tolist()
+    meetings = np.zeros((len(in_passes), *terms.shape), _MEETING)
+    for index, own in zip(in_passes, meetings, strict=True):
+        _write_sends(job, index, timing, terms, own)
+    for index, load, sizes in met:
+        own, after = meetings[in_passes.index(index)], timing == Timing.AFTER_PASSES
+        own["held"] = columns[load].start + lane_of_stage(terms.shape[1]) % load.lanes
+        own["own"], own["others"] = (sizes * ~after)[:, None], (sizes * after)[:, None]
+        sent, reduced = (gigabits[rows].sum(axis=0) for rows in (collective == index, after))
+        _write_overlap(job, index, sent, reduced, rules[index])
     return Tables(terms, rules.ravel(), meetings)
 
 
@@ -80,7 +95,7 @@ def _terms_of(
     """A lane's pace is that of whole servers, so a stage that stays within them has no part."""
     parallel, stages = job.workload.parallel, job.workload.parallel.pp
     every = np.zeros((len(transfers), stages), _TERM)
-    leaves = [_leaves_servers(job, index) for index in range(len(job.collectives))]
+    leaves = [leaves_servers(job, index) for index in range(len(job.collectives))]
     for terms, transfer in zip(every, transfers, strict=True):
         terms["rule"] = transfer.collective * stages + np.arange(stages)
         together = columns[transfer.load].start + transfer.lane
@@ -113,6 +128,11 @@ def _rules_of(job: Job) -> NDArray[np.void]:
     rules["collective"], rules["stage"] = np.indices(rules.shape)
     rules["timing"] = np.array([*(one.timing for one in job.collectives), MIXED])[:, None]
     rules["least_s"] = program.least_times_s[:, Moment.USUAL]
+    [reduced] = np.arange(rules.size).reshape(rules.shape)[
+        rules["timing"][:, 0] == Timing.AFTER_PASSES
+    ]
+    prefixes = job.workload.parallel.stages_side_by_side
+    rules["reduced"], rules["reduced_alone"] = reduced[[-1, 0]] if prefixes else (reduced, reduced)
     passes = program.micro_batches * job.workload.parallel.virtual_stages
     rows = dict(zip((one.name for one in job.collectives), rules, strict=False))
     for work, nodes in program.step.counted_works():
@@ -156,44 +176,39 @@ def _crowd(job: Job, index: int) -> float:
     return max(0.0, others) * (micro_batches > 1) / max(1, int(np.count_nonzero(sent)) - 1)
 
 
-def _write_meetings(
-    job: Job,
-    index: int,
-    transfers: Sequence[Transfer],
-    terms: NDArray[np.void],
-    meetings: NDArray[np.void],
-) -> Floats:
-    """Those of a collective in the passes, by term. Returns each stage's `most_held`."""
-    workload, times, stages = job.workload, job.program.times_sent, job.workload.parallel.pp
-    collective = np.array([transfer.collective for transfer in transfers])
-    timing = np.array([*(one.timing for one in job.collectives), MIXED])[collective, None]
-    own, gigabits = collective[:, None] == index, terms["gigabits"]
-    between, after = timing == Timing.BETWEEN_PASSES, timing == Timing.AFTER_PASSES
+def _write_sends(
+    job: Job, index: int, timing: Indices, terms: NDArray[np.void], meetings: NDArray[np.void]
+) -> None:
+    """Those that fall on a collective in the passes, by term. `timing` is each transfer's."""
+    workload, count = job.workload, job.program.times_sent[index].sum(axis=0)
     passes = workload.micro_batches * workload.parallel.virtual_stages * workload.pp_overlap
-    leaves = _leaves_servers(job, index)
-    sends = between * leaves * passes / np.maximum(times[index].sum(axis=0), 1)
-    last = np.append(times[:, Moment.LAST].max(axis=1), 1.0)[collective, None]
-    most = np.array([np.broadcast_to(one.serves, stages) * one.gigabits.max() for one in transfers])
-    in_mix, mixed = last * most, timing == MIXED
-    meetings["rule"] = index * stages + np.arange(stages)
-    meetings["sends"], meetings["sends_latency_s"] = sends * gigabits, sends * terms["latency_s"]
-    meetings["mixed"], meetings["own"] = in_mix * mixed, in_mix * own
-    # Where stages lie side by side, only the all-reduce that ends at the last one has them all.
-    prefix = after & workload.parallel.stages_side_by_side & (gigabits[:, -1:] == 0)
-    meetings["others"] = in_mix * ~(mixed | own | prefix)
-    others = max(1, job.collectives[index].rounds[0].traffic.receivers.shape[1] - 1)
-    sent, reduced = ((gigabits * part).sum(axis=0) for part in (own, after))
-    if workload.parallel.stages_side_by_side:
-        reduced[:] = reduced[-1]
-    early = (last * after).max() / np.maximum(times[index, Moment.LAST], 1)
-    held: Floats = leaves * np.minimum(others * sent / np.maximum(reduced, TINY), early)
-    return held
+    between = timing[:, None] == Timing.BETWEEN_PASSES
+    sends = between * leaves_servers(job, index) * passes / np.maximum(count, 1)
+    meetings["rule"] = index * len(count) + np.arange(len(count))
+    meetings["sends"] = sends * terms["gigabits"]
+    meetings["sends_latency_s"] = sends * terms["latency_s"]
 
 
-def _leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:
-    """By stage, for a collective. One that stays within servers meets nothing on the fabric."""
-    leaves, size = np.zeros(job.workload.parallel.pp, np.bool_), job.cluster.gpus_per_server
-    for traffic, _ in job.collectives[index].rounds:
-        apart = traffic.senders[:, :1] // size != traffic.receivers // size
-        leaves[traffic.stage[apart.any(axis=1)]] = True
-    return leaves
+def _write_overlap(
+    job: Job, index: int, sent: Floats, reduced: Floats, rules: NDArray[np.void]
+) -> None:
+    """Of a collective in the passes, given each stage's gigabits in it and in the all-reduce."""
+    times, stages = job.program.times_sent, len(rules)
+    [reductions] = times[[one.timing == Timing.AFTER_PASSES for one in job.collectives]]
+    rules["lone"] = 1.0
+    if job.workload.parallel.stages_side_by_side:  # Each has the mean of their sizes.
+        rules["lone"] = reduced[-1] / max(reduced[0], TINY)
+        reduced = np.full(stages, reduced[-1])
+    rules["most_held"] = peers(job.collectives[index]) * sent / np.maximum(reduced, TINY)
+    # The other stages wait for the first one's passes, and so for most of the gather.
+    rules["gather"]["share"][0] = reductions[Moment.FIRST, 0] * job.workload.dp_overlap
+    rules["scatter"]["share"] = reductions[Moment.LAST]
+    for name, moment in ("gather", Moment.FIRST), ("scatter", Moment.LAST):
+        overlap = rules[name]
+        overlap["sends"] = np.maximum(times[index, moment], TINY)
+        for stage, stretch, send, count in job.program.step.sends():
+            if (send.collective, send.moment) == (job.collectives[index].name, moment):
+                overlap["compute_s"][stage] += stretch.compute_s * count / send.share
+                overlap["hidden"][stage] += stretch.hidden * count
+        overlap["compute_s"] /= overlap["sends"]
+        overlap["hidden"] /= overlap["sends"]

@@ -1,7 +1,7 @@
 """Which loads stand for a job's collectives: with all stages sending, and with one alone."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.load import Load, lane_of_stage
+from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.step import Moment
-from fabricsearch.simulate.workload.traffic import Round, Timing, Traffic
+from fabricsearch.simulate.workload.traffic import Collective, Round, Timing, Traffic
 
 GIGABITS_PER_BYTE = 8e-9
 
@@ -47,6 +48,49 @@ class Transfer(NamedTuple):
     """In one transfer of each round: the gigabits at which its load holds a step's worth of it."""
 
 
+class Meeting(NamedTuple):
+    """A collective of the passes, on links that also carry as many bytes of the all-reduce."""
+
+    collective: int
+    load: Load
+    sizes: Floats
+    """By transfer, that of its load in this one."""
+
+
+def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
+    """Senders share a link equally, so a send waits for as many bytes as it has itself."""
+    collective = np.array([one.collective for one in transfers], np.int32)
+    gigabits = np.array([one.gigabits.max() * bool(one.in_step) for one in transfers])
+    after = np.array([one.timing == Timing.AFTER_PASSES for one in job.collectives] + [False])
+    reduced = gigabits * after[collective]
+
+    def sized(sizes: Floats) -> list[tuple[Load, float]]:
+        return [(transfers[row].load, float(sizes[row])) for row in np.flatnonzero(sizes).tolist()]
+
+    for index, one in enumerate(job.collectives if job.workload.dp_overlap else ()):
+        own = gigabits * (collective == index)
+        if one.timing == Timing.IN_PASSES and reduced.any() and leaves_servers(job, index).any():
+            own /= math.fsum(own)
+            others = reduced * (peers(one) / math.fsum(reduced))
+            yield Meeting(
+                index, Sum(sized(own), transfers[0].load.flows, sized(others)), own + others
+            )
+
+
+def peers(collective: Collective) -> int:
+    """How many messages a GPU sends in each round."""
+    return max(1, int(collective.rounds[0].traffic.receivers.shape[1]) - 1)
+
+
+def leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:
+    """By stage, for a collective. One that stays within servers meets nothing on the fabric."""
+    leaves, size = np.zeros(job.workload.parallel.pp, np.bool_), job.cluster.gpus_per_server
+    for traffic, _ in job.collectives[index].rounds:
+        apart = traffic.senders[:, :1] // size != traffic.receivers // size
+        leaves[traffic.stage[apart.any(axis=1)]] = True
+    return leaves
+
+
 class Transfers:
     """Lists a job's transfers. `load_of` gives the load of some traffic, each with a size."""
 
@@ -75,7 +119,7 @@ class Transfers:
         gigabits[traffic.stage] = traffic.message_bytes * steps * GIGABITS_PER_BYTE
         if collective.mirrors:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
-        sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), _by_spread(traffic)
+        sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), by_spread(traffic)
         largest = max(parts, key=_most_bytes)
         for part in parts:
             sized = [(one, min(1.0, _most_bytes(one) / _most_bytes(part))) for one in parts]
@@ -90,6 +134,7 @@ class Transfers:
             own = gigabits * serves
             latency_s = (own > 0) * (steps * self._hop_s)
             in_step = self._in_step(index, collective.rounds[place]) if part is largest else 0.0
+            lane %= load.lanes
             yield Transfer(index, load, lane, own, latency_s, alone, pooled, serves, in_step)
 
     def _in_step(self, index: int, one: Round) -> float:
@@ -146,7 +191,7 @@ class Transfers:
             for collective, times in zip(job.collectives, last_times, strict=True)
             for traffic, steps in collective.rounds
             if times.any()
-            for part in _by_spread(traffic)
+            for part in by_spread(traffic)
         ]
         reduced = [traffic for timing, traffic, _ in sent if timing == Timing.AFTER_PASSES]
         if not reduced:
@@ -159,18 +204,18 @@ class Transfers:
             first, stands_in = int(reduced[0].stage[0]), job.shuffled or self._side_by_side
             own = []
             for (traffic, size), (_, _, times) in zip(parts, sent, strict=True):
-                if first in traffic.stage and (stands_in or times[first]):
-                    one = traffic.of_stage(first)
+                one = traffic.of_stage(first)
+                if one.message_bytes.any() and (stands_in or times[first]):
                     own_size = _most_bytes(one) * float(times[first]) / most_bytes
                     own.append((one, size if stands_in else own_size))
             like = slice(None) if stands_in else slice(first, first + 1)
             alone = (Alone(self._load_of(*own), first, like),)
         gigabits = np.full(self._stages, most_bytes * GIGABITS_PER_BYTE)
         load, lane = self._load_of(*parts), lane_of_stage(self._stages)
-        yield Transfer(len(job.collectives), load, lane, gigabits, 0 * gigabits, alone)
+        yield Transfer(len(job.collectives), load, lane % load.lanes, gigabits, 0 * gigabits, alone)
 
 
-def _by_spread(traffic: Traffic) -> list[Traffic]:
+def by_spread(traffic: Traffic) -> list[Traffic]:
     """Stages that send equally many messages go together, and the first stage comes first.
 
     One that lies across servers so as to have twice as many rings sends half as much in each.

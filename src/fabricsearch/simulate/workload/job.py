@@ -130,6 +130,8 @@ class Job:
     program: Program
     collectives: tuple[Collective, ...]
     placement: Placement = "packed"
+    draw: int = SCREEN_DRAW
+    """Of a scattered job, its shuffle."""
 
     @property
     def shuffled(self) -> bool:
@@ -148,7 +150,7 @@ class Job:
         """A packed job, under a numbered draw of a placement."""
         assert not self.shuffled
         if kind == "scattered":
-            return self._moved(kind, shuffled_gpus(self.cluster, draw))
+            return replace(self._moved(kind, shuffled_gpus(self.cluster, draw)), draw=draw)
         return self.drained(missing_hosts(self.cluster, draw)) if kind == "drained" else self
 
     def drained(self, missing: NDArray[np.intp]) -> "Job":

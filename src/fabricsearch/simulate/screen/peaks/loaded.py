@@ -43,6 +43,8 @@ class Loaded(Struct):
     link_floor: Vector[float]
     """The tally's floor by the links between switches alone."""
     pace: Vector[float]
+    tokens: Vector[int]
+    """Its `server_tokens`."""
     row_of: Vector[Int32]
     """By slot: its row in the share, or NONE."""
     alike: Vector[Alike]
@@ -62,11 +64,15 @@ def sort_servers(arena: Arena, scratch: Arena, loaded: Loaded, servers: Servers)
     """Fill in `alike`."""
     if len(loaded.alike):
         return
-    circles, class_of = loaded.circles, servers.class_of
+    circles, pattern, class_of = loaded.circles, loaded.circles.pattern, servers.class_of
     alike, numbering = zeros(scratch, Alike, len(class_of)), new_numbering(scratch, len(class_of))
-    keys, tokens = zeros(scratch, np.int64, len(class_of)), server_tokens(scratch, loaded)
-    for index, seat in enumerate(circles.pattern.seats):
-        keys[seat.server] = plus(keys[seat.server], mix(circles.member_at[index], 0), 1)
+    keys, tokens = zeros(scratch, np.int64, len(class_of)), loaded.tokens
+    for index, seat in enumerate(pattern.seats):
+        server = seat.server
+        if len(circles.members):
+            keys[server] = plus(keys[server], mix(circles.member_at[index], 0), 1)
+        else:  # Nothing fails under it.
+            keys[server] = mix(mix(tokens[server], pattern.sends[server]), pattern.receives[server])
     last_key = number = NONE
     for server in range(len(keys)):
         key = plus(keys[server], class_of[server], 1)
@@ -88,10 +94,10 @@ def link_load(loaded: Loaded, slot: int) -> tuple[Moments, int]:
 
 
 @helper
-def server_tokens(scratch: Arena, loaded: Loaded) -> Vector[int]:
+def server_tokens(arena: Arena, loaded: Loaded) -> Vector[int]:
     """For each server, a key for its healthy `server_loads`."""
     circles, profiles = loaded.circles, loaded.share.profiles
-    tokens = zeros(scratch, np.int64, len(circles.pattern.sends))
+    tokens = zeros(arena, np.int64, len(circles.pattern.sends))
     for index, seat in enumerate(circles.pattern.seats):
         token = profiles.tokens[profiles.of_member[circles.member_at[index]]]
         tokens[seat.server] = plus(tokens[seat.server], token, 1)

@@ -1,0 +1,66 @@
+"""On many shuffled servers, most rounds of most jobs can share one routing.
+
+In a ring, a round of halving-doubling or a pipeline's send, each server sends to one other, which
+the shuffle makes a random one. So any of them is as fair a draw if each server sends to the next in
+the shuffle's order instead. A collective's later rounds go to the next but one, or else all would
+be unlucky on the same links. Each stage is spread over the whole fabric, so all share one lane.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+
+from fabricsearch.simulate.workload.job import Job
+from fabricsearch.simulate.workload.traffic import (
+    Collective,
+    Gpus,
+    Round,
+    Timing,
+    Traffic,
+    placement,
+    shuffled_gpus,
+)
+
+MANY_SERVERS = 256
+"""On fewer, a round has too few messages to stand for another, and routing each costs little."""
+_LONG_PIPELINE = 8
+"""From so many stages, the one at the end that has nothing to send is taken to send too."""
+
+
+def with_shared_rounds(job: Job) -> Job:
+    """A scattered job, with the same receivers in all the rounds that can have them."""
+    size, stages = job.cluster.gpus_per_server, job.workload.parallel.pp
+    servers = 1 + placement(job.workload, job.cluster)[job.workload.gpus - 1] // size
+    gpus = shuffled_gpus(job.cluster, job.draw)[: servers * size]
+    ahead = np.zeros((2, job.cluster.gpus), np.int32)
+    ahead[:, gpus] = [np.roll(gpus, -size * min(step, servers - 1)) for step in (1, 2)]
+
+    def shared(collective: Collective) -> Iterator[Round]:
+        for place, (traffic, steps) in enumerate(collective.rounds):
+            if _is_server_to_server(traffic.senders, traffic.receivers, size):
+                if collective.timing == Timing.BETWEEN_PASSES and stages >= _LONG_PIPELINE:
+                    traffic = _with_idle_stage(traffic, stages)
+                traffic = traffic._replace(receivers=ahead[min(place, 1), traffic.senders])
+            yield Round(traffic, steps)
+
+    collectives = (one._replace(rounds=tuple(shared(one))) for one in job.collectives)
+    return replace(job, collectives=tuple(collectives))
+
+
+def _is_server_to_server(senders: Gpus, receivers: Gpus, size: int) -> bool:
+    """Whether each server sends to one other at most, and each GPU to the one in its own place."""
+    (sources, outs), (targets, ins) = np.divmod(senders, size), np.divmod(receivers, size)
+    target_of, source_of = np.zeros((2, 1 + max(sources.max(), targets.max())), np.int32)
+    target_of[sources], source_of[targets] = targets, sources
+    one_each = (target_of[sources] == targets) & (source_of[targets] == sources)
+    return bool((one_each & (sources != targets) & (outs == ins)).all())
+
+
+def _with_idle_stage(traffic: Traffic, stages: int) -> Traffic:
+    """Its messages have no bytes, so they take that stage no time."""
+    idle = np.setdiff1d(traffic.receivers, traffic.senders)[:, None]
+    stage = np.full(len(idle), 0 if traffic.stage[0] else stages - 1, np.int32)
+    both = Traffic(idle, idle, stage, np.zeros(len(idle))), traffic
+    in_order = both if traffic.stage[0] else both[::-1]
+    return Traffic._make(map(np.concatenate, zip(*in_order, strict=True)))
