@@ -17,7 +17,7 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
-from fabricsearch.store import etcd_marks
+from fabricsearch.store import etcd_links
 from fabricsearch.store.base import Transaction
 from fabricsearch.store.etcd import EtcdStore
 from tests.service.node.nodes import Nodes
@@ -47,7 +47,7 @@ async def trial(nodes, asked):
     config, waits_s = nodes.plan.etcd_config(nodes.folder), []
     async with contextlib.AsyncExitStack() as stack:
         if asked == "all":
-            stack.enter_context(patch.object(etcd_marks._Link, "is_prompt", lambda _: False))
+            stack.enter_context(patch.object(etcd_links.Link, "is_prompt", lambda _: False))
         config = replace(config, marks=None) if asked == "none" else config
         stores = [EtcdStore(config) for _ in range(SERVERS)]
         for store in stores:

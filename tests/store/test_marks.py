@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from itertools import product
+from itertools import combinations, product
 from types import SimpleNamespace
 
 import msgspec
@@ -10,7 +10,8 @@ import pytest
 from aiohttp import web
 
 from fabricsearch.store.base import Unavailable
-from fabricsearch.store.etcd_marks import Marked, Marks, Overtaken, Point, covered_by
+from fabricsearch.store.etcd_links import Marked, Point
+from fabricsearch.store.etcd_marks import Marks, Overtaken, covered_by, newest_shown
 from fabricsearch.store.etcd_member import EtcdConfig, MarksAt
 from fabricsearch.store.etcd_witnesses import Voter
 
@@ -36,6 +37,27 @@ def test_a_majority_is_one_of_the_voters_as_they_were_at_the_point():
     assert covered_by(marks) == Point(2, 5)
     assert covered_by(marks | {9: Marked(9, Point(2, 9), new)}) == Point(2, 5)
     assert covered_by(marks | {5: Marked(5, Point(2, 9), new)}) == Point(2, 9)
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 4, 5])
+@pytest.mark.parametrize("change", [-1, 0, 1])
+def test_a_poll_finds_all_that_was_shown_even_across_a_change_of_voters(count, change):
+    polled, shown_by = tuple(range(count)), tuple(range(max(1, count + change)))
+    for points in product(POINTS[1:4], repeat=max(count, len(shown_by))):
+        shown = covered_by({n: Marked(n, points[n], shown_by) for n in shown_by})
+        for size in range(1, count + 1):
+            for some in combinations(polled, size):
+                found = newest_shown([Marked(n, points[n], polled) for n in some])
+                assert found >= shown if 2 * size > count else found is None
+        assert found == shown or change or count % 2 == 0
+
+
+def test_a_poll_counts_only_distinct_voters_that_agree_on_who_votes():
+    one, two = (Marked(n, Point(2, 5), (1, 2, 3)) for n in (1, 2))
+    assert newest_shown([one, two]) == Point(2, 5)
+    assert not newest_shown([one, one])
+    assert not newest_shown([one, Marked(9, Point(2, 5), (1, 2, 3))])
+    assert not newest_shown([one, two, Marked(3, Point(2, 5), (1, 2, 3, 4))])
 
 
 @contextlib.asynccontextmanager

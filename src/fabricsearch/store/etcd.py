@@ -30,9 +30,10 @@ from fabricsearch.store.base import (
 from fabricsearch.store.etcd_copies import Copy, IsWhole, Page, Pages, Verdict, broken
 from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
+from fabricsearch.store.etcd_links import Point
 from fabricsearch.store.etcd_lone import check_keys
-from fabricsearch.store.etcd_marks import Marks, Overtaken, Point
-from fabricsearch.store.etcd_member import EtcdConfig, out_of_space
+from fabricsearch.store.etcd_marks import Marks, Overtaken
+from fabricsearch.store.etcd_member import EtcdConfig, Outlived, out_of_space
 from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
 from fabricsearch.store.etcd_witnesses import Witnesses, drop
 from fabricsearch.store.jumps import jumped
@@ -123,27 +124,22 @@ class EtcdStore:
             return await self._whole(spans, await self._in_turn(spans))
         return await self._whole(spans, await self._in_turn(spans))
 
-    async def glance(self, *spans: Span) -> Snapshot:
-        check_spans(spans)
-        first = _limited(spans, FIRST_PAGE_ENTRIES)
-        reply = await self._failover.glance(reading(first, 0, serializable=True))
-        if reply is not None:
-            with contextlib.suppress(_Parted, Overtaken):
-                return await self._whole(spans, await self._confirm(Copy.of(reply), first))
-        return await self.read(*spans)
+    glance = read
 
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.check()
         puts = [{"request_put": {"key": key, "value": value}} for key, value in transaction.puts]
         deletes = [{"request_delete_range": bounds(span)} for span in transaction.deletes]
         request = {"compare": list(map(_compare, transaction.guards)), "success": deletes + puts}
-        reply = await self._failover.call("Txn", request | THROUGH_THE_LOG, repeatable=False)
+        leader = self._marks.leader() if self._marks else ""
+        reply = await self._failover.call(
+            "Txn", request | THROUGH_THE_LOG, repeatable=False, leader=leader
+        )
         member, revision = reply.header.member_id, reply.header.revision
-        point = await self._to_be_marked(reply.header.raft_term, revision)
-        await self._confirm_outcome(member, revision, _Outcome(transaction, reply.succeeded))
+        holders = await self._marked(Point(reply.header.raft_term, revision))
+        outcome = _Outcome(transaction, reply.succeeded)
+        await self._confirm_outcome(member, revision, outcome, holders)
         self._failover.confirm(revision)
-        if self._marks:
-            await self._marks.wait_for(point)
         return self._jumped(revision) if reply.succeeded else None
 
     async def usage(self) -> Usage:
@@ -162,11 +158,9 @@ class EtcdStore:
         await self._witnesses.close()
         await self._failover.close()
 
-    async def _to_be_marked(self, term: int, revision: int) -> Point:
-        """The marks move while a second copy is read."""
-        if self._marks:
-            await self._marks.ask_for(Point(term, revision))
-        return Point(term, revision)
+    def silences(self) -> dict[str, float]:
+        """By name, for how many seconds nodes have been silent while a majority answered."""
+        return self._marks.silences() if self._marks else {}
 
     def _in_turn(self, spans: Sequence[Span]) -> asyncio.Future[_FirstPages]:
         read = _Read(spans, self._loop.time(), INSISTS.get(), self._loop.create_future())
@@ -187,7 +181,7 @@ class EtcdStore:
         while self._spare_readers() >= 0 and (reads := self._next_reads()):
             spans = [span for read in reads for span in read.spans]
             try:
-                point, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES), 0)
+                point, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES))
             except Exception as error:
                 _fail(reads, error)
                 self._refuse_overdue()
@@ -222,10 +216,36 @@ class EtcdStore:
         overdue = [read for read in self._waiting if read.asked_at < asked_by and not read.insists]
         _fail(overdue, Unavailable("no majority of the nodes answered in time"))
 
-    async def _read_pages(self, spans: Sequence[Span], revision: int) -> _FirstPages:
+    async def _marked(self, point: Point) -> set[int]:
+        """Wait until a majority's marks cover it. Returns members that are known to hold it."""
+        if not self._marks:
+            return set()
+        await self._marks.wait_for(point)
+        return self._marks.holders(point)
+
+    async def _read_pages(self, spans: Sequence[Span], at: Point | None = None) -> _FirstPages:
+        """At that point, or else the newest. Raft's log is the way only if the marks show none."""
+        with contextlib.suppress(_Parted, Outlived):
+            if found := await self._read_by_marks(spans, at):
+                return found
+        revision = at.revision if at else 0
         with contextlib.suppress(_Parted):
             return await self._try_reading(spans, revision)
         return await self._try_reading(spans, revision)
+
+    async def _read_by_marks(self, spans: Sequence[Span], at: Point | None) -> _FirstPages | None:
+        least = 0 if at else self._failover.confirmed
+        if not (self._marks and self._failover.member):
+            return None
+        if not (at := at or await self._marks.poll()) or at.revision < least:
+            return None
+        await self._marks.ask_for(at)
+        first, second = await self._witnesses.two(spans, at.revision, self._marks.holders(at))
+        if (
+            not first or first.term != at.term
+        ):  # In another term, a revision may mean another write.
+            return None
+        return await self._confirm(first, spans, second)
 
     async def _try_reading(self, spans: Sequence[Span], revision: int) -> _FirstPages:
         if revision:  # A read at a named revision is right, or is refused.
@@ -236,12 +256,7 @@ class EtcdStore:
         first, other = await self._read_newest(spans)
         if not other or other.revision <= first.revision:
             return await self._confirm(first, spans)
-        besides = partial(self._witnesses.second, spans=spans, revision=other.revision)
-        asking = [asyncio.create_task(besides(each.member)) for each in (first, other)]
-        try:
-            newer, second = await asking[0], await asking[1]
-        finally:
-            drop(asking)
+        newer, second = await self._witnesses.two(spans, other.revision, [other.member])
         return await self._confirm(newer or first, spans, newer and second)
 
     async def _read_newest(self, spans: Sequence[Span]) -> tuple[Copy, Copy | None]:
@@ -262,7 +277,6 @@ class EtcdStore:
         self, first: Copy, spans: Sequence[Span], second: Copy | None = None
     ) -> _FirstPages:
         """The pages at its revision. A second copy of that revision may be at hand."""
-        point = await self._to_be_marked(first.term, first.revision)
         if not second or second.member == first.member:
             second = await self._witnesses.second(first.member, spans, first.revision)
         if not second:
@@ -273,13 +287,14 @@ class EtcdStore:
             pages = None if first.member in verdict.parted else verdict.pages
         if pages is None:
             raise _Parted("a node's store differs from the others': try again")
-        self._failover.confirm(first.revision)
-        return _FirstPages(point, pages)
+        return _FirstPages(Point(first.term, first.revision), pages)
 
-    async def _confirm_outcome(self, member: int, revision: int, outcome: _Outcome) -> None:
+    async def _confirm_outcome(
+        self, member: int, revision: int, outcome: _Outcome, holders: set[int]
+    ) -> None:
         """Raise Unavailable unless another member decided the commit alike, at that revision."""
         spans = outcome.spans()
-        second = await self._witnesses.second(member, spans, revision)
+        second = await self._witnesses.second(member, spans, revision, holders)
         if second and not outcome.shows_in(second.pages, revision):
             verdict = await self._verdict([second], spans, revision)
             if not outcome.shows_in(verdict.pages, revision):
@@ -304,20 +319,20 @@ class EtcdStore:
         await asyncio.sleep(_DOUBT_AGAIN_S)
 
     async def _whole(self, spans: Sequence[Span], first: _FirstPages) -> Snapshot:
-        if self._marks:
-            await self._marks.wait_for(first.point)
-        revision, pages = first.point.revision, zip(spans, first.pages, strict=True)
-        entries = [await self._read_on(span, page, revision) for span, page in pages]
-        return Snapshot(self._jumped(revision), entries)
+        await self._marked(point := first.point)
+        self._failover.confirm(point.revision)
+        pages = zip(spans, first.pages, strict=True)
+        entries = [await self._read_on(span, page, point) for span, page in pages]
+        return Snapshot(self._jumped(point.revision), entries)
 
-    async def _read_on(self, span: Span, page: Page, revision: int) -> list[Entry]:
+    async def _read_on(self, span: Span, page: Page, point: Point) -> list[Entry]:
         """All of a span, given its first page. Later pages are sized to hold about `PAGE_BYTES`."""
         entries = self._entries(page)
         while page.more and len(entries) != span.limit:
             page_bytes = sum(len(pair.key) + len(pair.value) for pair in page.pairs)
             most = max(1, min(4 * len(page.pairs), len(page.pairs) * PAGE_BYTES // page_bytes))
             rest = Span(entries[-1].key + b"\0", span.end, span.limit and span.limit - len(entries))
-            [page] = (await self._read_pages(_limited([rest], most), revision)).pages
+            [page] = (await self._read_pages(_limited([rest], most), point)).pages
             entries += self._entries(page)
         return entries
 

@@ -6,7 +6,6 @@ finds another member or leader.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -60,36 +59,40 @@ class Failover:
         self._trouble = ""
         self._late_call: asyncio.Timeout | None = None
         """The one whose lateness is the only reason for the search."""
-        self._confirmed = 0
+        self.confirmed = 0
         """The newest revision that a caller has been given. One member's word could be damage."""
         self._members_at: dict[str, int] = {}
         self._shunned_until: dict[str, float] = {}
+        self._detour_until = 0.0
+        """No call goes straight to the leader until then, since one has failed."""
 
     async def call(
-        self, method: Method, request: Mapping[str, object], *, repeatable: bool
+        self, method: Method, request: Mapping[str, object], *, repeatable: bool, leader: str = ""
     ) -> Message:
-        """What is not `repeatable` is sent again only if it was never taken."""
+        """What is not `repeatable` is sent again only if it was never taken.
+
+        While all is well, the first try goes to `leader`. A follower would pass the request on, and
+        hear of its outcome, only between its own syncs.
+        """
         give_up_at = self._loop.time() + PATIENCE_S
         if not self._route.term:
             self._search(f"{self._route.endpoint} has not answered yet")
+        is_well = self._found.is_set() and self._loop.time() > self._detour_until
+        if not is_well or self._is_shunned(leader):
+            leader = ""
         while await self._has_route(give_up_at):
             try:
-                return await self._attempt(method, request)
+                return await self._attempt(method, request, leader)
             except (StoreFull, Outlived):
                 raise
             except Unavailable as error:
+                if leader:
+                    self._detour_until, leader = self._loop.time() + SHUNNED_S, ""
                 self._search(str(error))
                 if not (repeatable or isinstance(error, NotSent)) or self._loop.time() > give_up_at:
                     break
                 await asyncio.sleep(PAUSE_S)
         raise Unavailable(f"no majority of the nodes answered ({self._trouble})")
-
-    async def glance(self, request: Mapping[str, object]) -> Message | None:
-        """Ask the member in use, once, for what it has. None if it is in doubt, late or behind."""
-        if self._route.term and self._found.is_set():
-            with contextlib.suppress(Unavailable):
-                return await self._ask(self._route.endpoint, "Txn", request, self._late_s())
-        return None
 
     @property
     def endpoint(self) -> str:
@@ -100,6 +103,11 @@ class Failover:
     def member(self) -> int:
         """The id of the one in use, or 0 if it has yet to answer."""
         return self._members_at.get(self._route.endpoint, 0)
+
+    @property
+    def late_s(self) -> float:
+        """When a call is in doubt."""
+        return max(LATE_S, min(4 * self.slowest_s, LONGEST_S + self.slowest_s))
 
     @property
     def limit_s(self) -> float:
@@ -113,7 +121,7 @@ class Failover:
 
     def confirm(self, revision: int) -> None:
         """From now on, a member that answers with an earlier one has failed."""
-        self._confirmed = max(self._confirmed, revision)
+        self.confirmed = max(self.confirmed, revision)
 
     def shun(self, member: int) -> None:
         """Leave a member whose store is not the others'."""
@@ -132,9 +140,6 @@ class Failover:
     def _is_shunned(self, endpoint: str) -> bool:
         return self._loop.time() < self._shunned_until.get(endpoint, 0)
 
-    def _late_s(self) -> float:
-        return max(LATE_S, min(4 * self.slowest_s, LONGEST_S + self.slowest_s))
-
     async def _has_route(self, give_up_at: float) -> bool:
         if self._found.is_set():
             return True
@@ -144,13 +149,13 @@ class Failover:
         except TimeoutError:
             return False
 
-    async def _attempt(self, method: Method, request: Mapping[str, object]) -> Message:
+    async def _attempt(self, method: Method, request: Mapping[str, object], leader: str) -> Message:
         route, sent_at, limit = self._route, self._loop.time(), asyncio.timeout(None)
-        late = self._loop.call_later(self._late_s(), self._search_beside, limit)
+        late = self._loop.call_later(self.late_s, self._search_beside, limit)
         try:
             async with limit:
                 self._in_flight[limit] = route
-                reply = await self._ask(route.endpoint, method, request, self.limit_s)
+                reply = await self._ask(leader or route.endpoint, method, request, self.limit_s)
         except TimeoutError:
             raise Unavailable(f"{route.endpoint} or its leader failed") from None
         finally:
@@ -169,7 +174,7 @@ class Failover:
         self, endpoint: str, method: Method, request: Mapping[str, object], timeout_s: float
     ) -> Message:
         """A member whose revision has fallen counts as failed, so no further call goes to it."""
-        seen = self._confirmed
+        seen = self.confirmed
         reply = await self._members.call(endpoint, method, request, timeout_s)
         self._members_at[endpoint] = reply.header.member_id
         if method == "Txn" and reply.header.revision < seen:  # A status may lag.

@@ -3,49 +3,22 @@
 A node's mark says, in its memory, how far its log has come. A disk that goes back behind its mark
 may not vote. So every later majority has a member that holds what a majority's marks have covered.
 Marks are moved on demand and need no disk, so their cost does not grow with what is written.
+
+It follows that a poll of any majority's marks finds all that anyone has been given. So a read needs
+neither Raft nor a sync to be linearizable. See journal/quorum-reads.md.
 """
 
 import asyncio
-import contextlib
-from collections.abc import AsyncIterator, Mapping
-from typing import NamedTuple
-
-import aiohttp
-import msgspec
-from yarl import URL
+from collections.abc import Mapping, Sequence
 
 from fabricsearch.store.base import Unavailable
-from fabricsearch.store.etcd_failover import LONGEST_PAUSE_S, PAUSE_S, STARVED_S, Failover
-from fabricsearch.store.etcd_member import EtcdConfig, socket_for
-from fabricsearch.store.etcd_witnesses import Witnesses, drop
+from fabricsearch.store.etcd_failover import STARVED_S, Failover
+from fabricsearch.store.etcd_links import ASK_AGAIN_S, LATE_S, Dialler, Link, Links, Marked, Point
+from fabricsearch.store.etcd_member import EtcdConfig
+from fabricsearch.store.etcd_witnesses import Witnesses
 
-LATE_S = 0.04
-"""After this, a further node is asked."""
-ASK_AGAIN_S = 0.25
-"""Only a packet that goes unconfirmed shows that a machine has lost its power."""
-_CONNECT_S = 30.0
-_CLOSE_SOON = aiohttp.ClientWSTimeout(ws_close=0.1)
-
-
-class Point(NamedTuple):
-    """How far a member has applied its log.
-
-    Within a term all members apply one leader's log, so there a revision has one meaning.
-    """
-
-    term: int
-    revision: int
-
-    def covers(self, other: "Point") -> bool:
-        return self.term == other.term and self.revision >= other.revision
-
-
-class Marked(msgspec.Struct, frozen=True, array_like=True):
-    """A node's answer: what its mark covers, and the voters as of then."""
-
-    member: int
-    point: Point
-    voters: tuple[int, ...]
+_STRAGGLERS_S = 0.005
+"""The wait for more answers to a poll than it needs. They may spare moving the marks."""
 
 
 class Overtaken(Unavailable):
@@ -62,63 +35,52 @@ def covered_by(marks: Mapping[int, Marked]) -> Point | None:
     return max(reached, default=None)
 
 
-class _Link:
-    """A connection to one node. It has one question open at a time."""
+def newest_shown(answers: Sequence[Marked]) -> Point | None:
+    """The furthest that a majority's marks can have covered before these answers to one poll.
 
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        self.mark: Marked | None = None
-        self.took_s = 0.0
-        self._socket = socket
-        self._now = asyncio.get_running_loop().time
-        self._asked_at = self._open_since = 0.0
-
-    def is_prompt(self) -> bool:
-        return max(self.took_s, self._open_s()) < LATE_S
-
-    async def ask(self, wanted: Point) -> None:
-        is_due = not self._open_since or self._now() > self._asked_at + ASK_AGAIN_S
-        if is_due and not (self.mark and self.mark.point >= wanted):
-            self._asked_at = self._now()
-            self._open_since = self._open_since or self._asked_at
-            with contextlib.suppress(ConnectionError):
-                await self._socket.send_bytes(msgspec.msgpack.encode(wanted))
-
-    async def answers(self) -> AsyncIterator[Marked]:
-        async for message in self._socket:
-            if message.type == aiohttp.WSMsgType.BINARY:
-                self.mark = msgspec.msgpack.decode(message.data, type=Marked)
-                self.took_s, self._open_since = self._open_s(), 0
-                yield self.mark
-
-    def _open_s(self) -> float:
-        return self._now() - self._open_since if self._open_since else 0
+    None unless they come from a majority, and name the same voters. A majority from before or
+    after a change of those still includes half of them.
+    """
+    if len({frozenset(answer.voters) for answer in answers}) != 1:
+        return None
+    voters = answers[0].voters
+    points = sorted({a.member: a.point for a in answers if a.member in voters}.values())
+    return points[len(voters) // 2] if 2 * len(points) > len(voters) else None
 
 
 class Marks:
-    """All servers ask the same majority of the voters' nodes, and more while some are late."""
+    """Servers poll all of the voters' nodes. They have the same majority move, and more if late."""
 
     def __init__(self, config: EtcdConfig, failover: Failover, witnesses: Witnesses) -> None:
-        self._config, self._failover, self._witnesses = config, failover, witnesses
+        assert config.marks
+        self._failover, self._witnesses = failover, witnesses
         self._loop = asyncio.get_running_loop()
         self._wanted = self._covered = Point(0, 0)
-        self._waiting: dict[asyncio.Future[None], Point] = {}
-        self._links: dict[str, _Link] = {}
-        self._linking: dict[str, asyncio.Task[None]] = {}
-        connector = aiohttp.TCPConnector(
-            ssl=config.tls.client_context() if config.tls else True, socket_factory=socket_for
-        )
-        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
+        self._waiting: dict[asyncio.Future[None], Point | int] = {}
+        self._polls = 0
+        self._polled_at = 0.0
+        """When the last poll began that a majority answered."""
+        self._links = Links(Dialler(config.marks, config.tls), self._heard, self._limit_s)
 
-    async def ask_for(self, point: Point) -> None:
-        """Set the marks moving, while the caller has other things to wait for."""
-        if self._covered.covers(point):
-            return
-        self._wanted = max(self._wanted, point) if self._waiting else point
-        needed = len(self._linking) // 2 + 1
-        for _, link in sorted(self._links.items()):
-            if needed:
-                needed -= link.is_prompt()
-                await link.ask(self._wanted)
+    async def poll(self) -> Point | None:
+        """A point that includes all that any server had been given before the call.
+
+        None if a majority does not soon vouch for one.
+        """
+        await self._link()
+        self._polls = number = self._polls + 1
+        began = self._loop.time()
+        give_up_at = began + self._failover.late_s
+        for link in self._links.open.values():
+            await link.poll(number)
+        while True:
+            point, is_final = self._outcome(number)
+            if point:
+                self._polled_at = max(self._polled_at, began)
+                give_up_at = min(give_up_at, self._loop.time() + _STRAGGLERS_S)
+            if is_final or (left_s := give_up_at - self._loop.time()) <= 0:
+                return point
+            await self._until_news(number, left_s)
 
     async def wait_for(self, point: Point) -> None:
         """Raises Unavailable if they do not come to cover it."""
@@ -130,63 +92,94 @@ class Marks:
                 raise Unavailable("no majority of the nodes answered (too few noted an answer)")
             if waited_s > ASK_AGAIN_S:
                 self._witnesses.list_soon()
-            self._link_to({voter.endpoint for voter in await self._witnesses.others(0)})
+            await self._link()
             await self.ask_for(point)
             if not self._covered.covers(point):
                 await self._until_news(point, min(LATE_S + waited_s, ASK_AGAIN_S))
 
+    async def ask_for(self, point: Point) -> None:
+        """Set the marks moving, while the caller has other things to wait for."""
+        if self._covered.covers(point):
+            return
+        self._wanted = max([point, *(p for p in self._waiting.values() if isinstance(p, Point))])
+        needed = self._links.majority
+        for link in self._links.open.values():
+            if needed:
+                needed -= link.is_prompt()
+                await link.ask(self._wanted)
+
+    def holders(self, point: Point) -> set[int]:
+        """The members nearby that are known to have applied it."""
+        return {mark.member for mark in self._nearby().values() if mark.point.covers(point)}
+
+    def leader(self) -> str:
+        """The endpoint of the member that leads, if it is known and nearby."""
+        for endpoint, mark in self._nearby().items():
+            if mark.leader == mark.member and mark.point.term == self._covered.term:
+                return endpoint
+        return ""
+
+    def silences(self) -> dict[str, float]:
+        """By name, for how many seconds nodes have been silent while a majority answered."""
+        silent = self._links.silent_since().items()
+        return {node: self._polled_at - at for node, at in silent if at < self._polled_at}
+
     async def close(self) -> None:
         """Close every connection."""
-        drop(self._linking.values())
-        await asyncio.gather(*self._linking.values(), return_exceptions=True)
-        await self._session.close()
+        await self._links.close()
 
-    async def _until_news(self, point: Point, timeout_s: float) -> None:
-        self._waiting[news := self._loop.create_future()] = point
+    async def _link(self) -> None:
+        self._links.link_to({voter.endpoint for voter in await self._witnesses.others(0)})
+
+    def _outcome(self, poll: int) -> tuple[Point | None, bool]:
+        """By the answers so far, and whether further ones could not better it."""
+        links = self._links.open.values()
+        answers = [link.polled for link in links if link.polled.poll >= poll]
+        awaited = [link for link in links if link.polled.poll < poll]
+        if point := newest_shown([answer for answer in answers if answer.voters]):
+            return point, self._covered.covers(point) or not any(map(Link.is_near, awaited))
+        return None, not awaited or len(links) < self._links.majority
+
+    async def _until_news(self, question: Point | int, timeout_s: float) -> None:
+        self._waiting[news := self._loop.create_future()] = question
+        timer = self._loop.call_later(timeout_s, _wake, news)
         try:
-            await asyncio.wait([news], timeout=timeout_s)
+            await news
         finally:
+            timer.cancel()
             del self._waiting[news]
 
     def _limit_s(self) -> float:
         """Supervisors may be starved while their members are not."""
-        slowest_s = max((link.took_s for link in self._links.values()), default=0)
+        slowest_s = max((link.took_s for link in self._links.open.values()), default=0)
         return max(self._failover.limit_s, min(4 * slowest_s, STARVED_S))
 
     def _marks(self) -> dict[int, Marked]:
-        return {link.mark.member: link.mark for link in self._links.values() if link.mark}
+        return {link.mark.member: link.mark for link in self._links.open.values() if link.mark}
 
-    def _link_to(self, endpoints: set[str]) -> None:
-        drop([self._linking.pop(endpoint) for endpoint in self._linking.keys() - endpoints])
-        for endpoint in endpoints - self._linking.keys():
-            self._linking[endpoint] = asyncio.create_task(self._keep_linked(endpoint))
+    def _nearby(self) -> dict[str, Marked]:
+        links = self._links.open.items()
+        return {
+            at: link.mark for at, link in links if link.mark and link.is_direct and link.is_near()
+        }
 
-    async def _keep_linked(self, endpoint: str) -> None:
-        """A voter that has never run has no endpoint."""
-        url, at, pause_s = URL(endpoint), self._config.marks, PAUSE_S
-        while at and url.port:
-            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
-                node = url.with_port(url.port + at.port_offset).with_path(at.path)
-                async with asyncio.timeout(max(self._limit_s(), _CONNECT_S)):
-                    socket = await self._session.ws_connect(node, timeout=_CLOSE_SOON)
-                async with socket:
-                    await self._listen(endpoint, _Link(socket))
-            await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
-
-    async def _listen(self, endpoint: str, link: _Link) -> None:
-        self._links[endpoint] = link
-        try:
-            await self.ask_for(self._wanted)
-            async for mark in link.answers():
-                self._take(mark)
-                await self.ask_for(self._wanted)
-        finally:
-            del self._links[endpoint]
-
-    def _take(self, mark: Marked) -> None:
-        reached = covered_by(self._marks())
-        if reached and not self._covered.covers(reached):
+    async def _heard(self, link: Link) -> None:
+        is_news = link.mark and not self._covered.covers(link.mark.point)
+        if is_news and (reached := covered_by(self._marks())) and not self._covered.covers(reached):
             self._covered = reached
-        for news, point in self._waiting.items():
-            if not news.done() and (self._covered.covers(point) or mark.point.term > point.term):
-                news.set_result(None)
+        term = link.mark.point.term if link.mark else 0
+        for news, question in self._waiting.items():
+            if isinstance(question, int):
+                if any(self._outcome(question)):
+                    _wake(news)
+            elif self._covered.covers(question) or term > question.term:
+                _wake(news)
+        if any(isinstance(question, int) for question in self._waiting.values()):
+            await link.poll(self._polls)
+        if self._wanted > self._covered:
+            await self.ask_for(self._wanted)
+
+
+def _wake(news: asyncio.Future[None]) -> None:
+    if not news.done():
+        news.set_result(None)

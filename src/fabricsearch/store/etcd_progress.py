@@ -34,10 +34,11 @@ class OwnMember:
             return Progress(status.header.member_id, status.header.revision, *log, status.leader)
         return None
 
-    async def voters(self) -> tuple[int, ...] | None:
+    async def voters(self) -> dict[int, list[str]] | None:
+        """Their endpoints, by id."""
         with contextlib.suppress(Unavailable):
             listing = await self._members.call(self._endpoint, "MemberList", {}, STARVED_S)
-            return tuple(each.id for each in listing.members if not each.is_learner)
+            return {each.id: [*each.client_urls] for each in listing.members if not each.is_learner}
         return None
 
     async def aclose(self) -> None:

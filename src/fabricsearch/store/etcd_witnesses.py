@@ -66,10 +66,31 @@ class Witnesses:
         """The list of the voters may be why a call gets nowhere."""
         self._listed_at = min(self._listed_at, self._loop.time() - LIST_S + 4 * PAUSE_S)
 
-    async def second(self, member: int, spans: Sequence[Span], revision: int) -> Copy | None:
-        """Another voter's copy, at that revision or else the newest. None if there is no other."""
+    async def two(
+        self, spans: Sequence[Span], revision: int, holders: Collection[int]
+    ) -> tuple[Copy | None, Copy | None]:
+        """Two copies of a revision, read at once. If one voter fails, both may be another's."""
+        own = self._failover.member
+        voters = [voter.id for voter in await self.others(0)]
+        one, other, *_ = *sorted(voters, key=lambda id: (id not in holders, id != own)), 0
+        if not other:
+            return await self.second(0, spans, revision), None
+        beside = asyncio.create_task(self.second(one, spans, revision, [other]))
+        try:
+            return await self.second(other, spans, revision, [one]), await beside
+        finally:
+            drop([beside])
+
+    async def second(
+        self, member: int, spans: Sequence[Span], revision: int, holders: Collection[int] = ()
+    ) -> Copy | None:
+        """Another voter's copy, at that revision or else the newest. None if there is no other.
+
+        Those that are known to hold the revision are asked first.
+        """
         give_up_at = self._loop.time() + PATIENCE_S
         while others := await self.others(member):
+            others.sort(key=lambda voter: voter.id not in holders)
             try:
                 return await self._first_of(others, spans, revision)
             except Outlived:

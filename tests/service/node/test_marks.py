@@ -1,16 +1,20 @@
 """Nothing is acknowledged or shown before a majority's marks cover it, on real nodes."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
 import pytest
+from aiohttp import WSServerHandshakeError
 
 from fabricsearch.service.node.etcd_files.etcd_log import segments
 from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
 from fabricsearch.store.base import Span, Transaction
+from fabricsearch.store.etcd_links import Dialler
 from tests.store.etcd_cluster import patiently
 
 _WRITE = Transaction(puts=[(b"key", b"acknowledged")])
@@ -73,3 +77,36 @@ async def test_answers_wait_for_any_majority_s_marks_and_for_no_more(cluster):
         assert not done
         signal_supervisors(nodes, signal.SIGCONT, "n1")
         await asyncio.gather(*calls)
+
+
+async def test_a_server_that_reaches_no_majority_has_its_marks_relayed(cluster, monkeypatch):
+    nodes, connect = await cluster(), Dialler.connect
+    reached = nodes.plan.nodes["n1"].url(ETCD, tls=False)
+
+    async def connect_unless_cut(dialler, endpoint, relay, timeout_s):
+        if (relay or endpoint) != reached:
+            raise ConnectionRefusedError
+        return await connect(dialler, endpoint, relay, timeout_s)
+
+    async with contextlib.aclosing(Dialler(nodes.plan.marks, None)) as dialler:
+        with pytest.raises(WSServerHandshakeError, match="404"):
+            await dialler.connect(nodes.spare_address().url(ETCD, tls=False), reached)
+    monkeypatch.setattr(Dialler, "connect", connect_unless_cut)
+    await nodes.save(3)
+    await nodes.check()
+
+
+async def test_reads_find_the_last_write_without_going_through_the_log(cluster, monkeypatch):
+    nodes, logged = await cluster(), []
+    async with nodes.store("n1") as store, nodes.store("n3") as reader:
+        await patiently(reader.read)
+        by_the_log = reader._read_newest
+        monkeypatch.setattr(reader, "_read_newest", lambda x: logged.append(x) or by_the_log(x))
+        for number in range(60):
+            if number == 30:
+                signal_supervisors(nodes, signal.SIGSTOP, "n2")
+            revision = await patiently(lambda: store.commit(_WRITE))
+            [[found]] = (await patiently(lambda: reader.read(Span(b"key")))).spans
+            assert found.revision >= revision
+        assert len(logged) < 30
+        assert max(silences := reader.silences(), key=silences.get) == "n2"

@@ -34,7 +34,9 @@ TUNING = {
     "strict-reconfig-check": "false",  # It adds no learner while any other member is down.
     "snapshot-count": 10_000,  # Entries stay in memory until the next snapshot.
     "max-wals": 2,  # A start reads every old log file that is kept, 64 MB each.
-    "backend-batch-interval": "25ms",  # All calls wait while a batch is synced, so keep it small.
+    # All calls wait for a batch's two syncs. So it is small under load, and rare on slow disks.
+    "backend-batch-limit": 400,
+    "backend-batch-interval": "5s",
     "logger": "zap",
     "log-level": "error",
 }

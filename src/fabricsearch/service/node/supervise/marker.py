@@ -8,7 +8,8 @@ import time
 from collections.abc import Callable
 
 import msgspec
-from aiohttp import WSMsgType, web
+from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType, web
+from msgspec.structs import replace
 
 from fabricsearch.service.common.timing import wait
 from fabricsearch.service.node.host.site import Site
@@ -16,7 +17,7 @@ from fabricsearch.service.node.peers.remote import ASK_S
 from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.service.node.storage.proof import Proof
-from fabricsearch.store.etcd_marks import Marked, Point
+from fabricsearch.store.etcd_links import Dialler, Marked, Point, Question
 from fabricsearch.store.etcd_progress import OwnMember
 
 MARK_S = 0.1
@@ -24,7 +25,10 @@ MARK_S = 0.1
 REST_S = 0.01
 """The least between two moves. All who ask meanwhile share the next."""
 
+_QUESTION = msgspec.msgpack.Decoder(Question)
+
 Process = subprocess.Popen[bytes]
+_Socket = web.WebSocketResponse | ClientWebSocketResponse
 
 
 class Marker:
@@ -34,10 +38,12 @@ class Marker:
         self._proof, self._running = proof, running
         endpoint = site.nearest.url(ETCD, site.plan.tls)
         self._own = OwnMember(endpoint, site.plan.etcd_cluster_id, site.tls)
-        self._marked: Marked | None = None
+        self._dialler = Dialler(site.plan.marks, site.tls)
+        self._marked = self._sign_of_life = Marked(0, Point(0, 0), (), node=site.name)
         self._wanted: dict[web.WebSocketResponse, Point] = {}
         self._is_asked = asyncio.Event()
-        self._voters: tuple[int, ...] = ()
+        self._voters: dict[int, list[str]] = {}
+        self._listing: asyncio.Task[None] | None = None
         self._asked_at = self._listed_at = -math.inf
         self._asking_since = math.inf
         self.has_leader = False
@@ -45,28 +51,52 @@ class Marker:
         """Whether the stamp was changed under the member."""
 
     async def serve(self, request: web.Request) -> web.WebSocketResponse:
-        """A server names a point, and is answered once the mark is at least there."""
+        """A server polls the mark, or names a point and is answered once the mark is there."""
+        if "to" in request.query:
+            return await self._relay(request, request.query["to"])
         await (socket := web.WebSocketResponse()).prepare(request)
         try:
             async for message in socket:
                 if message.type == WSMsgType.BINARY:
-                    self._wanted[socket] = msgspec.msgpack.decode(message.data, type=Point)
-                    await self._answer(socket)
-                    if socket in self._wanted:
-                        self._asked_at = time.monotonic()
-                        self._is_asked.set()
+                    await self._take(socket, _QUESTION.decode(message.data))
         finally:
             self._wanted.pop(socket, None)
         return socket
 
     async def run(self) -> None:
-        async with contextlib.aclosing(self._own), asyncio.TaskGroup() as tasks:
+        closing = contextlib.aclosing
+        async with closing(self._own), closing(self._dialler), asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_moving())
             while True:
                 await asyncio.sleep(MARK_S)
                 if self._member():
                     with contextlib.suppress(OSError):
                         self._look_at_files()
+
+    async def _take(self, socket: web.WebSocketResponse, question: Question) -> None:
+        if isinstance(question, int):
+            vouches = await self._knows_voters(MARK_S) and self._marked.voters == (*self._voters,)
+            answer = replace(self._marked if vouches else self._sign_of_life, poll=question)
+            await _send(socket, msgspec.msgpack.encode(answer))
+            return
+        self._wanted[socket] = question
+        await self._answer(socket)
+        if socket in self._wanted:
+            self._asked_at = time.monotonic()
+            self._is_asked.set()
+
+    async def _relay(self, request: web.Request, endpoint: str) -> web.WebSocketResponse:
+        """For a server that cannot reach another voter's node. It calls no other address."""
+        if not (await self._knows_voters() and [endpoint] in self._voters.values()):
+            raise web.HTTPNotFound
+        try:
+            onward = await self._dialler.connect(endpoint)
+        except (ClientError, OSError) as error:
+            raise web.HTTPServiceUnavailable from error
+        async with onward:
+            await (socket := web.WebSocketResponse()).prepare(request)
+            await asyncio.gather(_pipe(socket, onward), _pipe(onward, socket))
+        return socket
 
     def _member(self) -> Process | None:
         member = self._running()
@@ -107,19 +137,38 @@ class Marker:
             if is_touched and self._proof.has_same_files():
                 self._proof.accept_touch(stamp)
         self.is_touched |= is_touched
-        if status and self._wanted and await self._knows_voters():
-            self._marked = Marked(status.member, Point(status.term, status.revision), self._voters)
+        if status and await self._knows_voters():
+            point, node = Point(status.term, status.revision), self._marked.node
+            self._marked = Marked(status.member, point, (*self._voters,), status.leader, node)
 
-    async def _knows_voters(self) -> bool:
+    async def _knows_voters(self, timeout_s: float | None = None) -> bool:
         """A list that lacks the last change will do, as its majorities meet the next one's."""
-        if (now := time.monotonic()) > self._listed_at + MARK_S:
-            if not (voters := await self._own.voters()):
-                return False
-            self._voters, self._listed_at = voters, now
-        return True
+        since = time.monotonic() - MARK_S
+        for _ in range(2):  # The list that is under way may be too old.
+            if self._listed_at < since and self._member():
+                if not self._listing or self._listing.done():
+                    self._listing = asyncio.create_task(self._list())
+                await asyncio.wait([self._listing], timeout=timeout_s)
+        return self._listed_at >= since
+
+    async def _list(self) -> None:
+        began = time.monotonic()
+        if voters := await self._own.voters():
+            self._voters, self._listed_at = voters, began
 
     async def _answer(self, socket: web.WebSocketResponse) -> None:
-        if self._marked and socket in self._wanted and self._marked.point >= self._wanted[socket]:
+        if socket in self._wanted and self._marked.point >= self._wanted[socket]:
             del self._wanted[socket]
-            with contextlib.suppress(ConnectionError):
-                await socket.send_bytes(msgspec.msgpack.encode(self._marked))
+            await _send(socket, msgspec.msgpack.encode(self._marked))
+
+
+async def _send(socket: _Socket, data: bytes) -> None:
+    with contextlib.suppress(ConnectionError):
+        await socket.send_bytes(data)
+
+
+async def _pipe(source: _Socket, sink: _Socket) -> None:
+    async for message in source:
+        if message.type == WSMsgType.BINARY:
+            await _send(sink, message.data)
+    await sink.close()
