@@ -43,7 +43,7 @@ def test_a_majority_is_one_of_the_voters_as_they_were_at_the_point():
 @pytest.mark.parametrize("change", [-1, 0, 1])
 def test_a_poll_finds_all_that_was_shown_even_across_a_change_of_voters(count, change):
     polled, shown_by = tuple(range(count)), tuple(range(max(1, count + change)))
-    for points in product(POINTS[1:4], repeat=max(count, len(shown_by))):
+    for points in product([Point(2, n) for n in range(3)], repeat=max(count, len(shown_by))):
         shown = covered_by({n: Marked(n, points[n], shown_by) for n in shown_by})
         for size in range(1, count + 1):
             for some in combinations(polled, size):

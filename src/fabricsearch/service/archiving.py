@@ -23,6 +23,7 @@ from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View
 from fabricsearch.service.reuse.heirs import no_running_heir
 from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction
+from fabricsearch.store.tasks import begin
 
 
 async def close_until(store: Store, campaign: str, until: float) -> None:
@@ -52,6 +53,7 @@ async def reopen(store: Store, view: View) -> bool:
 
 async def try_archiving(context: Context, view: View, upto: Place) -> bool:
     """False if the campaign has yet to be repacked, or has changed meanwhile."""
+    no_heir = begin(no_running_heir(context.store, view.campaign))
     await view.refresh()
     control, campaign = view.control, view.campaign
     if control.archived:
@@ -69,7 +71,7 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
             raise _no_room(campaign)
         context.queue.to_archive.add(campaign)
         return False
-    guards = [*await view.nothing_newer(), await no_running_heir(context.store, campaign)]
+    guards = [*await view.nothing_newer(), await no_heir]
     _check_copied(view, upto)
     if view.control != control:
         return False

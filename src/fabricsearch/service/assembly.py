@@ -19,7 +19,7 @@ from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.hub import Hub
 from fabricsearch.service.migrations import check_release, migrate
-from fabricsearch.service.ownership.manager import OwnershipManager
+from fabricsearch.service.ownership.manager import OwnershipManager, Silences
 from fabricsearch.service.reader.homes import Homes
 from fabricsearch.service.reader.view import Views
 from fabricsearch.store.base import Store
@@ -43,7 +43,7 @@ def new_context(store: Store, settings: Settings) -> Context:
 
 @contextlib.asynccontextmanager
 async def running(
-    store: Store, settings: Settings, breeders: Breeders | None = None
+    store: Store, settings: Settings, breeders: Breeders | None = None, silences: Silences = dict
 ) -> AsyncIterator[Server]:
     """A server that takes its share of the partitions and campaigns for as long as it is open.
 
@@ -56,7 +56,7 @@ async def running(
         context = new_context(store, settings)
         views = Views(store)
         ownership, evaluations = (
-            OwnershipManager(context, breeders, views),
+            OwnershipManager(context, breeders, views, silences),
             UserEvaluations(context),
         )
         campaigns = Campaigns(context, views, evaluations, ownership.hurry)
@@ -64,7 +64,7 @@ async def running(
             async with asyncio.TaskGroup() as group:
                 parts = context.clock.run(), context.room.run(), _take_part(context, ownership)
                 tasks = [*map(group.create_task, parts)]
-                homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls))
+                homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls()))
                 hub = Hub(context, ownership, evaluations)
                 yield Server(campaigns, hub, context.counters, homes, contact)
                 for task in tasks:

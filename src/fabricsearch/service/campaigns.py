@@ -261,8 +261,8 @@ class Campaigns(Readers):
             if self._context.clock.now() > deadline:
                 raise Unavailable(f"campaign {campaign} is still being repacked")
             await asyncio.sleep(4 * PAUSE_S)
-        tidying = drop_leaked_summaries(self._store, campaign)
-        return (await asyncio.gather(self.status(team, campaign), tidying))[0]
+        await drop_leaked_summaries(self._store, campaign)
+        return self._status_of(view, changed(view.control, archived=True))
 
     async def delete(self, team: str | None, campaign: str) -> None:
         """One commit, which works even if the store is full or the campaign's records are damaged.

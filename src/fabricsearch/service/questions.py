@@ -20,7 +20,7 @@ from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.reuse.own import read_proposals
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import Store, StoreFull
-from fabricsearch.store.etcd_witnesses import drop
+from fabricsearch.store.tasks import drop
 
 Compute = Callable[..., Coroutine[None, None, Any]]
 """Takes a team, a function and its arguments, and calls that where it cannot hold up the server."""

@@ -17,6 +17,7 @@ from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, fro
 from fabricsearch.service.common.errors import OtherRelease
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log.integrity import is_whole
+from fabricsearch.service.ownership.manager import Silences
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.service.system.resources import allow_more_open_files
 from fabricsearch.store.base import Store
@@ -32,6 +33,7 @@ async def serve_until_told(
     listener: socket.socket,
     breeders: BreederProcesses,
     tls: Tls | None = None,
+    silences: Silences = dict,
 ) -> None:
     """Serve until SIGTERM, and then close the store and the breeders."""
     stop = asyncio.Event()
@@ -39,7 +41,7 @@ async def serve_until_told(
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(store.close)
         stack.push_async_callback(breeders.aclose)
-        server = await stack.enter_async_context(running(store, settings, breeders))
+        server = await stack.enter_async_context(running(store, settings, breeders, silences))
         async with serve_api(
             server,
             store,
@@ -60,10 +62,9 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
     )
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
     listener = socket.create_server((config.listen_host, config.listen_port), family=family)
-    store: Store = EtcdStore(config.etcd, is_whole)
-    if config.until_key:
-        store = UntilWritten(store, config.until_key)
-    await serve_until_told(store, settings, config, listener, breeders, config.tls)
+    etcd = EtcdStore(config.etcd, is_whole)
+    store: Store = UntilWritten(etcd, config.until_key) if config.until_key else etcd
+    await serve_until_told(store, settings, config, listener, breeders, config.tls, etcd.silences)
 
 
 def main() -> None:

@@ -35,8 +35,9 @@ from fabricsearch.store.etcd_lone import check_keys
 from fabricsearch.store.etcd_marks import Marks, Overtaken
 from fabricsearch.store.etcd_member import EtcdConfig, Outlived, out_of_space
 from fabricsearch.store.etcd_messages import VALUE, VERSION, bounds, reading
-from fabricsearch.store.etcd_witnesses import Witnesses, drop
+from fabricsearch.store.etcd_witnesses import Witnesses
 from fabricsearch.store.jumps import jumped
+from fabricsearch.store.tasks import drop
 
 READS_AT_ONCE = 5
 """Further reads wait, and then go in one call. So each costs less as the machines get busier."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from yarl import URL
 
 from fabricsearch.store.etcd_failover import LONGEST_PAUSE_S, PAUSE_S, STARVED_S
 from fabricsearch.store.etcd_member import MarksAt, socket_for
-from fabricsearch.store.etcd_witnesses import drop
+from fabricsearch.store.tasks import drop
 from fabricsearch.store.tls import Tls
 
 LATE_S = 0.04
@@ -152,7 +153,7 @@ class Links:
         """By their members' endpoints, in order."""
         self._dialler, self._heard, self._limit_s = dialler, heard, limit_s
         self._linking: dict[str, asyncio.Task[None]] = {}
-        self._closed_at: dict[str, float] = {}
+        self._hung_up: dict[str, str] = {}
 
     @property
     def majority(self) -> int:
@@ -164,9 +165,10 @@ class Links:
             self._linking[endpoint] = asyncio.create_task(self._keep_linked(endpoint))
 
     def silent_since(self) -> dict[str, float]:
-        """By name, the nodes that have hung up or have yet to answer a poll."""
+        """By name, the nodes that have yet to answer a poll. Those that hung up have -inf."""
         polled = {link.polled.node: link.poll_open_since for link in self.open.values()}
-        return {node: since for node, since in (self._closed_at | polled).items() if since}
+        hung_up = dict.fromkeys(self._hung_up.values(), -math.inf)
+        return {node: since for node, since in (hung_up | polled).items() if since}
 
     async def close(self) -> None:
         drop(self._linking.values())
@@ -214,5 +216,4 @@ class Links:
                         await self._heard(link)
                 finally:
                     self.open = {at: each for at, each in self.open.items() if each is not link}
-                    now = asyncio.get_running_loop().time()
-                    self._closed_at[link.polled.node] = link.poll_open_since or now
+                    self._hung_up[endpoint] = link.polled.node or self._hung_up.get(endpoint, "")

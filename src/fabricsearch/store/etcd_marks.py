@@ -17,6 +17,7 @@ from fabricsearch.store.etcd_links import ASK_AGAIN_S, LATE_S, Dialler, Link, Li
 from fabricsearch.store.etcd_member import EtcdConfig
 from fabricsearch.store.etcd_witnesses import Witnesses
 
+_REMEMBERED_S = 30.0
 _STRAGGLERS_S = 0.005
 """The wait for more answers to a poll than it needs. They may spare moving the marks."""
 
@@ -58,6 +59,7 @@ class Marks:
         self._wanted = self._covered = Point(0, 0)
         self._waiting: dict[asyncio.Future[None], Point | int] = {}
         self._polls = 0
+        self._slowest_poll_s = self._slowest_poll_at = 0.0
         self._polled_at = 0.0
         """When the last poll began that a majority answered."""
         self._links = Links(Dialler(config.marks, config.tls), self._heard, self._limit_s)
@@ -120,9 +122,12 @@ class Marks:
         return ""
 
     def silences(self) -> dict[str, float]:
-        """By name, for how many seconds nodes have been silent while a majority answered."""
-        silent = self._links.silent_since().items()
-        return {node: self._polled_at - at for node, at in silent if at < self._polled_at}
+        """By name, for how many seconds nodes have been silent while a majority answered.
+
+        Where answers have lately been slow, twice that delay does not count.
+        """
+        until = self._polled_at - 2 * self._slow_poll_s()
+        return {node: until - at for node, at in self._links.silent_since().items() if at < until}
 
     async def close(self) -> None:
         """Close every connection."""
@@ -149,6 +154,10 @@ class Marks:
             timer.cancel()
             del self._waiting[news]
 
+    def _slow_poll_s(self) -> float:
+        age_s = self._loop.time() - self._slowest_poll_at
+        return self._slowest_poll_s * max(0, 1 - age_s / _REMEMBERED_S)
+
     def _limit_s(self) -> float:
         """Supervisors may be starved while their members are not."""
         slowest_s = max((link.took_s for link in self._links.open.values()), default=0)
@@ -164,6 +173,8 @@ class Marks:
         }
 
     async def _heard(self, link: Link) -> None:
+        if (took_s := min(link.poll_took_s, 1)) > self._slow_poll_s():
+            self._slowest_poll_s, self._slowest_poll_at = took_s, self._loop.time()
         is_news = link.mark and not self._covered.covers(link.mark.point)
         if is_news and (reached := covered_by(self._marks())) and not self._covered.covers(reached):
             self._covered = reached

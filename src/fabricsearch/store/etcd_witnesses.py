@@ -9,7 +9,7 @@ import contextlib
 import math
 from collections.abc import Collection, Sequence
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from fabricsearch.store.base import Span, Unavailable
 from fabricsearch.store.etcd_copies import Copy, IsWhole, Verdict, broken, judge
@@ -17,6 +17,7 @@ from fabricsearch.store.etcd_failover import CALLS_AHEAD, PATIENCE_S, PAUSE_S, F
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_member import NotReached, Outlived
 from fabricsearch.store.etcd_messages import reading
+from fabricsearch.store.tasks import begin, drop
 
 LIST_S = 2.0
 """How long a list of the voters is used, while one of them answers."""
@@ -158,8 +159,7 @@ class Witnesses:
         endpoint = self._failover.endpoint
         if endpoint not in self._listings or self._listings[endpoint].done():
             self._listed_at = self._loop.time()
-            self._listings[endpoint] = asyncio.create_task(self._list(endpoint))
-            self._listings[endpoint].add_done_callback(_ignore)
+            self._listings[endpoint] = begin(self._list(endpoint))
         return self._listings[endpoint]
 
     async def _list(self, endpoint: str) -> None:
@@ -226,15 +226,3 @@ class Witnesses:
 
 async def _next_done(asked: _Asked, timeout_s: float | None) -> tuple[_Asked, _Asked]:
     return await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-
-
-def drop(asked: Collection[asyncio.Task[Any]]) -> None:
-    """Cancel calls whose answers and errors nobody wants."""
-    for task in asked:
-        task.cancel()
-        task.add_done_callback(_ignore)
-
-
-def _ignore(ended: asyncio.Task[Any]) -> None:
-    if not ended.cancelled():
-        ended.exception()

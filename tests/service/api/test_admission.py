@@ -3,14 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
-import pytest
-
 from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.sqlite import SqliteStore
 from tests.service.api.test_failures import as_admin, serving
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes on every read that comes")
 async def test_a_starved_server_that_answers_no_read_refuses_some(tmp_path, monkeypatch):
     monkeypatch.setattr(STRAIN, "stretch", lambda: 8)
     fates, free = asyncio.Queue(), asyncio.Event()

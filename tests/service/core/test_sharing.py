@@ -287,3 +287,26 @@ def test_campaigns_that_are_submitted_together_share_the_partitions_evenly():
         assert held == [lanes] * 12
 
     test()
+
+
+def test_a_server_is_given_up_sooner_if_its_node_is_silent_too_but_not_if_it_beats_on():
+    liveness, silent = Liveness(), {"dead", "cut"}
+    for step in range(12):
+        beats = {"dead-1": min(step, 1), "cut-1": min(step, 6), "slow-1": min(step, 6)}
+        live = liveness.observe(beats, step / 4, silent)
+        assert live == ["cut-1", *["dead-1"] * (step < 3), "slow-1"]
+
+
+@simulated(servers=3, partitions=3, screen_s=1)
+async def test_a_server_that_keeps_falling_silent_does_not_keep_taking_its_partition_back(world):
+    await world.submit(campaign_named("running", 100_000))
+    await asyncio.sleep(30)
+    before = sum(each.server.counters.takeovers for each in world.servers.values())
+    flaky = world.servers["server-1"]
+    for _ in range(8):
+        flaky.awake.clear()
+        await asyncio.sleep(5)
+        flaky.awake.set()
+        await asyncio.sleep(5)
+    assert sum(each.server.counters.takeovers for each in world.servers.values()) <= before + 3
+    await world.until(lambda: flaky.server.counters.partitions_owned)

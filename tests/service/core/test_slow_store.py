@@ -73,13 +73,5 @@ async def reads_of_archiving(world):
 
 
 @simulated()
-async def test_archiving_reads_the_stages_contenders_together(world):
-    assert await reads_of_archiving(world) <= 12
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesGroup(AssertionError), reason="it takes a minute on slow disks"
-)
-@simulated()
 async def test_archiving_makes_as_few_reads_in_a_row_as_a_submission(world):
     assert await reads_of_archiving(world) <= 7

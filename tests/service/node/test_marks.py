@@ -16,6 +16,7 @@ from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
 from fabricsearch.store.base import Span, Transaction
 from fabricsearch.store.etcd_links import Dialler
 from tests.store.etcd_cluster import patiently
+from tests.waiting import eventually
 
 _WRITE = Transaction(puts=[(b"key", b"acknowledged")])
 _IMAGE_BYTES = 2**20
@@ -109,4 +110,9 @@ async def test_reads_find_the_last_write_without_going_through_the_log(cluster, 
             [[found]] = (await patiently(lambda: reader.read(Span(b"key")))).spans
             assert found.revision >= revision
         assert len(logged) < 30
-        assert max(silences := reader.silences(), key=silences.get) == "n2"
+
+        async def misses_n2():
+            await patiently(reader.read)
+            return [*reader.silences()] == ["n2"]
+
+        await eventually(misses_n2)

@@ -31,6 +31,10 @@ _FREQUENT_READS = {
 _CHECKED = web.RequestKey("checked", asyncio.Event)
 
 
+def is_a_frequent_read(request: web.Request) -> bool:
+    return request.method == hdrs.METH_GET and route_of(request) in _FREQUENT_READS
+
+
 def roles_for(route: str) -> tuple[Role, ...] | None:
     """Who may call a route. None is anyone: those routes hold no one's data."""
     if route in ("/", "/healthz", "/openapi.json") or route.startswith("/static"):
@@ -48,7 +52,7 @@ async def check_token(request: web.Request, handler: Handler) -> web.StreamRespo
     route = route_of(request)
     if not (roles := roles_for(route)):
         return await handler(request)
-    if request.method == hdrs.METH_GET and route in _FREQUENT_READS:
+    if is_a_frequent_read(request):
         seen = request.app[BACKEND].tokens.last_seen(secret_of(request))
         if seen and seen.grant.role in roles:
             request[GRANT] = seen.grant

@@ -20,6 +20,7 @@ from fabricsearch.service.api import (
     token_routes,
 )
 from fabricsearch.service.api.access import check_token, wait_for_the_check
+from fabricsearch.service.api.admission import Admission
 from fabricsearch.service.api.allowance import Allowance
 from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
 from fabricsearch.service.api.fronts import FRONTS, Fronts
@@ -46,7 +47,7 @@ from fabricsearch.service.web import front_pages
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.service.wire.protocol import PATH
 from fabricsearch.store.base import Span, Store, Unavailable
-from fabricsearch.store.etcd_witnesses import drop
+from fabricsearch.store.tasks import drop
 from fabricsearch.store.tls import Tls
 
 ADMIN_TEAM = "admin"
@@ -78,7 +79,7 @@ async def serve_api(
     offload = Offload(_OFFLOAD_PROCESSES, *(module.__name__ for module in warm))
     cluster = token_hash(f"the cluster of {first_tokens.worker}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
-    outermost = metrics.observe, json_errors, mind_the_caller
+    outermost = metrics.observe, json_errors, mind_the_caller, Admission().admit
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])
     app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)

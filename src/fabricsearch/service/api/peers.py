@@ -19,7 +19,7 @@ from fabricsearch.service.api.sending import BUFFERS_BYTES
 
 CLUSTER = "X-Relayed-Within"
 """Names the cluster that asks. A restored one has the same teams' tokens and campaigns."""
-_LOOK_S = 0.25
+_LOOK_S = 0.1
 _CONNECT_S = 1.5
 _TIMEOUT_S = 5
 """Long, since answering in place of a server that is only busy would add to the store's load."""

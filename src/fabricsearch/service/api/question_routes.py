@@ -14,7 +14,7 @@ from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.sending import ANSWERS, BUFFERS_BYTES, JSON_LINES, send_stream
 from fabricsearch.service.api.shapes import QuestionQuery
 from fabricsearch.service.questions import Questions
-from fabricsearch.store.etcd_witnesses import drop
+from fabricsearch.store.tasks import drop
 
 QUESTIONS = web.AppKey("questions", Questions)
 _PROGRESS_S = 0.5

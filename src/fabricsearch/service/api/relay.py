@@ -141,16 +141,26 @@ class Relay:
         campaign, campaigns = request.match_info["id"], request.app[BACKEND].campaigns
         home = self._homes.home_of(campaign)
         if (request.method, route_of(request)) not in _MIRRORED:
-            return await self._answer_of(home, "home", request)
+            return await self._answer_of_home(campaign, request)
         mirror = None if _RELAYED in request.headers else self._homes.mirror_of(campaign)
         if mirror != home:
             if (response := await self._answer_of(mirror, "mirror", request)) is not None:
                 return response
             if campaigns.is_following(campaign):
                 return None
-        response = await self._answer_of(home, "home", request)
+        response = await self._answer_of_home(campaign, request)
         if not mirror and response is not None and response.status < HTTPStatus.BAD_REQUEST:
             await campaigns.note_a_reader(campaign)
+        return response
+
+    async def _answer_of_home(
+        self, campaign: str, request: web.Request
+    ) -> web.StreamResponse | None:
+        """If it dies meanwhile, its successor is asked. Or every server would read the log."""
+        home = self._homes.home_of(campaign)
+        response = await self._answer_of(home, "home", request)
+        if response is None and (successor := self._homes.home_of(campaign)) != home:
+            return await self._answer_of(successor, "home", request)
         return response
 
     async def _answer_of(

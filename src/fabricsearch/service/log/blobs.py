@@ -11,7 +11,7 @@ from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.log.writes import landed
-from fabricsearch.store.base import Entry, Guard, Span, Store, Transaction, prefix
+from fabricsearch.store.base import MAX_OPERATIONS, Entry, Guard, Span, Store, Transaction, prefix
 
 PART_BYTES = 512 * 1024
 
@@ -40,12 +40,17 @@ class Blob(NamedTuple):
         return [(part_key(campaign, self.sha256, n), part) for n, part in enumerate(self.parts)]
 
     async def write(self, store: Store, campaign: str, guards: Sequence[Guard]) -> bool:
-        """Whether the guards held. The first part is written last, and shows that it is whole."""
-        puts = self.puts(campaign)
-        if not (await store.read(Span(puts[0][0]))).spans[0]:
-            for put in reversed(puts):
-                if not await landed(store, Transaction(guards, [put])):
-                    return False
+        """Whether the guards held."""
+        [stored] = (await store.read(Span(part_key(campaign, self.sha256, 0)))).spans
+        return bool(stored) or await self.write_anew(store, campaign, guards)
+
+    async def write_anew(self, store: Store, campaign: str, guards: Sequence[Guard]) -> bool:
+        """The first part is written last, and shows that it is whole."""
+        puts = self.puts(campaign)[::-1]
+        step = min(max(1, PART_BYTES // max(map(len, self.parts))), MAX_OPERATIONS)
+        for start in range(0, len(puts), step):
+            if not await landed(store, Transaction(guards, puts[start : start + step])):
+                return False
         return True
 
 

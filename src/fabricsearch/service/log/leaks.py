@@ -1,6 +1,7 @@
 """Delete the summaries of a campaign that no record names."""
 
 import contextlib
+from collections.abc import AsyncIterator
 
 import msgspec
 import zstandard
@@ -51,17 +52,32 @@ async def _summaries_but(
     store: Store, campaign: str, in_use: set[str | None], is_archived: bool
 ) -> list[Span]:
     """Of any other blob, only the first part is read."""
-    leaks, rest = [], prefix(layout.blobs(campaign), limit=1)
-    while firsts := (await store.read(rest)).spans[0]:
-        sha256 = layout.blob_in(firsts[0].key)
+    leaks = []
+    async for first in _first_parts_but(store, campaign, in_use):
+        sha256 = layout.blob_in(first.key)
         whole = prefix(layout.blob(campaign, sha256))
-        rest = rest._replace(start=whole.end)
-        if sha256 in in_use:
-            continue
         with contextlib.suppress(Damaged, NotFound):
-            if firsts[0].key > part_key(campaign, sha256, 0):
+            if first.key > part_key(campaign, sha256, 0):
                 leaks += [whole] if is_archived else []  # Until then it may be an upload.
-            elif zstandard.decompress(decode(firsts[0], bytes))[:1] == FORMAT:
+            elif zstandard.decompress(decode(first, bytes))[:1] == FORMAT:
                 decode(Entry(whole.start, await read_blob(store, campaign, sha256), 0), _Summary)
                 leaks.append(whole)
     return leaks
+
+
+async def _first_parts_but(
+    store: Store, campaign: str, in_use: set[str | None]
+) -> AsyncIterator[Entry]:
+    """The stretches between the blobs in use are read together."""
+    used = [prefix(layout.blob(campaign, sha256)) for sha256 in sorted(filter(None, in_use))]
+    start, end, _ = prefix(layout.blobs(campaign))
+    starts, ends = [start, *(each.end for each in used)], [*(each.start for each in used), end]
+    rests = [Span(*bounds, limit=1) for bounds in zip(starts, ends, strict=True)]
+    while rests:
+        found = zip(rests, (await store.read(*rests)).spans, strict=True)
+        rests = []
+        for rest, firsts in found:
+            for first in firsts:
+                yield first
+                blob = prefix(layout.blob(campaign, layout.blob_in(first.key)))
+                rests.append(rest._replace(start=blob.end))

@@ -1,15 +1,19 @@
 """Merge a lane's small batches into large ones, which take a quarter of the space."""
 
+import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.lane import Landed, Lane, rows_of
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import Guard, Span, Store, Transaction
+from fabricsearch.store.tasks import drop
 
 CHUNK_ROWS = 512
 CHUNK_BYTES = 256 * 1024
+_MERGES_AT_ONCE = 8
+"""On slow disks they share their syncs."""
 
 
 async def repack(store: Store, lane: Lane, guards: Sequence[Guard], end: float = math.inf) -> bool:
@@ -17,21 +21,34 @@ async def repack(store: Store, lane: Lane, guards: Sequence[Guard], end: float =
 
     Each merge is one commit, so a crash harms nothing.
     """
+    merges: list[asyncio.Task[bool]] = []
+    try:
+        async for run in _runs(store, lane, end):
+            if len(merges) == _MERGES_AT_ONCE and not await merges.pop(0):
+                return False
+            merges.append(asyncio.create_task(_merge(store, run, guards)))
+            await asyncio.sleep(0)
+        return all(await asyncio.gather(*merges))
+    finally:
+        drop(merges)
+
+
+async def _runs(store: Store, lane: Lane, end: float) -> AsyncIterator[list[Landed]]:
     run: list[Landed] = []
     rows = size_bytes = 0
     async for batches in lane.read_on(store):
         for each in batches:
             if each.sequence >= end:
-                return await _merge(store, run, guards)
+                yield run
+                return
             its_rows = each.batch.count
             its_bytes = each.batch.size_bytes()
             if rows + its_rows > CHUNK_ROWS or size_bytes + its_bytes > CHUNK_BYTES:
-                if not await _merge(store, run, guards):
-                    return False
+                yield run
                 run, rows, size_bytes = [], 0, 0
             run.append(each)
             rows, size_bytes = rows + its_rows, size_bytes + its_bytes
-    return await _merge(store, run, guards)
+    yield run
 
 
 async def _merge(store: Store, run: list[Landed], guards: Sequence[Guard]) -> bool:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.blobs import Blob
+from fabricsearch.service.log.blobs import Blob, part_key
 from fabricsearch.service.log.records import Control, changed, decode, encode, stand_in, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import Guard, Span, Store, Transaction, prefix
@@ -49,7 +49,8 @@ async def write_draft(
     blob = await Blob.of(data)
     keys = layout.named(layout.CONTROLS, campaign), layout.checkpoint(campaign)
     key = layout.draft(campaign)
-    revision, (controls, checkpoints, drafts) = await store.read(*map(Span, (*keys, key)))
+    spans = map(Span, (*keys, key, part_key(campaign, blob.sha256, 0)))
+    revision, (controls, checkpoints, drafts, stored) = await store.read(*spans)
     if not controls:
         return None
     control = decode(controls[0], Control)
@@ -58,9 +59,12 @@ async def write_draft(
     guards = [*guards, unchanged(keys[0], controls), unchanged(keys[1], checkpoints)]
     record = encode((blob.sha256, revision))
     unused = _blobs(campaign, {last} - {control.summary, checkpoint})
+    is_kept = stored and blob.sha256 in (control.summary, checkpoint)  # Any other may be swept.
     beginning = Transaction([*guards, unchanged(key, drafts)], [(key, record)], unused)
     guards = [*guards, Guard(key, record)]
-    if await landed(store, beginning) and await blob.write(store, campaign, guards):
+    if await landed(store, beginning) and (
+        is_kept or await blob.write_anew(store, campaign, guards)
+    ):
         return Draft(campaign, blob.sha256, guards, control, checkpoint)
     return None
 

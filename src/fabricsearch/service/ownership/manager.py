@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -22,7 +23,9 @@ from fabricsearch.service.ownership.plan import (
     CAMPAIGNS_A_SERVER,
     Failures,
     Liveness,
+    Probation,
     Reach,
+    node_of,
     plan_campaigns,
     plan_partitions,
     sample_of,
@@ -52,12 +55,19 @@ After an outage its lanes would be read twice, just when the nodes are busiest.
 """
 _FORGET_S = 300.0
 _ROUTES_AGAIN_ROUNDS = 12
+_NODE_LATE_S, _NODE_SILENT_S = 0.15, 0.5
+"""After the first, no read is relayed to that node. After the second, its servers are in doubt."""
+
+Silences = Callable[[], Mapping[str, float]]
+"""By name, for how many seconds nodes have not answered this server."""
 
 
 class OwnershipManager:
     """Goes round: read the directory, and act on it. The heartbeat never waits for a round."""
 
-    def __init__(self, context: Context, breeders: Breeders, views: Views) -> None:
+    def __init__(
+        self, context: Context, breeders: Breeders, views: Views, silences: Silences
+    ) -> None:
         owner = context.settings.owner
         self.partitions: Owned[int, PartitionShell] = Owned(owner, self._partition_shell)
         self.campaigns: Owned[str, BreederShell] = Owned(owner, self._breeder_shell, self._failed)
@@ -68,6 +78,8 @@ class OwnershipManager:
         self._breeders = breeders
         self._views = views
         self._liveness = Liveness()
+        self._silences = silences
+        self._probation = Probation()
         self._reach = Reach()
         self._failures, self._errors = Failures(), Failures()
         self._watched_s = self._watched_at = 0.0
@@ -77,8 +89,12 @@ class OwnershipManager:
         self._arriving = Ratchet(context.store, f"{context.settings.name} arrives")
         self._rounds = itertools.count()
         self._vacant_since: dict[str, float] = {}
-        self.peer_urls: list[str] = []
-        """Of the live servers."""
+        self._peers: list[Presence] = []
+
+    def peer_urls(self) -> list[str]:
+        """Of the live servers whose nodes answer."""
+        late = self._silent_nodes(_NODE_LATE_S)
+        return [each.url for each in self._peers if not (late and node_of(each.owner) in late)]
 
     async def run(self) -> None:
         await until_answered(self._beat)
@@ -87,6 +103,9 @@ class OwnershipManager:
             while True:
                 await until_answered(lambda: self._round(group))
                 await wait(self.hurry, ROUND_S)
+
+    def _silent_nodes(self, least_s: float) -> set[str]:
+        return {node for node, silent_s in self._silences().items() if silent_s > least_s}
 
     async def _keep_beating(self) -> None:
         while True:
@@ -100,6 +119,8 @@ class OwnershipManager:
             self._context.room.refuses_writes = True
             raise
         self._has_beaten, self._context.room.refuses_writes = True, False
+        if self._context.clock.now() > self._watched_at + _MOST_COUNTED_S:
+            self.hurry.set()  # An election may have ended, and the old leader's node be gone.
 
     async def _write_heartbeat(self) -> None:
         """Only over the last one, or a dead run's late heartbeat would unseat its successor."""
@@ -132,7 +153,10 @@ class OwnershipManager:
         )
         directory = await read_directory(store, settings.partitions)
         self._publish(directory.routes())
+        had = len(self.partitions.shells)
         self.partitions.follow(dict(enumerate(directory.partitions)), group)
+        if len(self.partitions.shells) < had:
+            self._probation.lost_one(self._watched_s)
         self.campaigns.follow(directory.campaigns, group)
         lanes = layout.MOST_LANES * len(directory.campaigns)
         self._context.pace.busy_partitions = min(settings.partitions, lanes)
@@ -143,11 +167,12 @@ class OwnershipManager:
             self._watched_s += min(now - self._watched_at, _MOST_COUNTED_S)
             self._watched_at, self._has_beaten = now, False
         heartbeats = {owner: entry.revision for owner, (_, entry) in directory.servers.items()}
-        live = self._liveness.observe(heartbeats, self._watched_s)
+        live = self._liveness.observe(
+            heartbeats, self._watched_s, self._silent_nodes(_NODE_SILENT_S)
+        )
         presences = [directory.servers[owner][0] for owner in live]
-        presences = [each for each in presences if each.release == __version__]
-        self.peer_urls = [each.url for each in presences]
-        able = self._reach.observe(presences, self._watched_s)
+        self._peers = [each for each in presences if each.release == __version__]
+        able = self._reach.observe(self._peers, self._watched_s)
         if settings.owner not in able:
             return
         changes = self._takeovers(directory, able) + self._removals(directory)
@@ -159,13 +184,14 @@ class OwnershipManager:
         me = self._context.settings.owner
         takeovers = []
         owners = [held.assignment.owner for held in directory.partitions]
-        is_settling = bool(directory.campaigns) and self._watched_s < _SETTLING_S
+        is_settling = self._watched_s < _SETTLING_S
+        is_on_probation = self._probation.holds(self._watched_s)
         next_owners = plan_partitions(owners, live)
         for number, planned in enumerate(next_owners):
-            can_wait = is_settling and owners[number] in live and owners.count(owners[number]) == 1
-            if (planned == me != owners[number] and not can_wait) or self.partitions.has_ended(
-                number
-            ):
+            owner = owners[number]
+            hangs_back = is_on_probation or (is_settling and owners.count(owner) == 1)
+            can_wait = hangs_back and owner in live and directory.campaigns
+            if (planned == me != owner and not can_wait) or self.partitions.has_ended(number):
                 head = (layout.head(number), encode(Head(directory.revision, 0)))
                 takeovers.append(self._take(directory.partitions[number], directory.revision, head))
         assigned = directory.campaigns

@@ -4,16 +4,19 @@ import hashlib
 import heapq
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from fabricsearch.service.log.records import Assignment, Presence
 
 SILENCE_S = 2.0
+SILENCE_WITH_NODE_S = 0.7
+"""Enough if its node's supervisor is silent too. An election takes about as long."""
 BARELY_S = 1.0
 MOST_SILENCE_S = 8.0
 CALM_S = 60.0
 """A server that has kept its heartbeat up for this long is forgiven its late ones."""
+PROBATION_S, MOST_PROBATION_S = 20.0, 600.0
 ALONE_S = 5.0
 SAMPLED_WORKERS = 8
 FAILURES_TO_YIELD = 3
@@ -34,6 +37,14 @@ class _Pulse:
     heard_at: float
     patience_s: float = SILENCE_S
     late_at: float = 0.0
+    beats_without_node: int | None = None
+    """While its node is silent. After a few, it is only the way to that node which is cut."""
+
+    def is_alive(self, now: float) -> bool:
+        is_suspect = self.beats_without_node in range(3) and self.patience_s == SILENCE_S
+        if is_suspect and now - self.heard_at >= SILENCE_WITH_NODE_S:
+            return False
+        return now - self.heard_at <= self.patience_s
 
 
 class Liveness:
@@ -47,14 +58,19 @@ class Liveness:
         self._pulses: dict[str, _Pulse] = {}
         self._observed_at = 0.0
 
-    def observe(self, heartbeats: Mapping[str, int], now: float) -> list[str]:
+    def observe(
+        self, heartbeats: Mapping[str, int], now: float, silent_nodes: Collection[str] = ()
+    ) -> list[str]:
         """The live ones, given the revision of each owner's last heartbeat.
 
         A new heartbeat may be as old as the last observation, and is taken to be.
         """
         self._pulses = {o: self._pulses.get(o) or _Pulse(r, now) for o, r in heartbeats.items()}
         for owner, pulse in self._pulses.items():
-            if pulse.revision == heartbeats[owner]:
+            has_beaten = pulse.revision != heartbeats[owner]
+            beats = (pulse.beats_without_node or 0) + has_beaten
+            pulse.beats_without_node = beats if node_of(owner) in silent_nodes else None
+            if not has_beaten:
                 continue
             silence_s = now - pulse.heard_at
             if SILENCE_S < silence_s <= pulse.patience_s + BARELY_S:
@@ -64,10 +80,30 @@ class Liveness:
                 pulse.patience_s = SILENCE_S
             pulse.revision, pulse.heard_at = heartbeats[owner], self._observed_at
         self._observed_at = now
-        return sorted(o for o, p in self._pulses.items() if now - p.heard_at <= p.patience_s)
+        return sorted(owner for owner, pulse in self._pulses.items() if pulse.is_alive(now))
 
     def silent_for(self, owner: str, now: float) -> float:
         return now - self._pulses[owner].heard_at
+
+
+class Probation:
+    """How long a server takes no partition from a live one, after it has lost one of its own.
+
+    Behind a lossy network it would win and lose them again and again, and each time saving stops.
+    """
+
+    def __init__(self) -> None:
+        self._for_s = self._until = 0.0
+
+    def lost_one(self, now: float) -> None:
+        """The wait doubles, unless the last one has long been over."""
+        if now >= self._until:
+            again_s = 2 * self._for_s if now < self._until + CALM_S else 0
+            self._for_s = min(max(PROBATION_S, again_s), MOST_PROBATION_S)
+        self._until = now + self._for_s
+
+    def holds(self, now: float) -> bool:
+        return now < self._until
 
 
 class Reach:

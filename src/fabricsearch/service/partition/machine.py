@@ -39,7 +39,8 @@ from fabricsearch.service.wire.protocol import (
 from fabricsearch.simulate.result import Result
 from fabricsearch.store.base import Guard, Transaction
 
-COMMIT_BYTES = 512 * 1024
+COMMIT_BYTES = 704 * 1024
+"""As stored. One result may come on top of it."""
 COMMIT_CAMPAIGNS = 60
 GRACE_S = 0.6
 """How long a new owner grants nothing, while workers tell it of the claims that they hold."""
@@ -154,15 +155,10 @@ class Partition:
                 break
             if state.stale or state.control is None or not state.has_news():
                 continue
-            results, raw_bytes = [], 0
-            for result in state.pending.values():
-                results.append(result)
-                raw_bytes += len(result.row) + len(result.line)
-                if raw_bytes >= room_bytes:
-                    break
+            results, batch = state.next_batch(room_bytes)
             place = layout.batch(campaign, self.lane_of(campaign), state.next_sequence)
-            _, batch = put = state.batch_of(results).stored_at(place)
-            room_bytes -= max(raw_bytes, len(batch))
+            put = batch.stored_at(place)
+            room_bytes = room_bytes - len(put[1]) if len(results) == len(state.pending) else 0
             guards += [state.control.guard, Guard(place, None)]
             puts.append(put)
             if state.control.record.state != "running":

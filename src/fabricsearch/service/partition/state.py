@@ -121,9 +121,15 @@ class CampaignState:
     def has_news(self) -> bool:
         return bool(self.pending) or self.totals() != self.totals_saved
 
-    def batch_of(self, results: list[Pending]) -> Batch:
-        rows, bodies = b"".join(r.row for r in results), compressed([r.line for r in results])
-        return Batch.of(self.next_sequence, rows, bodies, self.totals())
+    def next_batch(self, room_bytes: int) -> tuple[list[Pending], Batch]:
+        """The oldest pending results that fit once they are compressed, and at least one."""
+        results = list(self.pending.values())
+        while True:
+            rows, bodies = b"".join(r.row for r in results), compressed([r.line for r in results])
+            batch = Batch.of(self.next_sequence, rows, bodies, self.totals())
+            if batch.size_bytes() <= room_bytes or len(results) <= 1:
+                return results, batch
+            del results[max(1, int(0.95 * len(results) * room_bytes / batch.size_bytes())) :]
 
     def save(self, result: Pending, position: int) -> bytes:
         """Move a committed result to the saved ones, and return its row."""

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from fabricsearch.store import tasks
+
 
 class Coalesced:
     """Runs one refresh at a time. Each caller waits for one that begins after its call.
@@ -23,8 +25,7 @@ class Coalesced:
     def begin(self) -> asyncio.Task[None]:
         """The next refresh, which runs whether or not anyone waits for it."""
         if self._next is None:
-            self._next = asyncio.create_task(self._run())
-            self._next.add_done_callback(lambda task: task.cancelled() or task.exception())
+            self._next = tasks.begin(self._run())
         return self._next
 
     async def _run(self) -> None:

@@ -19,6 +19,7 @@ from fabricsearch.service.reader.tails import Tails
 from fabricsearch.service.reader.tally import StageTally, Tally
 from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Span, Store
+from fabricsearch.store.tasks import begin
 
 _RESULT = msgspec.json.Decoder(Result)
 
@@ -36,13 +37,13 @@ class Weigher:
         async with self._turn:
             if part.weighed_to >= upto:
                 return
-            question = await self._question()
+            question = begin(self._question())
             pages = self._tails.pages(self._campaign, len(tally.marks), part.weighed_to)
             async for page, _ in pages:
                 rows = page.rows
                 wanted = (rows["stage"] == ALL_STAGES.index(self._stage)) & ~np.isnan(rows["cost"])
                 if new := page[wanted]:
-                    merged = await asyncio.to_thread(_merged, part, new.lines(), question)
+                    merged = await asyncio.to_thread(_merged, part, new.lines(), await question)
                     part.contenders, part.contender_table = merged
                 part.weighed_to = int(rows["position"].max(initial=part.weighed_to))
 

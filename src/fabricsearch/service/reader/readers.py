@@ -231,10 +231,13 @@ class Readers:
                 if _is_final(control, progress, bool(added_to)) and not _lacks_cursor(progress):
                     return self._status(campaign, header, control, progress)
         view = await self._fresh_view(None, campaign)
+        return self._status_of(view, view.control)
+
+    def _status_of(self, view: View, control: Control) -> Status:
         progress = msgspec.structs.replace(
             _progress(view.notes), counts=view.tally.counts(), searched_to=view.tally.searched_to
         )
-        return self._status(campaign, header, view.control, progress)
+        return self._status(view.campaign, view.header, control, progress)
 
     def _damaged(self, campaign: str, header: Header, error: Damaged) -> Status:
         control = Control(version=0, state="failed", budget=0)

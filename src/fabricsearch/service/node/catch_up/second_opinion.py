@@ -26,7 +26,7 @@ from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.store.base import Unavailable
-from fabricsearch.store.etcd_witnesses import drop
+from fabricsearch.store.tasks import drop
 
 PATIENCE_S = 20.0
 LATE_S = 2.0

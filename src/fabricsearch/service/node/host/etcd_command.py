@@ -34,9 +34,7 @@ TUNING = {
     "strict-reconfig-check": "false",  # It adds no learner while any other member is down.
     "snapshot-count": 10_000,  # Entries stay in memory until the next snapshot.
     "max-wals": 2,  # A start reads every old log file that is kept, 64 MB each.
-    # All calls wait for a batch's two syncs. So it is small under load, and rare on slow disks.
-    "backend-batch-limit": 400,
-    "backend-batch-interval": "5s",
+    "backend-batch-interval": "5s",  # All calls wait for a batch's two syncs.
     "logger": "zap",
     "log-level": "error",
 }
@@ -101,6 +99,7 @@ def serving(me: Member, listen: Address, plan: Plan, tls: Tls | None, *, new: bo
         "listen-client-urls": listen.url(ETCD, plan.tls),
         "advertise-client-urls": me.address.url(ETCD, plan.tls),
         "quota-backend-bytes": limit_bytes(plan),
+        "backend-batch-limit": _batch_limit(plan),
     }
     if tls:
         secure = {"cert-file": tls.certificate, "key-file": tls.key, "trusted-ca-file": tls.ca}
@@ -117,6 +116,14 @@ def refusing(revoked: Path) -> list[str]:
 def limit_bytes(plan: Plan) -> int:
     """Where etcd refuses all writes. Beyond the quota is room to cancel, repack and archive."""
     return plan.quota_bytes + min(plan.quota_bytes // 4 + 4 * 2**20, 2**30)
+
+
+def _batch_limit(plan: Plan) -> int:
+    """Writes after which etcd syncs its file: often under load, and seldom on a slow disk.
+
+    It counts them towards the quota only then, so a small store takes few.
+    """
+    return min(400, 4 + plan.quota_mib // 4)
 
 
 def restore(
