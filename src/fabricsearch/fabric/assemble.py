@@ -21,7 +21,7 @@ from fabricsearch.fabric.pricing.bill import Bill, check_limit
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.devices import Tally, tally_ports
 from fabricsearch.fabric.pricing.purchase import purchase
-from fabricsearch.fabric.reach import Reach, connectivity
+from fabricsearch.fabric.reach import connectivity, reach_of
 from fabricsearch.fabric.trunks import trunks_of
 
 
@@ -106,9 +106,9 @@ def _fitted_devices(compact: Compact, catalogue: Catalogue) -> tuple[Tally, Tall
 def _check_reach(compact: Compact, may_forward: bool) -> None:
     if stranded := int((compact.tier < 0).sum()):
         raise Unbuildable("connectivity", f"{stranded:,} switches have no path to any GPU")
-    pair = Reach(compact, False).unreachable_gpus()
+    pair = reach_of(compact, False).unreachable_gpus()
     if pair and may_forward:
-        pair = Reach(compact, True).unreachable_gpus()
+        pair = reach_of(compact, True).unreachable_gpus()
     if pair:
         size, servers = compact.server_gpus, compact.servers
         rows = np.diff(servers.first_row[::size])[servers.class_of]

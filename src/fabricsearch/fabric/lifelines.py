@@ -5,14 +5,14 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.islands import gpu_members, needed_islands, server_members
-from fabricsearch.fabric.reach import Connectivity, Reach
+from fabricsearch.fabric.reach import Connectivity, Reach, reach_of
 
 
 def lifelines(compact: Compact, reach: Connectivity, relays: bool) -> tuple[int, int]:
     """How many go to GPUs, and how many join switches. With `relays`, servers share their links."""
     if not reach.gpus_cut_off.any():  # Such a link's switch would cut GPUs off too.
         return 0, 0
-    whole = Reach(compact, reach.forwarding)
+    whole = reach_of(compact, reach.forwarding)
     return _to_gpus(whole, relays), _between_switches(whole, reach.gpus_cut_off)
 
 

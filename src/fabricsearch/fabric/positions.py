@@ -10,11 +10,13 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
 from fabricsearch.fabric.graph import components
 from fabricsearch.fabric.islands import islands_of
+from fabricsearch.fabric.memo import for_latest_wiring
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 EMPTY = -1
 _LEAST_WING = 2
 """In tiers."""
+_RECENT = 1 << 13
 
 
 def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
@@ -31,6 +33,7 @@ def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
     return keys
 
 
+@for_latest_wiring
 def port_rows(compact: Compact, by_position: bool) -> Int32s:
     """The row of each port, or EMPTY, indexed by GPU of a class and by port.
 
@@ -66,11 +69,11 @@ def _wing_colours(compact: Compact, most: int) -> Int32s | int:
     """Of the largest wings that part each GPU's leaves with at `most` so many colours, or 0."""
     servers, tier, (first, peer, *_) = compact.servers, compact.tier, compact.switches
     own = np.repeat(np.arange(len(tier)), np.diff(first))
-    pairs = len(_meetings(servers.first_row, servers.leaf).a)
+    pairs = _meetings(servers.first_row, servers.leaf)[2]
     for top in range(int(tier.max()) - 1, _LEAST_WING - 1, -1):
         below = (own < peer) & (tier[own] <= top) & (tier[peer] <= top)
         wings = components(len(tier), own[below], peer[below])
-        if len(_meetings(servers.first_row, wings[servers.leaf]).a) == pairs:
+        if _meetings(servers.first_row, wings[servers.leaf])[2] == pairs:
             colours = _colours(servers.first_row, wings[servers.leaf], len(tier))
             if colours.max() < most:
                 return colours.take(wings)
@@ -79,23 +82,27 @@ def _wing_colours(compact: Compact, most: int) -> Int32s | int:
 
 def _colours(first_row: Int32s, reached: Int32s, switches: int) -> Int32s:
     """Few numbers, which differ for any two switches that one GPU's rows have `reached`."""
-    return _first_free_colours(*switch_links(_meetings(first_row, reached), switches)[:2])
+    a, b, _ = _meetings(first_row, reached)
+    nothing = np.zeros_like(a)
+    return _first_free_colours(*switch_links(Links(a, b, nothing, nothing), switches)[:2])
 
 
 @loop
-def _meetings(first_row: Int32s, reached: Int32s) -> Links:
+def _meetings(first_row: Int32s, reached: Int32s) -> tuple[Int32s, Int32s, int]:
+    """The pairs that meet at a GPU, with most repeats left out, and their count with all."""
     room = 0
     for gpu in range(len(first_row) - 1):
         rows = first_row[gpu + 1] - first_row[gpu]
         room += rows * (rows - 1) // 2
-    a, b, at = zeros(room), zeros(room), 0
+    a, b, recent, at, count = zeros(room), zeros(room), zeros(_RECENT), 0, 0
     for gpu in range(len(first_row) - 1):
         for row in range(first_row[gpu], first_row[gpu + 1]):
             for other in range(first_row[gpu], row):
-                if reached[row] != reached[other]:
-                    a[at], b[at], at = reached[row], reached[other], at + 1
-    nothing = zeros(at)
-    return Links(a[:at], b[:at], nothing, nothing)
+                one, another = reached[row], reached[other]
+                cell, count = (one * 97 + another) & (_RECENT - 1), count + (one != another)
+                if one != another and (a[recent[cell]] != one or b[recent[cell]] != another):
+                    a[at], b[at], recent[cell], at = one, another, at, at + 1
+    return a[:at], b[:at], count
 
 
 @loop

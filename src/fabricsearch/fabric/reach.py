@@ -29,6 +29,7 @@ from fabricsearch.fabric.islands import (
     sole_members,
 )
 from fabricsearch.fabric.losses import Losses, doubtful_leaves, is_doubtful_split
+from fabricsearch.fabric.memo import for_latest_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.pairing import first_crossing, lost_by_position
 from fabricsearch.fabric.splitting import splits_of
@@ -44,10 +45,11 @@ class Connectivity(NamedTuple):
     """For each switch, the GPUs of the servers that its failure takes with it."""
 
 
+@for_latest_wiring
 def connectivity(wiring: Compact | Graph, campaign: Campaign) -> Connectivity:
     """Whether the GPUs of an assembled wiring forward, and what each switch's failure cuts off."""
     compact = compact_of(wiring, campaign.cluster.gpus_per_server)
-    by_port, plain = campaign.cluster.nic_failover == "port", Reach(compact, False)
+    by_port, plain = campaign.cluster.nic_failover == "port", reach_of(compact, False)
     by_position = campaign.cluster.port_pairing == "position"
 
     def cut_off(reach: Reach) -> Integers:
@@ -55,7 +57,7 @@ def connectivity(wiring: Compact | Graph, campaign: Campaign) -> Connectivity:
 
     if not campaign.limits.gpu_forwarding:
         return Connectivity(False, cut_off(plain))
-    joined = Reach(compact, True)
+    joined = reach_of(compact, True)
     if (
         plain.unreachable_gpus()
         or (by_port and _forwarding_joins(plain, joined))
@@ -153,6 +155,12 @@ class Reach:
         for switch in np.flatnonzero(doubtful).tolist():
             lost[switch] = losses().least(switch, int(lost[switch]), island)
         return lost.astype(np.int64)
+
+
+@for_latest_wiring
+def reach_of(compact: Compact, forwarding: bool) -> Reach:
+    """One that keeps what earlier callers have had it work out."""
+    return Reach(compact, forwarding)
 
 
 def _of_members(contacts: Contacts, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:

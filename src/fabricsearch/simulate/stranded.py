@@ -11,7 +11,7 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.compact import Compact, compact_of
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.reach import Reach
+from fabricsearch.fabric.reach import reach_of
 from fabricsearch.kernels.arena import release
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
@@ -89,7 +89,7 @@ def _unjoined(
     """`Reach.gpu_islands`, if some message could lack a route."""
     if cluster.nic_failover == "server":
         return None
-    reach = Reach(compact_of(wiring, cluster.gpus_per_server), forwarding)
+    reach = reach_of(compact_of(wiring, cluster.gpus_per_server), forwarding)
     return None if reach.of_gpus.size.max() == cluster.gpus else reach.gpu_islands()
 
 
