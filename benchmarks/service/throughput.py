@@ -72,7 +72,6 @@ class TimedAgent(Agent):
             await asyncio.sleep(_WATCH_S)
             for job in self._worker._jobs.values():
                 self._counts[int(time.time()), job.phase.name.lower()] += _WATCH_S
-            self._counts[int(time.time()), "asking"] += _WATCH_S * len(self._worker._demand._asked)
 
 
 def _window(options):
@@ -100,7 +99,9 @@ async def _agents(number, cluster, options):
         await asyncio.sleep(_WATCH_S)
     for task in tasks:
         task.cancel()
-    await asyncio.wait(tasks)
+    with contextlib.suppress(asyncio.CancelledError):
+        await asyncio.wait(tasks)
+        await asyncio.gather(*tasks)  # An agent that failed would pass for a slow service.
     totals = Counter(cpu_s=cpu_s)
     for (second, name), count in counts.items():
         totals[name] += count * (second in window)
@@ -141,7 +142,6 @@ def working(cluster, options, team_of):
         ),
         "frames_in_a_result": round(total["frames"] / saved, 2),
         "empty_answers": round(total["empty"] / max(1, total["answers"]), 2),
-        "ask_ms": round(1000 * total["asking"] / max(1, total["answers"])),
         "phase_ms": {name: round(1000 * total[name] / saved) for name in _PHASES},
         "agent_us": round(1e6 * total["cpu_s"] / saved),
         "by_second": " ".join(map(str, np.bincount((at - options.at).astype(int).clip(0)))),

@@ -153,10 +153,10 @@ class OwnershipManager:
         )
         directory = await read_directory(store, settings.partitions)
         self._publish(directory.routes())
-        had = len(self.partitions.shells)
+        had_some = bool(self.partitions.shells)
         self.partitions.follow(dict(enumerate(directory.partitions)), group)
-        if len(self.partitions.shells) < had:
-            self._probation.lost_one(self._watched_s)
+        if had_some and not self.partitions.shells:
+            self._probation.begin(self._watched_s)
         self.campaigns.follow(directory.campaigns, group)
         lanes = layout.MOST_LANES * len(directory.campaigns)
         self._context.pace.busy_partitions = min(settings.partitions, lanes)

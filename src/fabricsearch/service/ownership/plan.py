@@ -87,7 +87,7 @@ class Liveness:
 
 
 class Probation:
-    """How long a server takes no partition from a live one, after it has lost one of its own.
+    """How long a server takes no partition from a live one, after it has lost all of its own.
 
     Behind a lossy network it would win and lose them again and again, and each time saving stops.
     """
@@ -95,7 +95,7 @@ class Probation:
     def __init__(self) -> None:
         self._for_s = self._until = 0.0
 
-    def lost_one(self, now: float) -> None:
+    def begin(self, now: float) -> None:
         """The wait doubles, unless the last one has long been over."""
         if now >= self._until:
             again_s = 2 * self._for_s if now < self._until + CALM_S else 0
