@@ -9,6 +9,7 @@ import argparse
 import asyncio
 from collections import Counter
 from random import Random
+from unittest import mock
 
 from benchmarks.service.fleet import screen_seconds
 from fabricsearch.service.wire.protocol import Tasks
@@ -60,11 +61,12 @@ def tail(budget=5000):
         run()
 
 
-def frames(seconds=2):
-    """Frames for each result, with 125 agents."""
-    for campaigns, screen_s in (10, 0.1), (1, 0.1):
+@mock.patch("fabricsearch.service.common.timing._AGENTS_A_STEP", 1)
+def frames(seconds=3):
+    """Frames for each result, on four agents that speak as seldom as 125 would."""
+    for campaigns, screen_s in (10, 0.02), (10, 0.08), (3, 0.08):
 
-        @simulated(servers=15, workers=125, evaluators=4, partitions=12, screen_s=screen_s)
+        @simulated(servers=22, workers=4, evaluators=8, partitions=12, screen_s=screen_s)
         async def run(world, campaigns=campaigns, screen_s=screen_s):
             random, counts = Random(1), Counter()
 
@@ -86,7 +88,7 @@ def frames(seconds=2):
                 f"{campaigns} campaigns: {(saved() - before) / seconds:.0f} results a second,"
                 f" {counts['frames'] / (saved() - before):.2f} frames each,"
                 f" {counts['empty'] / counts['answers']:.0%} of answers empty,"
-                f" {(used_s(world) - before_s) / seconds / 500:.0%} busy"
+                f" {(used_s(world) - before_s) / seconds / 32:.0%} busy"
             )
 
         run()
