@@ -11,7 +11,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.common.suspects import Suspects
-from fabricsearch.service.common.timing import RENEW_S, TERM_S, Terms, wait
+from fabricsearch.service.common.timing import RENEW_S, Terms, wait
 from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.common.versions import is_outdated, refusal
 from fabricsearch.service.log import layout
@@ -28,6 +28,7 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.store.base import Span
 
+_NO_WORKER_S = 5.0
 _MOST_CUT_OFF = 3
 """Workers that could not save the result. Another server may have workers that can."""
 
@@ -123,7 +124,7 @@ class UserEvaluations:
         self._context.room.check()
         began = clock.now()
         while not (able := workers.serving(team)):
-            if clock.now() > began + TERM_S:
+            if clock.now() > began + _NO_WORKER_S:
                 raise NoWorker(workers.problem(team, clock.now()))
             await asyncio.sleep(0.1)
         return able

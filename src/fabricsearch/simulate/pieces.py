@@ -5,7 +5,7 @@ the campaign, the wiring and its arguments, so a score has the same bits whereve
 """
 
 import typing
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 from pkgutil import resolve_name
 from typing import Any, Protocol, TypeVar
@@ -15,6 +15,8 @@ import numpy as np
 import zstandard
 
 Outcome = TypeVar("Outcome")
+Key = TypeVar("Key")
+Value = TypeVar("Value")
 F = TypeVar("F", bound=Callable[..., Any])
 
 PIECE_S = 0.5
@@ -39,6 +41,17 @@ def in_turn(
 ) -> Iterator[Outcome]:
     """The `Spread` that does every part itself."""
     return (work(part, *given) for part in parts)
+
+
+class PerPart(dict[Key, Value]):
+    """A `given` of which a piece is sent only the entries that `keys_of` its parts name."""
+
+    def __init__(self, keys_of: Callable[[Any], Iterable[Key]]) -> None:
+        self._keys_of = keys_of
+
+    def needed_by(self, part: Any) -> tuple[Key, ...]:
+        """The keys of those entries."""
+        return tuple(key for key in self._keys_of(part) if key in self)
 
 
 class Divisible:

@@ -45,6 +45,17 @@ async def test_a_long_score_uses_every_idle_core_and_does_each_piece_once(world)
     assert list(world.physics.pieces.values()) == [1] * 2972
 
 
+@simulated(workers=4, evaluators=8, screen_s=0.08)
+async def test_a_score_of_many_short_rounds_gets_most_of_its_share_of_busy_workers(world):
+    make_slow(world.physics, rounds=(20,) * 8)
+    campaign = await finished_campaign(world)
+    await world.submit(campaign_named("other", 10**5), "other")
+    await asyncio.sleep(2)
+    began = now()
+    await evaluation(world, campaign)
+    assert 160 * 0.5 / (now() - began) > 0.6 * 16
+
+
 @pytest.mark.parametrize("fault", ["helper", "paused helper", "holder", "its process", "server"])
 def test_a_loss_costs_only_time(fault):
     @simulated(servers=3, workers=4, evaluators=4)

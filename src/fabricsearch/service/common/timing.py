@@ -8,7 +8,7 @@ from collections import deque
 TICK_S = 0.1
 RENEW_S = 1.0
 """How often a worker renews its leases and claims, and repeats what has had no answer."""
-TERM_S = 5.0
+TERM_S = 3.0
 """How long a lease or a claim lasts without renewal."""
 RECONNECT_S = 1.5
 """How long it lasts after its worker's connection has closed."""

@@ -12,11 +12,11 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.service.pieces import notes
 from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pieces.notes import KEEP_S, LOAN_S, Peer, Post
-from fabricsearch.service.pool.events import Round
 
 _OFFERS_A_SERVER = 16
 """Each server then passes a round's blobs on to this many helpers at most."""
 _MOST_OFFERS = 512
+_OFFER_AGAIN_S = 0.1
 
 
 class Subject(NamedTuple):
@@ -36,14 +36,14 @@ class Lending:
         task: int,
         number: int,
         subject: Subject,
-        work: Round,
+        ledger: Ledger,
         post: Post,
         helpers: dict[str, int],
     ) -> None:
         """`helpers` outlives it. It says which have the wiring open, and on how many cores."""
-        self.number, self.ledger, self._helpers = number, Ledger(work), helpers
+        self.number, self.ledger, self._helpers = number, ledger, helpers
         self._name, self._subject, self._post = (task, number), subject, post
-        self._offered_at = -math.inf
+        self._offers, self._offer_at = 0, -math.inf
         self._fetched: defaultdict[tuple[str, str], list[str]] = defaultdict(list)
 
     def receive(self, peer: Peer, note: notes.ToHolder, now: float) -> None:
@@ -66,31 +66,36 @@ class Lending:
             blob = notes.Blob(*self._name, sha256, dict(self._blobs)[sha256])
             self._post.send(server, workers, 0, blob)
         self._fetched.clear()
-        if len(self.ledger.waiting) > 1 and now >= self._offered_at + KEEP_S:
+        if len(self.ledger.round.parts) > 1 and self.ledger.waiting and now >= self._offer_at:
             self._offer()
-            self._offered_at = now
+            self._offers += 1
+            self._offer_at = now + min(KEEP_S, self._offers * _OFFER_AGAIN_S)
 
     def _offer(self) -> None:
-        """To one worker for every two pieces. The last round's helpers get the first chance."""
+        """To enough workers for all that waits. Earlier helpers get the first chance."""
         subject, waiting = self._subject, len(self.ledger.waiting)
         offer = notes.Offer(*self._name, subject.campaign, subject.team, self.ledger.is_dear)
-        known = list(self._helpers)[:waiting] if self._offered_at == -math.inf else []
-        others = min(_MOST_OFFERS, (waiting - sum(map(self._helpers.__getitem__, known))) // 2)
+        known = [*reversed(self._helpers)][:waiting] if not self._offers else []
+        others = min(_MOST_OFFERS, waiting - sum(map(self._helpers.__getitem__, known)))
         for first in range(0, len(known), _OFFERS_A_SERVER):
             self._post.send("", known[first : first + _OFFERS_A_SERVER], 0, offer)
         for left in range(others, 0, -_OFFERS_A_SERVER):
             self._post.send("", [], min(left, _OFFERS_A_SERVER), offer)
 
     def _lend(self, worker: str, borrow: notes.Borrow, now: float) -> notes.Lend:
-        ledger, parts = self.ledger, dict[int, bytes]()
+        """Pieces that are given the same."""
+        ledger, work, parts, used = self.ledger, self.ledger.round, dict[int, bytes](), list[int]()
         while len(parts) < borrow.count and ledger.waiting and (borrow.is_idle or ledger.is_dear):
+            if parts and work.used_by(ledger.waiting[0]) != used:
+                break
             place = ledger.lend(worker, now + LOAN_S)
-            parts[place] = ledger.round.parts[place]
+            parts[place], used = work.parts[place], work.used_by(place)
         if not parts:
             return notes.Lend(*self._name, parts)
-        self._helpers[worker] = max(len(parts), self._helpers.get(worker, 0))
-        blobs = [sha256 for sha256, _ in self._blobs]
-        return notes.Lend(*self._name, parts, ledger.round.method, ledger.round.each_s, blobs)
+        self._helpers[worker] = max(len(parts), self._helpers.pop(worker, 0))
+        campaign, design, *given = (sha256 for sha256, _ in self._blobs)
+        blobs = [campaign, design, *map(given.__getitem__, used)]
+        return notes.Lend(*self._name, parts, work.method, work.each_s, blobs)
 
     @cached_property
     def _blobs(self) -> list[tuple[str, bytes]]:

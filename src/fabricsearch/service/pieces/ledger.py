@@ -7,8 +7,8 @@ from typing import NamedTuple
 from fabricsearch.service.pool.events import Round
 from fabricsearch.service.pool.job import Piece
 
-WORTH_S = 2.0
-"""A core that has other work must open the wiring too, so it helps only for this much of it."""
+WORTH_S = 0.75
+"""A core that has other work must open the wiring too, so a score gets one for so much work."""
 _OVERDUE_S, _OVERDUE_TIMES = 2.0, 2
 """The holder waits so long for its next outcome, and so many times its work, and then does it."""
 
@@ -21,8 +21,9 @@ class _Loan(NamedTuple):
 class Ledger:
     """Pieces go out in order, since the score takes their outcomes in order."""
 
-    def __init__(self, work: Round) -> None:
-        self.round = work
+    def __init__(self, work: Round, earlier_s: float = 0) -> None:
+        """`earlier_s` is what the score has taken before this round."""
+        self.round, self._score_s = work, earlier_s + len(work.parts) * work.each_s
         self.waiting = list(range(len(work.parts)))
         self.at_home: list[int] = []
         """Those that crashed or are overdue elsewhere. Only the holder's own crash is a verdict."""
@@ -33,17 +34,24 @@ class Ledger:
 
     @property
     def is_dear(self) -> bool:
-        """Whether it is worth one more core that has other work."""
-        return len(self.waiting) * self.round.each_s > WORTH_S * max(1, len(self._out))
+        """Whether it is worth one more core that has other work.
+
+        That goes by the whole score so far, since a long one may be made of short rounds.
+        """
+        return self._score_s > WORTH_S * max(1, len(self._out))
 
     @property
     def has_outcomes(self) -> bool:
         return self._taken in self._outcomes
 
+    @property
+    def is_complete(self) -> bool:
+        return self._taken + len(self._outcomes) == len(self.round.parts)
+
     def piece(self, place: int) -> Piece:
-        return Piece(
-            self.round.method, self.round.parts[place], self.round.given, self.round.each_s
-        )
+        work = self.round
+        given = [work.given[index] for index in work.used_by(place)]
+        return Piece(work.method, work.parts[place], given, work.each_s)
 
     def lend(self, worker: str = "", lapses_at: float = math.inf) -> int:
         """The next piece's place."""

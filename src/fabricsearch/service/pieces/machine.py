@@ -1,5 +1,6 @@
 """Give an agent's cores to turns and pieces, within each team's share. It has no clock."""
 
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -156,6 +157,12 @@ class Pieces:
             return
         for borrowed, subject, piece in helping.ready():
             self._start_piece(subject, piece, borrowed=borrowed)
+        for held in self.held.values():
+            ledger = held.lending.ledger if held.lending else None
+            # Many cores may be waiting for its next round, so it need not wait for its turn.
+            is_due = ledger and ledger.is_complete and held.task not in self._running
+            if is_due and self._free_cores() > 0 and not self._shares.is_in_debt(held.account):
+                self._start_holder(held, ledger)
         if self._free_cores() <= 0:
             return
         others = short_work()
@@ -187,7 +194,8 @@ class Pieces:
         if not is_idle or self.held:
             for offered in self._helping.offers.values():
                 if offered.offer.is_dear and not offered.asked:
-                    ask = partial(self._helping.ask, offered, 1, False, now)
+                    count = min(self._free_cores(), math.ceil(self._shares.share))
+                    ask = partial(self._helping.ask, offered, count, False, now)
                     yield _Wish(self._account(offered), 2, ask)
 
     def _start_holder(self, held: _Held, ledger: Ledger | None) -> None:
@@ -219,8 +227,8 @@ class Pieces:
         if event.awaited != "outcomes":
             self._close_round(held)
         if isinstance(work := event.awaited, Round):
-            number, subject = next(self._numbers), held.subject
-            held.lending = Lending(held.task, number, subject, work, self._post, held.helpers)
+            number, subject, ledger = next(self._numbers), held.subject, Ledger(work, held.cpu_s)
+            held.lending = Lending(held.task, number, subject, ledger, self._post, held.helpers)
 
     def _close_round(self, held: _Held) -> None:
         held.lending = None

@@ -16,6 +16,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Paused, Refused, Scored, Worked
 from fabricsearch.service.pool.heap import Heap
+from fabricsearch.service.pool.interning import Receiver
 from fabricsearch.service.pool.job import Engine, Job
 from fabricsearch.service.pool.sites import Sites
 from fabricsearch.service.pool.turns import DoPiece, Turns
@@ -45,6 +46,7 @@ class EvaluatorLoop:
         self._engine, self._turns = engine, turns
         self._built: dict[int, Candidate] = {}
         self._sites, self._heap = Sites(engine, turns), Heap()
+        self._receiver = Receiver()
         self._began_s = 0.0
 
     def run(self) -> None:
@@ -58,7 +60,7 @@ class EvaluatorLoop:
         if not (message := read_frame(self._inward)):
             os._exit(0)
         self._began_s = used_s()
-        job = _JOB.decode(message)
+        job = self._receiver.restored(_JOB.decode(message))
         for task in job.forget:
             self._built.pop(task, None)
         return job

@@ -20,6 +20,11 @@ class Round(Struct, frozen=True, array_like=True, gc=False):
     given: list[bytes]
     each_s: float
     """The counted work of one piece."""
+    uses: list[list[int]] = []
+    """For each piece, the places in `given` of its arguments. If empty, each has them all."""
+
+    def used_by(self, piece: int) -> list[int]:
+        return self.uses[piece] if self.uses else list(range(len(self.given)))
 
 
 Awaited = Round | Literal["outcomes", "turn"]

@@ -9,6 +9,7 @@ import psutil
 
 from fabricsearch.service.pool.blame import own_fault
 from fabricsearch.service.pool.events import Crashed, Event, Interrupted
+from fabricsearch.service.pool.interning import Sender
 from fabricsearch.service.pool.job import Job
 from fabricsearch.service.system.forks import Child, Forks
 from fabricsearch.service.system.frames import LENGTH, frame
@@ -36,7 +37,7 @@ class EvaluatorProcess(asyncio.Protocol):
         self._child, self._memory_limit_bytes = child, memory_limit_bytes
         self._transport = child.writer.transport
         self.on_event: Callable[[Event], None] = lambda _: None
-        self._unread = bytearray()
+        self._unread, self._sender = bytearray(), Sender()
         self._crash: Crashed | None = None
         self.ended = asyncio.Event()
         self._reported_cpu_s = 0.0
@@ -79,7 +80,7 @@ class EvaluatorProcess(asyncio.Protocol):
 
     def send(self, jobs: list[Job]) -> None:
         if not self._transport.is_closing():
-            self._transport.write(b"".join(map(frame, jobs)))
+            self._transport.write(b"".join(map(frame, map(self._sender.shortened, jobs))))
 
     def data_received(self, data: bytes) -> None:
         unread = self._unread

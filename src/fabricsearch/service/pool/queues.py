@@ -8,6 +8,7 @@ from fabricsearch.service.pool.job import Job, Step
 AHEAD_S = 0.012
 """An evaluator is sent steps until it has this much work, so it never waits for the agent."""
 _MOST_AHEAD = 6
+_OPENING_S = 0.1
 _PATIENCE_S = 0.25
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
 _CLAIM_S = 0.05
@@ -44,6 +45,10 @@ class Seat:
 
     def has_room(self) -> bool:
         return not self.sent or (self.ahead_s < AHEAD_S and len(self.sent) < _MOST_AHEAD)
+
+    def is_nearly_free(self) -> bool:
+        """Whether waiting for it is quicker than opening a wiring on another."""
+        return not self.sent or (self.ahead_s < _OPENING_S and not self.sent[-1].job.piece)
 
     def give(self, task: Task) -> None:
         self.ahead_s = task.expected_s + (self.ahead_s if self.sent else 0)
@@ -117,9 +122,13 @@ class Queues:
             seat.give(task)
             given.setdefault(seat, []).append(task)
 
-        while self._pieces and (free := [seat for seat in seats if seat.has_room()]):
-            task = self._pieces.pop(next(iter(self._pieces)))
-            seat = min(free, key=lambda seat: (not _has_site(seat, task.job), len(seat.sent)))
+        while self._pieces:
+            task = next(iter(self._pieces.values()))
+            free = [s for s in seats if s.is_nearly_free() and _has_site(s, task.job)]
+            if not (free := free or [seat for seat in seats if seat.has_room()]):
+                break
+            del self._pieces[task.job.task]
+            seat = min(free, key=lambda seat: len(seat.sent))
             seat.last_piece = task.job
             give(seat, task)
         free = [seat for seat in (*seats, spare) if seat and seat.has_room()]

@@ -2,13 +2,16 @@
 
 import time
 from collections.abc import Callable, Iterator, Sequence
+from itertools import groupby
 from typing import Any
 
 from fabricsearch.service.pool.events import Awaited, Round
-from fabricsearch.simulate.pieces import PIECE_S, Divisible, Outcome, as_divisible, pack
+from fabricsearch.simulate.pieces import PIECE_S, Divisible, Outcome, PerPart, as_divisible, pack
 
 TURN_S = 1.0
 """A score pauses rather than compute for longer. A round of more work than this is divided."""
+_GROUP_S = 0.3
+"""Small parts make a piece together up to this much, as a count can be three times too low."""
 
 DoPiece = Callable[[bytes], bytes]
 Pause = Callable[[Awaited, DoPiece | None], list[bytes]]
@@ -41,7 +44,7 @@ class Turns:
         while done < len(parts):
             left, likely_s = len(parts) - done, max(each_s, timed_s / max(timed, 1))
             # Small parts go together, and one is timed first, lest a poor count make pieces long.
-            is_known = timed or each_s > PIECE_S / 2
+            is_known = timed or each_s > _GROUP_S / 2
             is_dear = left > 1 and is_known and left * likely_s > self._most_s
             if self._pause and is_dear and (method := as_divisible(work)):
                 for outcome in self._divided(method, work, parts[done:], likely_s, given):
@@ -82,11 +85,9 @@ class Turns:
         def do(packed: bytes) -> bytes:
             return self.do_piece(work, method.parts(packed), each_s, given)
 
-        size = max(1, int(PIECE_S / each_s))
-        pieces = [pack(list(parts[at : at + size])) for at in range(0, len(parts), size)]
-        ours = self._round = Round(method.name, pieces, list(map(pack, given)), size * each_s)
+        ours = self._round = cut(method.name, parts, each_s, given)
         awaited: Awaited = ours
-        left = len(pieces)
+        left = len(ours.parts)
         while left and self._round is ours:
             for outcome in self._wait(awaited, do):
                 left -= 1
@@ -101,3 +102,24 @@ class Turns:
         self.begin(self._pause, self._progress)
         self._most_s = PIECE_S  # The score now has a process to itself, so dividing costs less.
         return outcomes
+
+
+def cut(method: str, parts: Sequence[Any], each_s: float, given: Sequence[Any]) -> Round:
+    """Into pieces of neighbouring parts that are given the same. Each argument is packed once."""
+    size = max(1, int(_GROUP_S / each_s))
+    work, places = Round(method, [], [], size * each_s, []), dict[object, int]()
+
+    def needs(part: Any) -> list[tuple[int, Any]]:
+        keys = (each.needed_by(part) if isinstance(each, PerPart) else None for each in given)
+        return list(enumerate(keys))
+
+    for needed, group in groupby(parts, needs):
+        for argument, keys in needed:
+            if (argument, keys) not in places:
+                places[argument, keys], value = len(places), given[argument]
+                work.given.append(pack(value if keys is None else {k: value[k] for k in keys}))
+        alike = list(group)
+        for first in range(0, len(alike), size):
+            work.parts.append(pack(alike[first : first + size]))
+            work.uses.append([places[each] for each in needed])
+    return work

@@ -18,6 +18,7 @@ from fabricsearch.service.worker.reconnection import Reconnection
 log = logging.getLogger(__name__)
 
 _TICK_S = 0.02
+_UNHURRIED_EXCHANGES = 4
 _LAST_ANSWERS_S = 0.5
 """How long a worker that leaves waits for its finished scores to be acknowledged."""
 _LEAST_IDLE_S = 1.0
@@ -38,6 +39,9 @@ class Agent:
         self._attempts = itertools.count(first_attempt)
         self._worker = Worker(pool, self._attempts)
         self._senders: dict[str, Send] = {}
+        self._unsent: defaultdict[str, list[ToServer]] = defaultdict(list)
+        self._due_at: dict[str, float] = {}
+        """By URL: when its next frame must go."""
         self._heard: set[str] = set()
         self._reconnection = Reconnection(Random(first_attempt))
         self._loop = asyncio.get_running_loop()
@@ -96,6 +100,7 @@ class Agent:
                 return  # One cluster at a time.
             log.info("working for cluster %s", frame.cluster)
             self._worker.resign(now)
+            self._unsent.clear()
             self.cluster, self._worker = frame.cluster, Worker(self._pool, self._attempts)
         if url not in self._heard:
             self._heard.add(url)
@@ -136,14 +141,21 @@ class Agent:
     def _exchange(self) -> None:
         self._exchange_is_due, now = False, self._loop.time()
         self._worker.ask(now)
-        frames: dict[str, list[ToServer]] = defaultdict(list)
+        worker, unsent, due_at = self._worker, self._unsent, self._due_at
         if self._kills != self._pool.kills:
             self._kills = self._pool.kills
-            frames.update((url, []) for url in self._senders)
-        for url, message in self._worker.outgoing:
-            frames[url].append(message)
-        self._worker.outgoing.clear()
-        for url, messages in frames.items():
+            due_at |= dict.fromkeys(self._senders, now)
+        for url, message in worker.unhurried:
+            unsent[url].append(message)
+            due_at.setdefault(url, now + _UNHURRIED_EXCHANGES * worker.routes.exchange_s)
+        for url, message in worker.outgoing:
+            unsent[url].append(message)
+            due_at[url] = now
+        worker.unhurried.clear()
+        worker.outgoing.clear()
+        for url in [url for url, at in due_at.items() if at <= now]:
+            messages = unsent.pop(url, [])
+            del due_at[url]
             if url in self._heard and not self._has_left:
                 self._exchanged_at = now
                 self._senders[url](messages)

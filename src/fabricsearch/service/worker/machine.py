@@ -7,7 +7,6 @@ from collections.abc import Iterator
 import zstandard
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pieces.holding import Subject
@@ -40,6 +39,7 @@ from fabricsearch.service.wire.protocol import (
     Routes,
     Setback,
     Stored,
+    Submit,
     Tasks,
     Text,
     ToPartition,
@@ -73,6 +73,8 @@ class Worker:
 
     def __init__(self, pool: Pool, attempts: Iterator[int]) -> None:
         self.outgoing: list[tuple[str, ToServer]] = []
+        self.unhurried: list[tuple[str, ToServer]] = []
+        """These may wait a few exchanges for a frame that goes their way."""
         self.routes = Routes(-1, [], [], {})
         self.worked_at = -math.inf
         """When it last had a task or a piece."""
@@ -285,7 +287,8 @@ class Worker:
                 job.cable_parts.append(zstandard.decompress(cables.zstd))
                 job.needed_at = -math.inf
                 if cables.is_last:
-                    job.design, job.cable_parts = CableList(b"".join(job.cable_parts).decode()), []
+                    text, job.cable_parts = b"".join(job.cable_parts).decode(), []
+                    job.design = replace(job.design, csv=text, sha256="")
                 self._ask_for_texts(job, now)
 
     def _take_answer(self, job: Job, answer: Answer, now: float) -> None:
@@ -377,7 +380,9 @@ class Worker:
         if job.granted:
             self._send(job, Release(job.campaign, job.task.stage, job.key, job.attempt))
         if report:
-            self.outgoing.append((job.server, replace(report, cpu_s=job.cpu_s + job.pieces_s)))
+            report = replace(report, cpu_s=job.cpu_s + job.pieces_s)
+            can_wait = self._can_wait(job) and not report.setback
+            (self.unhurried if can_wait else self.outgoing).append((job.server, report))
 
     def _tell_partition(self, job: Job, now: float) -> None:
         if message := job.message():
@@ -385,7 +390,13 @@ class Worker:
             self._send(job, message)
 
     def _send(self, job: Job, message: ToPartition) -> None:
-        self.outgoing.append((self._partition_url(job), message))
+        can_wait = isinstance(message, Submit) and self._can_wait(job)
+        (self.unhurried if can_wait else self.outgoing).append((self._partition_url(job), message))
+
+    def _can_wait(self, job: Job) -> bool:
+        """Whether it is a screen of a search that has plenty more to give."""
+        is_plain = job.task.stage == "screen" and job.task.source != "user" and not job.is_users
+        return is_plain and not self._demand.supplies[job.campaign].is_short
 
     def _partition_url(self, job: Job) -> str:
         partitions = self.routes.partitions
