@@ -13,7 +13,7 @@ from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of, stock_steps
-from fabricsearch.fabric.pricing.assemblies import Assemblies, End, Policy
+from fabricsearch.fabric.pricing.assemblies import Assemblies, End
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
 from fabricsearch.fabric.pricing.floors import price_floor
 from fabricsearch.fabric.shape import ceil_div
@@ -65,11 +65,9 @@ def _missing_part(campaign: Campaign) -> str | None:
     assemblies, lack = Assemblies(catalogue), None
     for nic, switch in product(hardware.nics, hardware.switches):
         if nic.gbps in switch.ports and nic.gbps in hardware.link_speeds:
-            counts = range(1, prod(catalogue.cage_of(nic)) + 1), (1, switch.ports[nic.gbps])
-            for in_cage, in_switch in product(*counts):
-                host = End(nic.name, ((nic.gbps, in_cage),), True)
-                link = host, End(switch.name, ((nic.gbps, in_switch),)), nic.gbps, steps
-                if assemblies.cheapest(*link, Policy(steps)):
+            for links in range(1, prod(catalogue.cage_of(nic)) + 1):
+                link = End(nic.name, nic.gbps, links, True), End(switch.name, nic.gbps, 1), steps
+                if any(assemblies.cheapest(*link, each) for each in assemblies.policies(steps)):
                     return None
                 lack = lack or assemblies.lack(*link)
     return lack

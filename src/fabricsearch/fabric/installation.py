@@ -213,7 +213,7 @@ def _cabled_ends(cables: list[str], runs: _Runs, gpus: int, lanes: list[dict[int
             device.tolist(), runs.gbps.tolist() * 2, cables * 2, strict=True
         )
     ]
-    seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), (), (), 0, 0) for kind in kinds]
+    seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), 1, (), 0, 0) for kind in kinds]
     return _Ends(cables, seats, np.array(seat), seating(device, peer, seats, np.array(seat)))
 
 

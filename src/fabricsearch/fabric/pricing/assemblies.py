@@ -2,7 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass
 from functools import lru_cache
+from itertools import product
 from typing import NamedTuple
 
 from fabricsearch.campaign.parts import Module, Nic, Switch
@@ -25,10 +27,12 @@ class Medium(NamedTuple):
 
 
 class End(NamedTuple):
-    """A switch with its ports in use, or one cage of a host with the links in it."""
+    """A device's ports of one speed. A host's cage has so many `links`, and a switch has cages
+    enough only if each takes as many."""
 
     model: str
-    ports: Ports
+    gbps: int
+    links: int
     is_host: bool = False
 
 
@@ -55,27 +59,39 @@ class Plug(NamedTuple):
     width: int
     reach: int
 
-    def weight(self, links: int, steps: int) -> int:
-        """Of the whole modules for so many links."""
-        cages = ceil_div(links, self.connectors * self.width)
-        return cages * rung(self.modules, steps)[0].weight if self.modules else 0
+    def weight(self, end: End, steps: int = 0) -> int:
+        """One link's share of a module. A host pays for the ports that it leaves unused."""
+        links = end.links if end.is_host else self.connectors * self.width
+        return rung(self.modules, steps)[0].weight // links if self.modules else 0
 
 
-class Assembly(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Assembly:
     """One link. Its cable or fibre is the cheapest of `stock` that is `steps` long, and its
-    modules must reach `module_steps`. `weight` is its share of all of these."""
+    modules must reach `module_steps`. A catalogue has one object for each."""
 
-    weight: int
     low: Plug
     high: Plug
     stock: Ladder
     steps: int
     module_steps: int
 
-    @property
-    def links(self) -> int:
-        """Those that share its fibre."""
-        return self.low.width * self.high.width
+
+class Weighed(NamedTuple):
+    """An assembly, and one link's share of the weights of its parts."""
+
+    weight: int
+    assembly: Assembly
+
+
+class Model(NamedTuple):
+    """A switch for some ports, with its `weight` when they have their modules."""
+
+    weight: int
+    part: Part
+    cages: int
+    ends: dict[int, End]
+    """By speed."""
 
 
 def rung(ladder: Ladder, steps: int) -> tuple[Part, int]:
@@ -106,25 +122,29 @@ class Assemblies:
         """Those after which a link takes other parts."""
         self.by_the_metre = max((at for p, at in ladders[-1] if p.cost_per_step), default=0)
         """Up to this, every length has a price of its own."""
-        self.has_shared_connectors = any(
+        self._has_shared_connectors = any(
             max(m.ports.values()) > m.connectors for _, m in catalogue.modules if m.connectors
         )
         kept = lru_cache(_KEPT_CHOICES)
         self.plug, self.assembly = kept(self._plug), kept(self._assembly)
         self.cheapest, self.switches_for = kept(self._cheapest), kept(self._switches_for)
+        self._interned, self._module_weights = kept(Assembly), kept(self._weights_by_medium)
 
-    def _cheapest(
-        self, low: End, high: End, gbps: int, steps: int, policy: Policy
-    ) -> Assembly | None:
+    def policies(self, span: int, only: str | None = None) -> list[Policy]:
+        """Those that can give different assemblies."""
+        straight = (False, True) if self._has_shared_connectors else (False,)
+        return [Policy(span, *each, only) for each in product(straight, straight)]
+
+    def _cheapest(self, low: End, high: End, steps: int, policy: Policy) -> Weighed | None:
         """None if there is none, and `lack` then says why."""
-        media = self._media_at(gbps)
+        media = self._media_at(low.gbps)
         media = [each for each in media if each.name == policy.only] or media
         found = (self.assembly(low, high, medium, steps, policy) for medium in media)
-        return min(filter(None, found), default=None)
+        return min(filter(None, found), key=lambda each: each.weight, default=None)
 
     def _assembly(
         self, low: End, high: End, medium: Medium, steps: int, policy: Policy
-    ) -> Assembly | None:
+    ) -> Weighed | None:
         if not (a := self.plug(low, medium, policy)) or not (b := self.plug(high, medium, policy)):
             return None
         stock = tuple(each for each in self._stock(a, b) if each[1] <= min(a.reach, b.reach))
@@ -132,15 +152,13 @@ class Assemblies:
             return None
         part, length = rung(stock, steps)
         if medium.is_cable:
-            return Assembly(part.weight + part.cost_per_step * steps, a, b, stock, steps, 0)
+            weight = part.weight + part.cost_per_step * steps
+            return Weighed(weight, self._interned(a, b, stock, steps, 0))
         # A shared fibre is as long as the longest of its links needs.
         links = a.width * b.width
         reach = length if links == 1 else rung(stock, min(policy.span, longest))[1]
-        weight = part.weight // links
-        for plug, end in (a, low), (b, high):
-            ports = dict(end.ports)[medium.gbps]
-            weight += plug.weight(ports, reach) // ports
-        return Assembly(weight, a, b, stock, length, reach)
+        weight = part.weight // links + a.weight(low, reach) + b.weight(high, reach)
+        return Weighed(weight, self._interned(a, b, stock, length, reach))
 
     def _stock(self, a: Plug, b: Plug) -> Ladder:
         if a.medium.is_cable:
@@ -152,8 +170,7 @@ class Assemblies:
         device = self._nics[end.model] if end.is_host else self._switches[end.model]
         modules = [pair for pair in self._catalogue.modules if pair[1].goes_in(device)]
         built_in = [pair for pair in modules if pair[1].built_in]
-        links = dict(end.ports)[medium.gbps]
-        cages, lanes = (1, links) if isinstance(device, Nic) else _room(device, end, medium.gbps)
+        lanes = end.links if isinstance(device, Nic) else cages_of(device).lanes[end.gbps]
         if medium.is_cable:
             return None if built_in else Plug(medium, (), lanes, 1, self._cables[medium][1])
         is_straight = policy.straight_hosts if end.is_host else policy.straight_switches
@@ -162,7 +179,7 @@ class Assemblies:
             for connectors, width in _uses(module, medium):
                 connectors = min(connectors, ceil_div(lanes, width))
                 fits = end.is_host or connectors * width <= lanes
-                if fits and cages * connectors * width >= links and (width == 1 or not is_straight):
+                if fits and connectors * width >= end.links and (width == 1 or not is_straight):
                     ladders[connectors, width] += ((part, int(module.max_m * STEPS_PER_M)),)
         plugs = [
             Plug(medium, () if built_in else ladder, *use, max(reach for _, reach in ladder))
@@ -170,38 +187,37 @@ class Assemblies:
         ]
         return min(
             plugs,
-            key=lambda plug: (-min(plug.reach, policy.span), plug.weight(links, 0), plug.width),
+            key=lambda plug: (-min(plug.reach, policy.span), plug.weight(end), plug.width),
             default=None,
         )
 
-    def _switches_for(self, ports: Ports) -> dict[str, list[tuple[int, Part]]]:
-        """For each medium's name, the switches with these ports, best first if links are of it.
-
-        Each comes with its weight, modules included.
-        """
-        ranked: dict[str, list[tuple[int, int, Part]]] = {each.name: [] for each in self.media}
+    def _switches_for(self, ports: Ports) -> list[list[Model]]:
+        """The switches with these ports, best first: for cables, and for each optical medium."""
+        names = dict.fromkeys("" if each.is_cable else each.name for each in self.media)
+        ranked: dict[str, list[tuple[int, Model]]] = {name: [] for name in names}
         for part, switch in self._catalogue.switches:
             if not ports_fit(switch, ports):
                 continue
-            weights = [self._module_weights(End(switch.name, ports), *each) for each in ports]
+            cages, ends = _ends_of(switch, ports)
+            speeds = [(self._module_weights(ends[gbps]), links) for gbps, links in ports]
             for name, own in ranked.items():
-                lacks = sum(name not in at if at else len(ports) + 1 for at in weights)
-                modules = sum(at.get(name, min(at.values(), default=0)) for at in weights)
-                own.append((lacks, part.weight + modules, part))
-        return {name: [each[1:] for each in sorted(own)] for name, own in ranked.items()}
+                lacks, weight = 0, part.weight
+                for weights, links in speeds:
+                    lacks += name not in weights if weights else len(ports) + 1
+                    weight += links * weights.get(name, min(weights.values(), default=0))
+                own.append((lacks, Model(weight, part, cages, ends)))
+        return [[model for _, model in sorted(own)] for own in ranked.values()]
 
-    def _module_weights(self, end: End, gbps: int, links: int) -> dict[str, int]:
-        plugs = self._plugs(end, gbps, Policy(0))
-        return {medium.name: plug.weight(links, 0) for medium, plug in plugs.items()}
+    def _weights_by_medium(self, end: End) -> dict[str, int]:
+        plugs = self._plugs(end, Policy(0)).items()
+        return {"" if medium.is_cable else medium.name: plug.weight(end) for medium, plug in plugs}
 
-    def lack(self, low: End, high: End, gbps: int, steps: int) -> str:
+    def lack(self, low: End, high: End, steps: int) -> str:
         """The part that is missing for a link."""
-        a, b = (self._plugs(end, gbps, Policy(steps)) for end in (low, high))
+        gbps, (a, b) = low.gbps, (self._plugs(end, Policy(steps)) for end in (low, high))
         for plugs, end in (a, low), (b, high):
             if not plugs:
-                where = "in one cage" if end.is_host else "in its cages"
-                links = dict(end.ports)[gbps]
-                return f"no module that fits {end.model!r} carries {links} x {gbps}G {where}"
+                return f"no module that fits {end.model!r} carries {end.links} x {gbps}G in a cage"
         pair = f"{low.model!r} and {high.model!r}"
         if not (both := [medium for medium in a if medium in b]):
             return f"no {gbps}G modules of one medium fit both {pair}"
@@ -217,18 +233,19 @@ class Assemblies:
             f"modules' {reach / STEPS_PER_M:g} m"
         )
 
-    def _plugs(self, end: End, gbps: int, policy: Policy) -> dict[Medium, Plug]:
-        return {m: plug for m in self._media_at(gbps) if (plug := self.plug(end, m, policy))}
+    def _plugs(self, end: End, policy: Policy) -> dict[Medium, Plug]:
+        return {m: plug for m in self._media_at(end.gbps) if (plug := self.plug(end, m, policy))}
 
     def _media_at(self, gbps: int) -> list[Medium]:
         return [each for each in self.media if each.gbps == gbps]
 
 
-def _room(switch: Switch, end: End, gbps: int) -> tuple[int, int]:
-    """One speed's share of a switch's cages, and the ports that each gives."""
+def _ends_of(switch: Switch, ports: Ports) -> tuple[int, dict[int, End]]:
+    """Its cages, and its ends if each speed has its share of them."""
     cages, lanes = cages_of(switch)
-    least = {speed: ceil_div(links, lanes[speed]) for speed, links in end.ports}
-    return cages * least[gbps] // sum(least.values()), lanes[gbps]
+    least = {gbps: ceil_div(links, lanes[gbps]) for gbps, links in ports}
+    share = {gbps: cages * each // sum(least.values()) for gbps, each in least.items()}
+    return cages, {gbps: End(switch.name, gbps, ceil_div(n, share[gbps])) for gbps, n in ports}
 
 
 def _uses(module: Module, medium: Medium) -> Iterator[tuple[int, int]]:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.numbering import Groups
+from fabricsearch.fabric.numbering import Groups, groups_of
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
 from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Ports
@@ -67,19 +67,30 @@ def upgrades_for(
     cages, each, gbps = (np.array(column, np.int32) for column in columns)
     room = Room(switches.kind, cages, each, gbps, max(lanes))
     of_band = np.array([kinds.index(reaches[part]) for part in parts], np.int32)
-    kind, (low, high, _, links, _) = of_band.take(cheapest.of_trunk), plan.trunks
-    trunk, link, new = rises(room, low, high, links, kind, plan.by_high_end)
+    low, high, _, links, _ = plan.trunks
+    trunk, link, new = rises(room, low, high, links, of_band, cheapest.of_trunk, plan.by_high_end)
     return Upgrades(trunk, link, np.array(kinds)[new, 1]) if len(trunk) else None
 
 
 def rises(
-    room: Room, low: Int32s, high: Int32s, links: Int32s, kind: Int32s, by_high_end: Groups
-) -> tuple[Integers, Integers, Int32s]:
-    """For each link that is upgraded: its trunk, its place in that, and its new kind."""
-    first_link, rise = _mend(room, low, high, links, kind, by_high_end)
-    link = np.flatnonzero(rise != 0)
-    trunk = np.searchsorted(first_link, link.astype(np.int32), "right") - 1
-    return trunk, link - first_link[trunk], kind[trunk] + rise[link]
+    room: Room,
+    low: Int32s,
+    high: Int32s,
+    links: Int32s,
+    kind_of: Int32s,
+    band: Int32s,
+    by_high_end: Groups | None = None,
+) -> tuple[Int32s, Int32s, Int32s]:
+    """For each link that is upgraded: its trunk, its place in that, and its new kind.
+
+    Trunk t starts as `kind_of[band[t]]`. Without `by_high_end`, every node is in the room.
+    """
+    nodes = len(by_high_end.first) - 1 if by_high_end else len(room.model)
+    counts = np.zeros(nodes * len(room.gbps), np.int32)
+    if not _any_is_short(room, counts, low, high, links, kind_of, band):
+        return low[:0], low[:0], low[:0]
+    by_high_end = by_high_end or groups_of(high, nodes)
+    return _mend(room, counts, low, high, links, kind_of, band, by_high_end)
 
 
 def same_upgrades(needs: Needs, old: Catalogue, new: Catalogue) -> bool:
@@ -111,23 +122,49 @@ def always_fits(ports: Ports, kinds: Counter[int], model: Cages) -> bool:
 
 
 @loop
-def _mend(
-    room: Room, low: Int32s, high: Int32s, links: Int32s, kind: Int32s, by_high_end: Groups
-) -> tuple[Int32s, Int32s]:
-    """Each trunk's first link, and by how many kinds each link rises.
+def _any_is_short(
+    room: Room,
+    counts: Int32s,
+    low: Int32s,
+    high: Int32s,
+    links: Int32s,
+    kind_of: Int32s,
+    band: Int32s,
+) -> bool:
+    """Count each node's links by kind. Returns whether upgrades would help some node."""
+    kinds = len(room.gbps)
+    for trunk in range(len(low)):
+        counts[low[trunk] * kinds + kind_of[band[trunk]]] += links[trunk]
+        counts[high[trunk] * kinds + kind_of[band[trunk]]] += links[trunk]
+    node = nodes = len(counts) // kinds
+    racks = nodes - len(room.model)
+    while node > racks and not _next_move(room, counts, node - 1, racks)[2]:
+        node -= 1
+    return node > racks
 
-    Switches are mended one at a time, from a stack. An upgrade between two switches may leave the
-    other one short, so both go back on top.
+
+@loop
+def _mend(
+    room: Room,
+    counts: Int32s,
+    low: Int32s,
+    high: Int32s,
+    links: Int32s,
+    kind_of: Int32s,
+    band: Int32s,
+    by_high_end: Groups,
+) -> tuple[Int32s, Int32s, Int32s]:
+    """Switches are mended one at a time, from a stack.
+
+    An upgrade between two switches may leave the other one short, so both go back on top.
     """
     nodes, kinds = len(by_high_end.first) - 1, len(room.gbps)
-    racks, counts = nodes - len(room.model), zeros(nodes * kinds)
-    first_link, first_upward = zeros(len(low) + 1), zeros(nodes)
-    for trunk in range(len(low)):
-        counts[low[trunk] * kinds + kind[trunk]] += links[trunk]
-        counts[high[trunk] * kinds + kind[trunk]] += links[trunk]
-        first_link[trunk + 1] = first_link[trunk] + links[trunk]
-        first_upward[low[len(low) - 1 - trunk]] = len(low) - 1 - trunk
-    rise, under, over = zeros(first_link[len(low)]), zeros(nodes + 1), zeros(nodes + 1)
+    racks, first_upward, total = nodes - len(room.model), zeros(nodes), 0
+    for trunk in range(len(low) - 1, -1, -1):
+        first_upward[low[trunk]], total = trunk, total + links[trunk]
+    # A trunk gets room in `rise` at its first upgrade, and `end_of` it is 0 until then.
+    rise, end_of, touched, trunks, used = zeros(total), zeros(len(low)), zeros(len(low)), 0, 0
+    under, over = zeros(nodes + 1), zeros(nodes + 1)
     for node in range(racks, nodes + 1):
         under[node] = node + 1 if node < nodes else racks
         over[under[node]] = node
@@ -139,9 +176,13 @@ def _mend(
         while moves < number:  # A link to a GPU comes first, and disturbs no other switch.
             trunk = by_high_end.members[at] if at < end else first_upward[node] + at - end
             at += 1
-            for link in range(first_link[trunk], first_link[trunk + 1]):
-                if moves < number and kind[trunk] + rise[link] == old:
-                    rise[link], moved[moves], moves = new - kind[trunk], trunk, moves + 1
+            kind = kind_of[band[trunk]]
+            if kind == old and not end_of[trunk]:
+                used += links[trunk]
+                end_of[trunk], touched[trunks], trunks = used, trunk, trunks + 1
+            for link in range(max(0, end_of[trunk] - links[trunk]), end_of[trunk]):
+                if moves < number and kind + rise[link] == old:
+                    rise[link], moved[moves], moves = new - kind, trunk, moves + 1
         under[nodes], over[under[node]], over[node] = under[node], nodes, -1
         for move in range(2 * moves):
             node = low[moved[move]] if move < moves else high[moved[move - moves]]
@@ -149,7 +190,25 @@ def _mend(
             counts[node * kinds + new] += 1
             if node >= racks:
                 _put_on_top(under, over, node)
-    return first_link, rise
+    return _raised(rise[:used], end_of, touched[:trunks], links, kind_of, band)
+
+
+@inner
+def _raised(
+    rise: Int32s, end_of: Int32s, touched: Int32s, links: Int32s, kind_of: Int32s, band: Int32s
+) -> tuple[Int32s, Int32s, Int32s]:
+    count = raised = 0
+    for link in range(len(rise)):
+        count += rise[link] != 0
+    of_trunk, place, new_kind = zeros(count), zeros(count), zeros(count)
+    for at in range(len(touched)):
+        trunk = touched[at]
+        for link in range(links[trunk]):
+            by = rise[end_of[trunk] - links[trunk] + link]
+            if by:
+                of_trunk[raised], place[raised] = trunk, link
+                new_kind[raised], raised = kind_of[band[trunk]] + by, raised + 1
+    return of_trunk, place, new_kind
 
 
 @inner
@@ -167,8 +226,10 @@ def _put_on_top(under: Int32s, over: Int32s, node: int) -> None:
 def _next_move(room: Room, counts: Int32s, node: int, racks: int) -> tuple[int, int, int]:
     """A kind with a partly used cage, the next, and the links in that cage: 0 if it fits."""
     kinds, model = len(room.gbps), room.model[node - racks]
-    cages, old, new, left, partly, loose = 0, 0, 0, 0, 0, 0
+    cages, old, new, left, partly, loose, in_use = 0, 0, 0, 0, 0, 0, 0
     for kind in range(kinds):
+        in_use += counts[node * kinds + kind] > 0
+    for kind in range(kinds if in_use > 1 else 0):
         count, lanes = counts[node * kinds + kind], room.lanes[model * kinds + kind]
         cages += (count + lanes - 1) // lanes
         if not left and count % lanes:

@@ -93,22 +93,22 @@ def _layouts(
 ) -> tuple[list[End], list[Int32s], bool]:
     """The kinds of cage, the columns of `_Layouts`, and whether a port's number tells its cage."""
     width = max(sum(links for _, links in ports) for server in servers for ports in server)
-    each = [cages_of_server(catalogue, server, width) for server in servers]
+    each = [_cages_of_server(catalogue, server, width) for server in servers]
     cages = [cage for own in each for cage in own]
     ends = sorted({end for end, _ in cages})
     columns = [
         [0, *accumulate(map(len, each))],
         [ends.index(end) for end, _ in cages],
-        [catalogue.speeds.tolist().index(end.ports[0][0]) for end, _ in cages],
+        [catalogue.speeds.tolist().index(end.gbps) for end, _ in cages],
         [0, *accumulate(len(ports) for _, ports in cages)],
         [port for _, ports in cages for port in ports],
     ]
     has_several = any(ports[0] % width for _, ports in cages)
-    are_unlike = len(ends) > 1 or ends[0].ports[0][1] > 1
+    are_unlike = len(ends) > 1 or ends[0].links > 1
     return ends, [np.array(column, np.int32) for column in columns], has_several and are_unlike
 
 
-def cages_of_server(
+def _cages_of_server(
     catalogue: Catalogue, gpus: tuple[Ports, ...], width: int
 ) -> list[tuple[End, list[int]]]:
     """Each cage, and its ports. Those of GPU j count from j times `width`."""
@@ -124,7 +124,7 @@ def cages_of_server(
                     cages[nic.name, gbps, gpu // sharing, cage].append(port)
                     port, left = port + 1, left - 1
                 used[nic.name] += ceil_div(nic.ports, lanes)
-    return [(End(nic, ((gbps, len(own)),), True), own) for (nic, gbps, *_), own in cages.items()]
+    return [(End(nic, gbps, len(own), True), own) for (nic, gbps, *_), own in cages.items()]
 
 
 class _Hosts(NamedTuple):

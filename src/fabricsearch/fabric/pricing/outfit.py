@@ -12,11 +12,11 @@ import numpy as np
 
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.numbering import groups_of, kinds_of_rows
+from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, End, Policy
+from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, End, Medium, Model, Policy
 from fabricsearch.fabric.pricing.cages import Room, rises
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.pricing.host_cages import CageTrunks, HostCages, host_cages
 from fabricsearch.fabric.pricing.needs import Band
@@ -59,6 +59,15 @@ class _Cell(NamedTuple):
     links: int
 
 
+class _Way(NamedTuple):
+    """A model for each group of switches, and the `usual` assembly of each cell."""
+
+    weight: int
+    models: list[Model]
+    policy: Policy
+    usual: list[Assembly]
+
+
 def outfit(
     compact: Compact, plan: Plan, gpus: Tally, switches: Tally, catalogue: Catalogue
 ) -> Outfit:
@@ -97,16 +106,12 @@ class _Fitting:
     def outfit(self, nics: list[Item]) -> Outfit:
         """If mixed media leave some device short of cages, a single medium is tried."""
         names = sorted({medium.name for medium in self._assemblies.media})
-        for only in [None], names:
-            for _, models, policy, usual in sorted(self._ways(only), key=lambda way: way[0]):
-                ends = self._ends(models)
-                nodes = self._nodes(ends, models)
-                cabling = self._within_cages(ends, nodes, policy, usual)
-                if cabling and (parts := whole_parts(self._hosts.trunks, nodes, cabling)):
-                    items = self._with_switches(models, nics + parts)
-                    return Outfit(
-                        items, self._bands(), models, self._group_of, self._hosts, cabling
-                    )
+        for media in [None], names:
+            for way in sorted(self._ways(media), key=lambda way: way.weight):
+                if found := self._counted(way):
+                    models, bands = tuple(model.part for model in way.models), self._bands()
+                    items = self._with_switches(models, nics + found[1])
+                    return Outfit(items, bands, models, self._group_of, self._hosts, found[0])
         raise self._refusal()
 
     def _grouped(
@@ -130,7 +135,7 @@ class _Fitting:
     def _savings(self, name: str, kinds: list[Ports]) -> Iterator[tuple[int, int, Part]]:
         """For each kind of switch that is cheaper as an owned one, the change in its weight."""
         for kind, ports in enumerate(kinds):
-            every = [each for own in self._assemblies.switches_for(ports).values() for each in own]
+            every = [model[:2] for own in self._assemblies.switches_for(ports) for model in own]
             if owned := [each for each in every if each[1].name == name]:
                 weight, part = min(owned)
                 if (change := weight - part.price - min(every)[0]) <= 0:
@@ -149,89 +154,86 @@ class _Fitting:
             for low, high, speed, steps, links in table.reshape(-1, 5).tolist()
         ], cell_of
 
-    def _ways(
-        self, media: list[None] | list[str]
-    ) -> Iterator[tuple[int, tuple[Part, ...], Policy, list[Assembly]]]:
-        """Each choice of models and policy that has an assembly for every cell, with its weight."""
+    def _ways(self, media: list[None] | list[str]) -> Iterator[_Way]:
+        """Each choice of models and policy that has an assembly for every cell."""
         span, cheapest = max(cell.steps for cell in self._cells), self._assemblies.cheapest
-        straight = (False, True) if self._assemblies.has_shared_connectors else (False,)
-        policies = [Policy(span, *each) for each in product(straight, straight, media)]
         for models in self._models():
-            ends = self._ends(models)
-            base = sum(m.weight * each.size for m, each in zip(models, self._groups, strict=True))
-            for policy in policies:
-                weight, usual = base, []
-                for low, high, gbps, steps, _, links in self._cells:
-                    if not (own := cheapest(ends[low], ends[high], gbps, steps, policy)):
+            cells = [(*self._ends(cell, models), cell.steps, cell.links) for cell in self._cells]
+            for policy in (p for only in media for p in self._assemblies.policies(span, only)):
+                pairs, usual = zip(models, self._groups, strict=True), []
+                weight = sum(model.part.weight * group.size for model, group in pairs)
+                for low, high, steps, links in cells:
+                    if not (own := cheapest(low, high, steps, policy)):
                         break
                     weight += own.weight * links
-                    usual.append(own)
+                    usual.append(own.assembly)
                 else:
-                    yield weight, models, policy, usual
+                    yield _Way(weight, models, policy, usual)
 
-    def _models(self) -> list[tuple[Part, ...]]:
+    def _models(self) -> list[list[Model]]:
         """The leaves' are the best for one medium, and the other switches' for one."""
-        groups = self._groups
-        ranked = [self._assemblies.switches_for(group.ports) for group in groups]
-        best = dict.fromkeys(
-            tuple(group.owned or own[name][0][1] for group, own in zip(groups, ranked, strict=True))
-            for name in ranked[0]
-        )
-        mixed = (
-            tuple(a if group.is_leaf else b for group, a, b in zip(groups, *pair, strict=True))
-            for pair in product(best, best)
-        )
-        return [*dict.fromkeys(mixed)]
+        groups, best = self._groups, {}
+        for ranked in zip(*(self._assemblies.switches_for(g.ports) for g in groups), strict=True):
+            models = [
+                next(model for model in own if model.part == group.owned) if group.owned else own[0]
+                for group, own in zip(groups, ranked, strict=True)
+            ]
+            best[tuple(model.part.name for model in models)] = models
+        return [
+            [a if group.is_leaf else b for group, a, b in zip(groups, *pair, strict=True)]
+            for pair in product(best.values(), best.values())
+        ]
 
-    def _ends(self, models: tuple[Part, ...]) -> list[End]:
-        pairs = zip(models, self._groups, strict=True)
-        return self._hosts.ends + [End(model.name, group.ports) for model, group in pairs]
+    def _ends(self, cell: _Cell, models: list[Model]) -> tuple[End, End]:
+        hosts = self._hosts.ends
+        low, high = cell.low - len(hosts), cell.high - len(hosts)
+        return hosts[low] if low < 0 else models[low].ends[cell.gbps], models[high].ends[cell.gbps]
 
-    def _nodes(self, ends: list[End], models: tuple[Part, ...]) -> Nodes:
-        """Cages with one link constrain nothing, so like servers may differ in those."""
-        hosts, switches = self._hosts, dict(self._catalogue.switches)
-        is_shared = [end.ports[0][1] > 1 for end in hosts.ends]
-        cages = [1 if shared else _PLENTY for shared in is_shared]
-        cages += [cages_of(switches[model]).number for model in models]
-        copies = np.where(np.take(is_shared, hosts.end), hosts.copies, np.int32(1))
-        return Nodes(self._end_of, np.array(cages, np.int32), copies)
-
-    def _within_cages(
-        self, ends: list[End], nodes: Nodes, policy: Policy, usual: list[Assembly]
-    ) -> Cabling | None:
-        """Upgrade links until each device has cages enough. None if one has no such assembly."""
-        trunks, assemblies, none = self._hosts.trunks, self._assemblies, self._cell_of[:0]
-        in_order = sorted(zip(self._cells, usual, strict=True), key=lambda pair: pair[0].longest)
+    def _counted(self, way: _Way) -> tuple[Cabling, list[Item]] | None:
+        """None if no upgrades give every device cages enough."""
+        hosts, none = self._hosts, self._cell_of[:0]
+        is_shared = [end.links > 1 for end in hosts.ends]
+        cages = [1 if shared else _PLENTY for shared in is_shared] + [m.cages for m in way.models]
+        # A cage with one link constrains nothing, so like servers may differ in that link.
+        copies = np.where(np.array(is_shared).take(hosts.end), hosts.copies, np.int32(1))
+        nodes = Nodes(self._end_of, np.array(cages, np.int32), copies)
+        cabling: Cabling | None = Cabling(way.usual, self._cell_of, none, none, none)
+        in_order = sorted(zip(self._cells, way.usual, strict=True), key=lambda p: p[0].longest)
         reach = {own.low.medium: cell.longest for cell, own in in_order}
-        media = sorted(reach, key=lambda medium: (medium.gbps, reach[medium], medium))
-        if len({medium.gbps for medium in media}) == len(media):
-            return Cabling(usual, self._cell_of, none, none, none)
+        if len({medium.gbps for medium in reach}) < len(reach):
+            cabling = self._upgraded(way, nodes, sorted(reach, key=lambda m: (m.gbps, reach[m], m)))
+        parts = cabling and whole_parts(hosts.trunks, nodes, cabling)
+        return (cabling, parts) if cabling and parts else None
 
-        def lanes(end: End, cages: int) -> list[int]:
-            if end.is_host:  # One cage, which holds the links of all its copies.
-                return [end.ports[0][1] * most_copies if cages == 1 else 1] * len(media)
-            own = dict(end.ports)
-            plugs = (m.gbps in own and assemblies.plug(end, m, policy) for m in media)
-            return [plug.connectors * plug.width if plug else 1 for plug in plugs]
-
-        most_copies = int(nodes.copies.max())
-        table = np.array([*map(lanes, ends, nodes.cages.tolist())], np.int32).ravel()
-        gbps = np.array([medium.gbps for medium in media], np.int32)
-        room = Room(nodes.end, nodes.cages, table, gbps, int(table.max()))
-        of_cell = np.array([media.index(own.low.medium) for own in usual], np.int32)
-        kind, by_high_end = of_cell.take(self._cell_of), groups_of(trunks.high, len(nodes.end))
-        trunk, link, new = rises(room, trunks.low, trunks.high, trunks.links, kind, by_high_end)
-        changes = self._cell_of[trunk] * np.int32(len(media)) + new
+    def _upgraded(self, way: _Way, nodes: Nodes, media: list[Medium]) -> Cabling | None:
+        """Links take later `media` until their cages suffice. None if one has no such assembly."""
+        trunks, count = self._hosts.trunks, len(media)
+        kind = np.array([media.index(own.low.medium) for own in way.usual], np.int32)
+        room = self._room(way, nodes, media)
+        trunk, link, new = rises(room, trunks.low, trunks.high, trunks.links, kind, self._cell_of)
+        changes = self._cell_of[trunk] * np.int32(count) + new
         of, example, _ = kinds_of_rows(changes, 1)
-        every = list(usual)
+        every = list(way.usual)
         for change in changes[example].tolist():
-            cell, medium = self._cells[change // len(media)], media[change % len(media)]
-            own = assemblies.assembly(ends[cell.low], ends[cell.high], medium, cell.steps, policy)
-            if not own:
+            cell, medium = self._cells[change // count], media[change % count]
+            ends = self._ends(cell, way.models)
+            if not (own := self._assemblies.assembly(*ends, medium, cell.steps, way.policy)):
                 return None
-            every.append(own)
-        columns = trunk.astype(np.int32), link.astype(np.int32), of + np.int32(len(usual))
-        return Cabling(every, self._cell_of, *columns)
+            every.append(own.assembly)
+        return Cabling(every, self._cell_of, trunk, link, of + np.int32(len(way.usual)))
+
+    def _room(self, way: _Way, nodes: Nodes, media: list[Medium]) -> Room:
+        """A host's shared cage is one that holds the links of all its copies."""
+        most = int(nodes.copies.max())
+        lanes = [
+            end.links * most if end.links > 1 else 1 for end in self._hosts.ends for _ in media
+        ]
+        for model, medium in product(way.models, media):
+            end = model.ends.get(medium.gbps)
+            plug = end and self._assemblies.plug(end, medium, way.policy)
+            lanes.append(plug.connectors * plug.width if plug else 1)
+        gbps = np.array([medium.gbps for medium in media], np.int32)
+        return Room(nodes.end, nodes.cages, np.array(lanes, np.int32), gbps, max(lanes))
 
     def _with_switches(self, models: tuple[Part, ...], others: list[Item]) -> list[Item]:
         own = [(m, each.ports, each.size) for m, each in zip(models, self._groups, strict=True)]
@@ -250,11 +252,12 @@ class _Fitting:
         return tuple(bands)
 
     def _refusal(self) -> Unbuildable:
-        ends, policy = self._ends(self._models()[0]), Policy(max(c.steps for c in self._cells))
-        for low, high, gbps, steps, longest, _ in sorted(self._cells, key=lambda c: -c.longest):
-            if not self._assemblies.cheapest(ends[low], ends[high], gbps, steps, policy):
-                lack = self._assemblies.lack(ends[low], ends[high], gbps, longest)
-                return Unbuildable("cable_reach", lack)
+        models, policy = self._models()[0], Policy(max(cell.steps for cell in self._cells))
+        for cell in sorted(self._cells, key=lambda cell: -cell.longest):
+            if not self._assemblies.cheapest(
+                *(ends := self._ends(cell, models)), cell.steps, policy
+            ):
+                return Unbuildable("cable_reach", self._assemblies.lack(*ends, cell.longest))
         return Unbuildable("switch_ports", "a switch has too few cages for the modules that fit it")
 
 

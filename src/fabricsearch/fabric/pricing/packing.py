@@ -3,7 +3,9 @@
 Each is filled with the longest links first, and is bought for the longest that it holds.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +18,8 @@ from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 _IN_ORDER: tuple[Kind, ...] = "cable", "module", "fibre"
+_Sort = tuple[int, int, Part]
+"""A part's place among those kinds, its length, and the part."""
 
 
 class Cabling(NamedTuple):
@@ -42,9 +46,9 @@ class Seat(NamedTuple):
     share a connector, and those with one `plug` a cage."""
 
     plug: Plug
-    side: tuple[int, ...]
-    """Of a splitter or a shuffle: which side, and the two widths. Empty for any other."""
+    peer_width: int
     stock: Ladder
+    """The splitters or the shuffles. Empty if the link shares no fibre."""
     steps: int
     reach: int
     """That of the cheapest module that would do."""
@@ -52,14 +56,13 @@ class Seat(NamedTuple):
 
 def seats_of(assembly: Assembly) -> list[Seat]:
     """Those of its low and high ends."""
-    _, low, high, stock, steps, module_steps = assembly
-    seats = []
-    for side, plug in enumerate((low, high)):
-        reach = rung(plug.modules, module_steps)[1] if plug.modules else 0
+    low, high, seats = assembly.low, assembly.high, []
+    for plug, other in (low, high), (high, low):
+        reach = rung(plug.modules, assembly.module_steps)[1] if plug.modules else 0
         if low.width == high.width == 1:
-            seats.append(Seat(plug, (), (), 0, reach))
+            seats.append(Seat(plug, 1, (), 0, reach))
         else:
-            seats.append(Seat(plug, (side, low.width, high.width), stock, steps, reach))
+            seats.append(Seat(plug, other.width, assembly.stock, assembly.steps, reach))
     return seats
 
 
@@ -70,45 +73,53 @@ class _Columns(NamedTuple):
     continues: Int32s
 
 
+class _Layout:
+    """How the links of some assemblies are counted. Few sets of them ever meet in a wiring."""
+
+    def __init__(self, assemblies: frozenset[Assembly]) -> None:
+        asked = {assembly: seats_of(assembly) for assembly in assemblies}
+        self.seats = seats = sorted({s for both in asked.values() for s in both}, reverse=True)
+        self.seats_of = {each: [*map(seats.index, both)] for each, both in asked.items()}
+        slots = sorted({(seat.plug, seat.reach) for seat in seats}, reverse=True)
+        self.columns = (
+            _columns([(seat.plug.width, seat[:3]) for seat in seats]),
+            np.array([slots.index((seat.plug, seat.reach)) for seat in seats], np.int32),
+            _columns([(plug.connectors, plug) for plug, _ in slots]),
+        )
+        self.modules = [(1, 0, rung(p.modules, at)[0]) if p.modules else None for p, at in slots]
+        self.unshared = {each: _unshared(each) for each in assemblies}
+
+
+_layout = lru_cache(maxsize=4096)(_Layout)
+
+
 def whole_parts(trunks: CageTrunks, nodes: Nodes, cabling: Cabling) -> list[Item] | None:
     """The cables, modules and fibres. None if some device has too few cages."""
-    asked = [seat for assembly in cabling.assemblies for seat in seats_of(assembly)]
-    seats = {seat: at for at, seat in enumerate(sorted({*asked}, reverse=True))}
-    slots = sorted({(seat.plug, seat.reach) for seat in seats}, reverse=True)
-    seat_of = np.array([seats[seat] for seat in asked], np.int32)
-    slot_of = np.array([slots.index((seat.plug, seat.reach)) for seat in seats], np.int32)
-    table = np.zeros(len(nodes.end) * len(seats), np.int32)
-    links = _tally(
-        table, len(seats), trunks, cabling.of_trunk, cabling.trunk, cabling.upgrade, seat_of
-    )
-    connectors, modules, fits = _pack(
-        table,
-        nodes,
-        _columns([(seat.plug.width, seat[:3]) for seat in seats]),
-        slot_of,
-        _columns([(plug.connectors, plug) for plug, _ in slots]),
-    )
+    assemblies, of_trunk, upgraded, _, upgrade = cabling
+    layout = _layout(frozenset(assemblies))
+    seat_of = np.array([seat for each in assemblies for seat in layout.seats_of[each]], np.int32)
+    table = np.zeros(len(nodes.end) * len(layout.seats), np.int32)
+    links = _tally(table, len(layout.seats), trunks, of_trunk, upgraded, upgrade, seat_of)
+    connectors, modules, fits = _pack(table, nodes, *layout.columns)
     if not fits:
         return None
-    parts: Counter[tuple[int, int, Part]] = Counter()
-    for (plug, reach), number in zip(slots, modules.tolist(), strict=True):
-        if plug.modules:
-            parts[1, 0, rung(plug.modules, reach)[0]] += number
-    for each, number in zip(cabling.assemblies, links.tolist(), strict=True):
-        part, length = rung(each.stock, each.steps)
-        if each.low.medium.is_cable:
-            parts[0, each.steps if part.cost_per_step else 0, part] += number
-        elif each.links == 1:
-            parts[2, length, part] += number
-    for (part, length), number in _shared_fibres(
-        dict(zip(seats, connectors.tolist(), strict=True))
+    parts: dict[_Sort | None, int] = defaultdict(int)
+    for sort, number in (
+        *zip(layout.modules, modules.tolist(), strict=True),
+        *zip(map(layout.unshared.get, assemblies), links.tolist(), strict=True),
+        *_shared_fibres(layout.seats, connectors.tolist()),
     ):
-        parts[2, length, part] += number
-    return [
-        Item(_IN_ORDER[kind], part, number, steps)
-        for (kind, steps, part), number in sorted(parts.items())
-        if number
-    ]
+        parts[sort] += number
+    bought = sorted((*sort, number) for sort, number in parts.items() if sort and number)
+    return [Item(_IN_ORDER[kind], part, number, steps) for kind, steps, part, number in bought]
+
+
+def _unshared(assembly: Assembly) -> _Sort | None:
+    """Its cable or its fibre, unless that carries other links too."""
+    part, length = rung(assembly.stock, assembly.steps)
+    if assembly.low.medium.is_cable:
+        return 0, assembly.steps if part.cost_per_step else 0, part
+    return (2, length, part) if assembly.low.width == assembly.high.width == 1 else None
 
 
 def _columns(sizes_and_keys: list[tuple[int, object]]) -> _Columns:
@@ -117,22 +128,16 @@ def _columns(sizes_and_keys: list[tuple[int, object]]) -> _Columns:
     return _Columns(np.array(sizes, np.int32), np.array(continues, np.int32))
 
 
-def _shared_fibres(connectors: dict[Seat, int]) -> list[tuple[tuple[Part, int], int]]:
+def _shared_fibres(seats: list[Seat], connectors: list[int]) -> Iterator[tuple[_Sort, int]]:
     """Down to each length, there are enough for the connectors of both sides."""
-    families: dict[object, list[Seat]] = defaultdict(list)
-    for seat in connectors:
-        if seat.side:
-            families[seat.plug.medium, seat.side[1:], seat.stock].append(seat)
-    found = []
-    for seats in families.values():
-        served, bought = [0, 0], 0
-        for seat in sorted(seats, key=lambda seat: -seat.steps):
-            side, low_width, high_width = seat.side
-            served[side] += connectors[seat]
-            more = max(0, ceil_div(served[side], low_width if side else high_width) - bought)
-            found.append((rung(seat.stock, seat.steps), more))
-            bought += more
-    return found
+    served, bought = defaultdict[object, int](int), defaultdict[object, int](int)
+    shared = [pair for pair in zip(seats, connectors, strict=True) if pair[0].stock]
+    for (plug, peer_width, stock, steps, _), number in sorted(shared, key=lambda p: -p[0].steps):
+        family, ends = (plug.medium, stock), peer_width * (2 if peer_width == plug.width else 1)
+        served[family, plug.width] += number
+        more = max(0, ceil_div(served[family, plug.width], ends) - bought[family])
+        bought[family] += more
+        yield (2, steps, rung(stock, steps)[0]), more
 
 
 @loop
@@ -183,7 +188,8 @@ def _pack(
             if not differs:
                 continue
         for seat in range(width):
-            own[seat] = table[node * width + seat] // copies
+            links = table[node * width + seat]
+            own[seat] = links // copies if links and copies > 1 else links
         _fill(own, seats)
         for seat in range(width):
             connectors[seat] += own[seat] * alike
