@@ -1,31 +1,50 @@
-"""Time the screen on one core, on the candidates that a real search proposes.
+"""Time an evaluation on one core, with the proposals that are dropped before it.
 
-A candidate's time is the CPU time of its graph, key, cost, phases and failures. With --results it
-is drawn from the results.jsonl of a finished run; otherwise the search runs here, one at a time.
---patience-s shows what giving wirings up gains, and --against what it costs the front.
+    python -m benchmarks.evaluator [CAMPAIGN...] [--processes 4]
+    python -m benchmarks.evaluator CAMPAIGN... --search 100000 [--seconds 600] [--record]
+
+The first replays a frozen sample of a whole search, so that two commits meet the same wirings. Each
+proposal has the front and the allowance of its time. The second runs a search here, and may freeze
+a sample of it. A front's scores are those of one model, so record again when that changes.
 """
 
 import argparse
+import math
 import random
 import resource
 import time
-from collections import Counter
+from collections import Counter, deque
+from functools import partial
+from itertools import takewhile
+from multiprocessing import Pool
 from pathlib import Path
 
 import msgspec
-import numpy as np
+import zstandard
+from msgspec.structs import replace
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.search.front import front_of, points_of
-from fabricsearch.search.match import matched_share
-from fabricsearch.simulate import giving_up
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import proof_digest
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import SCREENS, Rivals
 
-DROPPED = Counter()
+HERE = Path(__file__).parent
+TEAMS = sorted(HERE.glob("teams/*.yaml"))
+KEPT, WARM_UP, IN_FLIGHT = 1500, 20, 500
+OUTCOMES = (*SCREENS, "beaten", "effort", "duplicate", "unbuildable")
+
+
+class Proposal(msgspec.Struct, array_like=True):
+    """One that a search made, and what became of it. In a sample it stands for `weight` others."""
+
+    design: Design
+    rivals: Rivals | None
+    outcome: str
+    cpu_s: float
+    weight: float = 1
 
 
 def seeded(campaign, seed):
@@ -33,80 +52,123 @@ def seeded(campaign, seed):
     return campaign.model_copy(update={"search": search})
 
 
+def attempt(evaluator, design, rivals, is_saved):
+    """The proposal, and its result, the key that it repeats, or the error that ended it."""
+    start_s = time.process_time()
+    try:
+        candidate = evaluator.prepare(design)
+        if is_saved(candidate.wiring.key):
+            outcome, end = "duplicate", candidate.wiring.key
+        else:
+            outcome = (end := evaluator.score(candidate, "screen", rivals)).stage
+    except Unbuildable as error:
+        outcome = error.limit if error.limit in OUTCOMES else "unbuildable"
+        end = error.with_traceback(None)
+    return Proposal(design, rivals, outcome, time.process_time() - start_s), end
+
+
+def search(evaluator, evaluations, in_flight=1):
+    """Each proposal of a search with no re-checks, and its result if it has a new one."""
+    explorer, keys, tasks = Explorer(evaluator.campaign, evaluations), set(), deque()
+    while True:
+        while len(tasks) < in_flight and (task := explorer.ask(fine=False)):
+            tasks.append(task)
+        if not tasks:
+            return
+        task = tasks.popleft()
+        proposal, end = attempt(evaluator, task.design, task.terms, keys.__contains__)
+        if isinstance(end, Unbuildable):
+            best_case = getattr(end, "best_case", None)
+            explorer.unbuildable(task, end.limit, end.excess, str(end), best_case)
+        elif isinstance(end, str):
+            explorer.duplicate(task, end)
+        else:
+            keys.add(end.key)
+            explorer.tell(replace(end, source=task.source))
+        yield proposal, end if proposal.outcome in SCREENS else None
+
+
 def searched(evaluator, evaluations):
-    """Each new result of a search, and its time with that of the proposals dropped before it."""
-    explorer, keys, cpu_s = Explorer(evaluator.campaign, evaluations), set(), 0.0
-    while task := explorer.ask(fine=False):
-        start_s, result = time.process_time(), None
-        try:
-            candidate = evaluator.prepare(task.design)
-            if candidate.wiring.key in keys:
-                explorer.duplicate(task, candidate.wiring.key)
-            else:
-                result = evaluator.score(candidate, "screen", task.rivals)
-        except Unbuildable as error:
-            explorer.unbuildable(task, error.limit)
-            DROPPED[error.limit] += 1
-        cpu_s += time.process_time() - start_s
-        if result:
-            keys.add(result.key)
-            explorer.tell(msgspec.structs.replace(result, source=task.source))
-            yield result, cpu_s
-            cpu_s = 0.0
+    """The bounds and screens that a search saves."""
+    return (result for _, result in search(evaluator, evaluations) if result)
 
 
-def sampled(evaluator, evaluations, path):
-    """Some of a run's screen results, scored again, and their times."""
-    results = msgspec.json.Decoder(Result).decode_lines(path.read_bytes())
-    designs = [result.design for result in results if result.stage == "screen"]
-    for design in random.Random(0).sample(designs, min(evaluations, len(designs))):
-        start_s = time.process_time()
-        result = evaluator.score(evaluator.prepare(design), "screen")
-        yield result, time.process_time() - start_s
+def sample_of(team):
+    """The team's frozen proposals."""
+    packed = zstandard.decompress(_file_of(team).read_bytes())
+    return msgspec.msgpack.decode(packed, type=list[Proposal])
+
+
+def record(team, proposals):
+    """Slow proposals are few and take much of the time, so each has a better chance."""
+    mean_s = sum(each.cpu_s for each in proposals) / len(proposals)
+    sizes = [math.sqrt(max(1, each.cpu_s / mean_s)) for each in proposals]
+    unit, chance = sum(sizes) / KEPT, random.Random(0)
+    weighted = map(lambda one, size: replace(one, weight=max(1, unit / size)), proposals, sizes)
+    packed = msgspec.msgpack.encode([one for one in weighted if chance.random() * one.weight < 1])
+    _file_of(team).write_bytes(zstandard.compress(packed, 19))
+
+
+def _file_of(team):
+    return HERE / "samples" / f"{team.stem}.msgpack.zst"
+
+
+def replayed(evaluator, sample):
+    """What becomes of each proposal today."""
+    for one in sample:
+        is_saved = one.outcome == "duplicate"
+        again, _ = attempt(evaluator, one.design, one.rivals, lambda _, answer=is_saved: answer)
+        yield replace(again, weight=one.weight)
+
+
+def measure(options, team):
+    """A line of the table, and the milliseconds of an evaluation."""
+    evaluator = Evaluator(seeded(load_campaign(team), options.seed))
+    if options.search:
+        found = search(evaluator, options.search, IN_FLIGHT)
+        in_time = takewhile(lambda _: time.process_time() < options.seconds, found)
+        proposals = [proposal for proposal, _ in in_time]
+    else:
+        sample = sample_of(team)[:: options.every]
+        proposals = list(replayed(evaluator, sample[-WARM_UP:] + sample))[WARM_UP:]
+    peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+    if options.record:
+        record(team, proposals)
+    counts, times_ms = Counter(), Counter()
+    for one in proposals:
+        counts[one.outcome] += one.weight
+        times_ms[one.outcome] += 1000 * one.cpu_s * one.weight
+    saved = sum(counts[stage] for stage in SCREENS)
+    parts = (
+        f"{counts[name] / saved:.2f} {name} x {times_ms[name] / counts[name]:.1f}"
+        for name in OUTCOMES
+        if counts[name]
+    )
+    each_ms = times_ms.total() / saved
+    line = (
+        f"{team.stem}: {each_ms:.1f} ms = {' + '.join(parts)}; {saved:,.0f} saved, {peak_mb:.0f} MB"
+    )
+    return line, each_ms
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("campaign", type=Path, nargs="?", default=Path("examples/16k.yaml"))
-    parser.add_argument("--evaluations", type=int, default=2000)
-    parser.add_argument("--results", type=Path, help="a run's results.jsonl")
-    parser.add_argument("--log", type=Path, help="write each time and result here, as JSON lines")
-    parser.add_argument("--against", type=Path, help="another search's --log, to compare fronts")
-    parser.add_argument("--patience-s", type=float, help="give up no wiring that promises less")
+    parser.add_argument("teams", type=Path, nargs="*", default=TEAMS)
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--every", type=int, default=1, help="replay one proposal in so many")
+    parser.add_argument("--search", type=int, metavar="EVALUATIONS")
+    parser.add_argument("--seconds", type=float, default=math.inf, help="then cut a search short")
     parser.add_argument("--seed", type=int, help="in place of the campaign's")
-    options = parser.parse_args()
+    parser.add_argument("--record", action="store_true", help="freeze a sample of the search")
+    options, total_ms = parser.parse_args(), 0
+    if options.record and not options.search:
+        parser.error("--record needs --search")
     proof_digest()
-    print(f"imports, kernels and proof: {time.process_time():.1f} s")
-    evaluator = Evaluator(seeded(load_campaign(options.campaign), options.seed))
-    if options.patience_s is not None:
-        giving_up.PATIENCE_S, giving_up.LEAST_PATIENCE_S = 0, options.patience_s
-    if options.results:
-        timed = sampled(evaluator, options.evaluations + 1, options.results)
-    else:
-        timed = searched(evaluator, options.evaluations + 1)
-    print(f"first candidate, with the campaign's set-up: {next(timed)[1]:.2f} s")
-    times_ms, results = [], []
-    with (options.log or Path("/dev/null")).open("wb", buffering=0) as log:
-        for result, cpu_s in timed:
-            times_ms.append(1000 * cpu_s)
-            results.append(msgspec.structs.replace(result, needs=b"", workloads={}))
-            log.write(msgspec.json.encode([cpu_s, result]) + b"\n")
-    median, p90, p99 = np.percentile(times_ms, [50, 90, 99])
-    print(
-        f"{len(times_ms)} candidates: mean {np.mean(times_ms):.1f} ms, median {median:.1f}, "
-        f"90th percentile {p90:.0f}, 99th {p99:.0f}, most {max(times_ms):.0f}"
-    )
-    late_ms = np.mean(times_ms[len(times_ms) // 2 :])
-    print(f"second half: mean {late_ms:.1f} ms")
-    if options.against:
-        logged = msgspec.json.Decoder(tuple[float, Result]).decode_lines(
-            options.against.read_bytes()
-        )
-        ours, theirs = (points_of(front_of(each)) for each in (results, [r for _, r in logged]))
-        shares = matched_share(ours, theirs), matched_share(theirs, ours)
-        print("its front matches {:.1%} of the other, which matches {:.1%} of it".format(*shares))
-    print(f"proposals dropped, by limit: {dict(DROPPED)}")
-    print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MB")
+    with Pool(options.processes, maxtasksperchild=1) as pool:
+        for line, each_ms in pool.imap(partial(measure, options), options.teams):
+            print(line, flush=True)
+            total_ms += each_ms
+    print(f"mean: {total_ms / len(options.teams):.1f} ms an evaluation")
 
 
 if __name__ == "__main__":

@@ -77,11 +77,11 @@ def differing(evaluator, tasks):
 
 def _of_search(options):
     evaluator = Evaluator(load_campaign(options.campaign))
-    found = [result for result, _ in searched(evaluator, options.wirings)]
+    found = list(searched(evaluator, options.wirings))
     fine = Random(options.first_seed).sample(found, min(options.fine, len(found)))
     tasks = [(r.design, "screen") for r in found] + [(r.design, "fine") for r in fine]
     usual, faults = differing(evaluator, tasks)
-    pairs = zip(map(_bits, found), usual, strict=False)
+    pairs = [(_bits(r), own) for r, own in zip(found, usual, strict=False) if r.stage == "screen"]
     yield usual, faults + [f"among rivals:\n  {a}\n  {b}" for a, b in pairs if a != b]
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.replay import HERE, proposals_of
+from benchmarks.evaluator import HERE, sample_of
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
@@ -43,7 +43,7 @@ def counts(team, every):
     campaign = load_campaign(team)
     size, job = campaign.cluster.gpus_per_server, place_job(campaign.workloads[0], campaign.cluster)
     load = dict(Loads(campaign).screened(job).named_loads)["all-reduce"]
-    for proposal in proposals_of(team)[::every]:
+    for proposal in sample_of(team)[::every]:
         try:
             graph = assemble(proposal.design, campaign).wiring.graph
         except Unbuildable:

@@ -24,11 +24,10 @@ class Closing(Explorer):
     def ask(self, fine=True):
         task, left = super().ask(fine), self.budget - self.spent
         if task and task.rivals and task.source == "search" and left < SHARE * self.budget:
-            most_s = max(LEAST_S, S_A_SCREEN * left)
-            return replace(task, rivals=replace(task.rivals, most_s=most_s))
+            return replace(task, allowance_s=max(LEAST_S, S_A_SCREEN * left))
         return task
 
-    def unbuildable(self, task, limit):
+    def unbuildable(self, task, limit, *_):
         super().unbuildable(task, "slow" if limit == "effort" and task.rivals else limit)
 
 
@@ -40,13 +39,13 @@ def main():
     options = parser.parse_args()
     campaign = benchmark.seeded(load_campaign(options.campaign), options.seed)
     for explorer in Explorer, Closing:
-        benchmark.DROPPED.clear()
         with patch.object(benchmark, "Explorer", explorer):
-            times_s = [s for _, s in benchmark.searched(Evaluator(campaign), options.evaluations)]
+            tried = [one for one, _ in benchmark.search(Evaluator(campaign), options.evaluations)]
+        times_s, outcomes = [one.cpu_s for one in tried], [one.outcome for one in tried]
         last_s = times_s[-int(SHARE * len(times_s)) :]
         print(
             f"{explorer.__name__}: the last fifth took {sum(last_s):.1f} s, and its dearest result"
-            f" {max(last_s):.1f} s; {benchmark.DROPPED['effort']} were handed back or replaced"
+            f" {max(last_s):.1f} s; {outcomes.count('effort')} were handed back or replaced"
         )
 
 

@@ -73,7 +73,7 @@ def main():
     rows = np.array(
         [
             list(measured(campaign, evaluator.prepare(result.design).wiring.graph, jobs))
-            for result, _ in islice(searched(evaluator, options.evaluations), options.evaluations)
+            for result in islice(searched(evaluator, options.evaluations), options.evaluations)
             if not result.gpus_cut_off
         ]
     )

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.evaluator import DROPPED, searched
+from benchmarks import evaluator as benchmark
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.point import points
@@ -42,13 +42,15 @@ def search(options):
         evaluator_of(options.campaign, *options.rules),
         time.monotonic() + options.limit_s,
     )
-    found = [*takewhile(lambda _: time.monotonic() < end, searched(evaluator, options.evaluations))]
+    every = benchmark.search(evaluator, options.evaluations)
+    tried = [*takewhile(lambda _: time.monotonic() < end, every)]
+    found = [(result, one.cpu_s) for one, result in tried if one.outcome == "screen"]
     best = Ranking(evaluator.campaign, points(result for result, _ in found)).order[:BEST]
     quick = [result for result, cpu_s in found if cpu_s < MOST_S]
     kept = [point.result for point in best] + random.Random(0).sample(quick, SAMPLE)
     with options.pool.open("ab") as pool:
         pool.write(msgspec.json.Encoder().encode_lines(kept))
-    print(json.dumps({"team": options.campaign.stem, "saved": len(found), "dropped": DROPPED}))
+    print(json.dumps({"team": options.campaign.stem, "saved": len(found), "tried": len(tried)}))
 
 
 def compare(options):

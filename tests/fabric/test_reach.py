@@ -170,7 +170,7 @@ def test_no_pass_over_all_servers_for_each_of_a_thousand_splitting_switches(monk
     """It was saved as hung. Any two of its servers share several planes, and none has them all."""
     benchmarks, passes = Path(__file__).parents[2] / "benchmarks", Mock(wraps=contacts_of)
     question = load_campaign(benchmarks / "teams/10-small-switches.yaml")
-    cluster = question.cluster.model_copy(update={"port_pairing": "best"})
+    cluster = question.cluster.model_copy(update={"port_pairing": "best", "nic_failover": "server"})
     question = question.model_copy(update={"cluster": cluster})
     design = (benchmarks / "slow-wirings/small-switches-overlapping-planes.json").read_bytes()
     compact = build_compact(msgspec.json.decode(design, type=Genome), 16384, 4)

@@ -1,110 +1,109 @@
-"""Hold every bound that can give a wiring up against exact scores, on a search's own candidates.
+"""Score random bounds of a search exactly, and check that each is sound and dominated.
 
-    python -m validation.screen.bounds CAMPAIGN... [--evaluations 1000] [--searches 1] [--cores 4]
+    python -m validation.screen.bounds [CAMPAIGN...] [--bounds 2000] [--evaluations 4000]
 
-Each wiring is screened against a rival that beats nothing, with no patience. So every telling load
-gets a glance, and the best case is worked out before every load and round. A wiring that promises
-more than --most-s of work is left out. Only a campaign's first search starts from the textbook.
+The bounds are drawn evenly from a search that runs here. A like share of the wirings that it gives
+up or puts off are scored too, against their best cases, unless they promise more than --most-s.
+Its screens must equal those that a user gets.
 """
 
 import argparse
 import math
+import random
 import time
-from collections import ChainMap, Counter
-from itertools import product
+from collections import Counter
+from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
 from unittest.mock import patch
 
 import msgspec
 
-from benchmarks.evaluator import searched
+from benchmarks.evaluator import TEAMS, search, seeded
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.simulate import giving_up
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import proof_digest
-from fabricsearch.simulate.result import Rivals
-from fabricsearch.simulate.screen import stage
-
-TOLERANCE = 1e-9
-_HARMLESS = ((0.0, float("inf"), 1.0),)
+from fabricsearch.simulate.result import PutOff, Rivals, is_sound
+from fabricsearch.simulate.screening import Screening
 
 
-def best_cases(evaluator, candidate, most_s=None):
-    """Its result, and each least step time and greatest resilience on the way."""
-    found, best_case = [], giving_up.Race.best_case
+def noting_best_cases(found):
+    """A context in which each best case that a screen works out is added to a list."""
+    best_case = Screening.best_case
 
-    def noted(race):
-        found.append(best_case(race))
+    def noted(screening):
+        found.append(best_case(screening))
         return found[-1]
 
-    with (
-        patch.object(giving_up.Race, "best_case", noted),
-        patch.object(giving_up, "NEWS_S", -1.0),
-        patch.object(giving_up, "PATIENCE_S", -1.0),
-        patch.object(giving_up, "LEAST_PATIENCE_S", -1.0),
-        patch.object(giving_up, "GLANCE_S", -1.0),
-        patch.object(stage, "FIRST_S", 0.0),
-    ):
-        return Evaluator.score(evaluator, candidate, "screen", Rivals.of(_HARMLESS, most_s)), found
+    return patch.object(Screening, "best_case", noted)
 
 
-def excess(result, found):
-    """How far the worst bound is on the wrong side of the result."""
-    return max(max(s / result.step_time_s - 1, result.resilience - r) for s, r in found)
+def scores_of(result):
+    return result.cost, result.step_time_s, result.resilience
 
 
-class Checking(Evaluator):
-    """Keeps, by key, the number of a wiring's bounds and their excess."""
-
-    def __init__(self, campaign, most_s):
-        super().__init__(campaign)
-        self.checked, self._most_s = {}, most_s
-
-    def score(self, candidate, stage, rivals=None):
-        try:
-            result, found = best_cases(self, candidate, self._most_s)
-        except Unbuildable:
-            raise Unbuildable("slow", "the check does not wait for it") from None
-        assert result == super().score(candidate, stage), "giving up changed a score"
-        self.checked[result.key] = len(found), excess(result, found)
-        if excess(result, found) > TOLERANCE:
-            design = msgspec.json.encode(result.design).decode()
-            print(f"wrong by {excess(result, found):.1e} in {self.campaign.name}: {design}")
-        return result
+def is_dominated(scores, rivals):
+    cost, step_s, resilience = scores
+    others = (each for each in rivals.scores if each != scores)
+    return any(c <= cost and s <= step_s and r >= resilience for c, s, r in others)
 
 
-def check(path, seed, options):
-    campaign = load_campaign(path)
-    search = {"seed": options.seed + seed, "start_from_known": seed == 0}
-    campaign = campaign.model_copy(update={"search": campaign.search.model_copy(update=search)})
-    evaluator, began = Checking(campaign, options.most_s), time.monotonic()
-    for _ in searched(evaluator, options.evaluations):
-        if time.monotonic() > began + options.limit_s:
-            break
-    return {(path, key): found for key, found in evaluator.checked.items()}
+def is_right(result, best_cases, rivals, exact):
+    """Whether all that a search's screen held of a wiring is true. `result` may be None."""
+    if not all(is_sound((exact.cost, *best), scores_of(exact)) for best in best_cases):
+        return False
+    if result and result.stage == "bound":
+        pairs = zip(result.workloads.values(), exact.workloads.values(), strict=True)
+        return (
+            all((a.packed_s, a.scattered_s) == (b.packed_s, b.scattered_s) for a, b in pairs)
+            and (result.gpus_cut_off, result.needs) == (exact.gpus_cut_off, exact.needs)
+            and is_sound(scores_of(result), scores_of(exact))
+            and is_dominated(scores_of(result), rivals)
+        )
+    return result in (None, exact)
+
+
+def check(options, path):
+    """By outcome, how many were checked."""
+    evaluator, counts, found = Evaluator(seeded(load_campaign(path), options.seed)), Counter(), []
+    chance, saved = random.Random(0), 0
+    with noting_best_cases(found):
+        for proposal, result in search(evaluator, options.evaluations):
+            wanted = (options.bounds - counts["bound"]) / max(1, 0.8 * options.evaluations - saved)
+            saved += proposal.outcome == "bound"
+            if (best_cases := found.copy()) and chance.random() < wanted:
+                terms = None if result else Rivals(most_s=options.most_s)
+                try:
+                    exact = evaluator.score(evaluator.prepare(proposal.design), "screen", terms)
+                except PutOff:
+                    counts["too slow"] += 1
+                else:
+                    counts[proposal.outcome] += 1
+                    if not is_right(result, best_cases, proposal.rivals, exact):
+                        counts["wrong"] += 1
+                        print("wrong:", path.stem, msgspec.json.encode(proposal.design).decode())
+            found.clear()
+            if counts["bound"] == options.bounds or time.process_time() > options.seconds:
+                break
+    print(path.stem, dict(counts), flush=True)
+    return counts
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("campaigns", type=Path, nargs="+")
-    parser.add_argument("--evaluations", type=int, default=1000, help="in each search")
-    parser.add_argument("--limit-s", type=float, default=math.inf, help="for each search")
-    parser.add_argument("--searches", type=int, default=1, help="of each campaign")
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--most-s", type=float, default=5)
+    parser.add_argument("campaigns", type=Path, nargs="*", default=TEAMS)
+    parser.add_argument("--bounds", type=int, default=2000, help="of each campaign")
+    parser.add_argument("--evaluations", type=int, default=4000, help="in each search")
+    parser.add_argument("--seconds", type=float, default=math.inf, help="then cut a search short")
+    parser.add_argument("--most-s", type=float, default=0.5)
+    parser.add_argument("--seed", type=int)
     parser.add_argument("--cores", type=int, default=4)
     options = parser.parse_args()
     proof_digest()
-    with Pool(options.cores) as pool:
-        work = product(options.campaigns, range(options.searches), [options])
-        checked = dict(ChainMap(*pool.starmap(check, work, chunksize=1)))
-    print(dict(Counter(path.stem for path, _ in checked)))
-    bounds, excesses = zip(*checked.values(), strict=True)
-    wrong = sum(each > TOLERANCE for each in excesses)
-    print(f"{sum(bounds)} bounds on {len(checked)} wirings: {wrong} wrong, by {max(excesses):.1e}")
-    raise SystemExit(wrong > 0)
+    with Pool(options.cores, maxtasksperchild=1) as pool:
+        counts = sum(pool.map(partial(check, options), options.campaigns, 1), Counter())
+    print(f"{counts['bound']:,} bounds: {counts['wrong']} wrong")
+    raise SystemExit(counts["wrong"] > 0)
 
 
 if __name__ == "__main__":

@@ -50,8 +50,9 @@ def main():
     options = parser.parse_args()
     campaign = load_campaign(options.campaign)
     evaluator, gaps = Evaluator(campaign), []
-    for result, _ in islice(searched(evaluator, options.evaluations), 0, None, options.every):
-        graph = evaluator.prepare(result.design).wiring.graph
+    for saved in islice(searched(evaluator, options.evaluations), 0, None, options.every):
+        candidate = evaluator.prepare(saved.design)
+        graph, result = candidate.wiring.graph, evaluator.score(candidate, "screen")
         ours, plain = map(
             _table, (result.workloads.values(), plain_scores(evaluator.placed, graph))
         )

@@ -1,96 +1,100 @@
 """The order in which a search's screen routes a campaign's loads, and what work they promise."""
 
+import math
 from collections import Counter
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.campaign.layout import Placement
+from fabricsearch.fabric.compact import Compact
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.placed import Placed
 
-_PAIRS_A_SEAT = 32
-"""A rough weight in a load's size."""
+_SCATTERED, _FORWARDING = 4, 40
+"""Routing takes about so many times as long on shuffled servers, and where GPUs forward."""
+_ROUTING_S, _SET_UP_S, _FORWARDING_SET_UP = 1e-9, 3e-6, 4
+"""For a wiring of size 1, and a load of weight 1. See journal/forecast-of-work.md."""
+
+_Kind = tuple[Placement, bool]
 
 
-class Kind(NamedTuple):
-    """On a dear wiring the work goes by the leaves that a load reaches, far more than by its size.
-
-    So loads of one kind are expected to take the same.
-    """
+class Basis(NamedTuple):
+    """What is known beforehand of a load that is routed, and not summed from others."""
 
     placement: Placement
     all_to_all: bool
+    weight: int
+    """Its work on any one wiring is about in proportion to this."""
 
 
-class Errand(NamedTuple):
-    """A load to route."""
+class Section(NamedTuple):
+    """The jobs of one placement. Their lightest loads come first."""
 
-    load: Load
-    kind: Kind
-    jobs: list[int]
-    """Those whose bounds it can raise, among the packed and then the moved."""
-    pooled: list[Load]
-    """Those whose paces follow from its routing."""
+    placement: Placement
+    jobs: list[ScreenedJob]
+    loads: list[Load]
+    telling: list[Load]
+    """Those that set most of a step."""
 
 
 class Agenda:
-    """The smallest loads come first. The `telling` ones set most of a step, and come twice."""
+    """A campaign's loads by placement. Only their *bases* are routed, and the rest are sums."""
 
     def __init__(self, placed: Placed) -> None:
-        self.placed, self.jobs = placed, placed.packed + placed.moved
-        errands: dict[Load, Errand] = {}
-        for index, job in enumerate(self.jobs):
-            for load in dict.fromkeys(k.of_stages or k for k in job.loads + job.healthy):
-                errand = Errand(load, Kind(job.placement, load.relays), [], [])
-                errands.setdefault(load, errand).jobs.append(index)
-            for transfer in job.transfers:
-                if transfer.pooled:
-                    errands[transfer.load].pooled.append(transfer.pooled)
-        every = [errands[load] for load in sorted(errands, key=_size)]
-        telling = {load for job in self.jobs for load in _telling(job)}
-        self.packed = [each for each in every if each.kind.placement == "packed"]
-        self.moved = [each for each in every if each.kind.placement != "packed"]
-        self.telling_packed = [each for each in self.packed if each.load in telling]
-        self.telling_moved = [each for each in self.moved if each.load in telling]
-        self.counts = Counter(each.kind for each in every)
+        self.placed = placed
+        self.bases: dict[Load, list[Load]] = {}
+        self.about: dict[Load, Basis] = {}
+        self.packed = self._section("packed", placed.packed)
+        self.scattered = self._section("scattered", placed.scattered)
+        self.drained = self._section("drained", placed.drained)
+        self.weights: Counter[_Kind] = Counter()
+        for placement, all_to_all, weight in self.about.values():
+            self.weights[placement, all_to_all] += weight
+
+    def _section(self, placement: Placement, jobs: list[ScreenedJob]) -> Section:
+        loads = list(dict.fromkeys(load for job in jobs for load in job.healthy))
+        for load in loads:
+            self.bases[load] = list(dict.fromkeys(load.bases))
+            for basis in self.bases[load]:
+                self.about.setdefault(basis, _described(basis, placement))
+        loads.sort(key=lambda load: sum(self.about[basis].weight for basis in self.bases[load]))
+        telling = {load for job in jobs for load in _telling(job)}
+        return Section(placement, jobs, loads, [load for load in loads if load in telling])
 
 
 class Forecast:
-    """The counted work of one wiring's loads, by what those that were tried have shown."""
+    """The counted work of one wiring: at first by its size, and then by the loads tried so far."""
 
-    def __init__(self, agenda: Agenda) -> None:
-        self.done_s = 0.0
-        self._counts, self._left = agenda.counts, dict(agenda.counts)
-        self._tried: dict[Kind, tuple[float, int]] = {}
-        """Their work and their number."""
-        self._all_s, self._all = 0.0, 0
+    def __init__(self, agenda: Agenda, wiring: Compact, forwarding: bool) -> None:
+        size = math.sqrt(len(wiring.servers.place_leaf) * wiring.leaves)
+        self.set_up_s = _SET_UP_S * size * (_FORWARDING_SET_UP if forwarding else 1)
+        self._about, self._left = agenda.about, dict(agenda.weights)
+        self._rate_s = _ROUTING_S * size * (_FORWARDING if forwarding else 1)
+        """For a weight of 1, of a kind that has not been tried."""
+        self._rates_s: dict[_Kind, float] = {}
+        self._tried: Counter[_Kind] = Counter()
 
-    def knows(self, kind: Kind) -> bool:
-        """Whether any load of that kind has been tried."""
-        return kind in self._tried
+    def work_s(self, bases: Iterable[Load]) -> float:
+        """For routing them."""
+        described = map(self._about.__getitem__, bases)
+        return sum(each.weight * self._rates_s.get(each[:2], self._rate_s) for each in described)
 
-    def each_s(self, kind: Kind) -> float:
-        """For one load."""
-        work_s, count = self._tried.get(kind) or (self._all_s, self._all or 1)
-        return work_s / count
+    def left_s(self, *placements: Placement) -> float:
+        """For all that some placements still need."""
+        left = ((kind, weight) for kind, weight in self._left.items() if kind[0] in placements)
+        return sum(weight * self._rates_s.get(kind, self._rate_s) for kind, weight in left)
 
-    def left_s(self, failures: float) -> float:
-        """For the rest, and for failures that take so many times the packed loads."""
-        return sum(
-            self.each_s(kind)
-            * (left + failures * self._counts[kind] * (kind.placement == "packed"))
-            for kind, left in self._left.items()
-        )
-
-    def learn(self, kind: Kind, work_s: float, is_done: bool) -> None:
+    def learn(self, basis: Load, work_s: float, is_done: bool) -> None:
         """From one load, whose work has been done or only estimated."""
-        before_s, count = self._tried.get(kind, (0.0, 0))
-        self._tried[kind] = before_s + work_s, count + 1
-        self._all_s, self._all = self._all_s + work_s, self._all + 1
-        self._left[kind] -= is_done
-        self.done_s += work_s * is_done
+        kind, weight = self._about[basis][:2], self._about[basis].weight
+        self._left[kind] -= weight * is_done
+        self._tried[kind] += weight
+        rate_s = self._rates_s.get(kind, 0.0)
+        self._rates_s[kind] = rate_s + (work_s - weight * rate_s) / self._tried[kind]
+        self._rate_s += (work_s - weight * self._rate_s) / self._tried.total()
 
 
 def _telling(job: ScreenedJob) -> list[Load]:
@@ -99,6 +103,7 @@ def _telling(job: ScreenedJob) -> list[Load]:
     return [each.load for each in sent] + [one.load for each in sent for one in each.alone[:1]]
 
 
-def _size(load: Load) -> float:
-    seats = np.diff(np.asarray(load.pattern.first_seat)).astype(np.int64)
-    return float(seats.sum() + (seats * (seats - 1)).sum() / _PAIRS_A_SEAT)
+def _described(load: Load, placement: Placement) -> Basis:
+    seats = np.diff(np.asarray(load.pattern.first_seat)).astype(float)
+    weight = 1 + round(math.cbrt(seats.sum() * (seats * (seats - 1)).sum()))
+    return Basis(placement, load.relays, weight * (_SCATTERED if placement == "scattered" else 1))

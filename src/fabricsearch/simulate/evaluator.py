@@ -18,17 +18,16 @@ from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
 from fabricsearch.simulate.fine.means import FineTimes
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
-from fabricsearch.simulate.giving_up import Race
 from fabricsearch.simulate.pieces import Spread, in_turn
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import Fabric
-from fabricsearch.simulate.scores import mean_step_s, over_workloads
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
 from fabricsearch.simulate.screen.failures.jobs import MOST_LISTED, Failure
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screening import Screening
 from fabricsearch.simulate.stranded import check_routed
 from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.survival import relays
@@ -57,13 +56,17 @@ class Evaluator:
     def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None = None) -> Result:
         """The candidate's result, which depends on its key and the campaign alone.
 
-        A search passes `rivals` with a screen, even if it has none yet. A dear wiring may then be
-        given up with Unbuildable, as `giving_up` says. A later stage's result is a failed one if
-        any of its draws leaves a job with no route.
+        A search passes `rivals` with a screen, even if it has none yet. The result is then a bound
+        if one of them dominates that, and a slow wiring may be given up with Unbuildable. A later
+        stage's result is a failed one if any of its draws leaves a job with no route.
         """
         reach = connectivity(candidate.wiring.compact, self.campaign)
-        if stage == "screen":
-            return self._result(candidate, stage, reach, self._screened(candidate, reach, rivals))
+        if stage == "screen" and rivals is None:
+            return self._result(candidate, stage, reach, self._screened(candidate, reach))
+        if stage == "screen" and rivals is not None:
+            screening = Screening(self.agenda, candidate, reach, rivals)
+            stage, scores = screening.run(partial(self._screen, candidate, reach), self._spread)
+            return self._result(candidate, stage, reach, scores)
         try:
             if stage == "fine":
                 return self._result(candidate, stage, reach, *self._quick(candidate, reach))
@@ -106,21 +109,13 @@ class Evaluator:
             return self._recheck(candidate, self._fabric(candidate, reach))
         return self._screen(candidate, reach, in_turn)
 
-    def _screened(
-        self, candidate: Candidate, reach: Connectivity, rivals: Rivals | None
-    ) -> list[WorkloadScore]:
+    def _screened(self, candidate: Candidate, reach: Connectivity) -> list[WorkloadScore]:
         """Every switch is failed that cuts no GPU off."""
-        lost = int(reach.gpus_cut_off.max()) / self.campaign.cluster.gpus
-        race = Race(self.agenda, rivals, candidate.bill.cost, lost, self._spread)
-        screen = self._screen(candidate, reach, race.spread)
-        if not race.may_give_up:
-            screen.route(load for job in self.agenda.jobs for load in job.loads)
-        race.before_failures(screen)
+        screen = self._screen(candidate, reach, self._spread)
+        screen.route(self.agenda.bases)
         jobs = [job.on(screen.pace) for job in self.placed.packed]
-        warn = partial(race.during_failures, screen) if race.may_give_up else None
-        failures = worst_failures(screen, jobs, warn, cut_off=reach.gpus_cut_off)
+        failures = worst_failures(screen, jobs, cut_off=reach.gpus_cut_off)
         failed_s = [found[0].step_s for found in failures if found]
-        race.after_failures(screen, failed_s)
         packed_s = [job.healthy_s for job in jobs]
         moved_s = [job.on(screen.pace).healthy_s for job in self.placed.moved]
         return self.placed.scores(packed_s, moved_s, failed_s)
@@ -175,12 +170,7 @@ class Evaluator:
         work_s: float = 0.0,
     ) -> Result:
         campaign, bill, cut_off = self.campaign, candidate.bill, int(reach.gpus_cut_off.max())
-        step_s = mean_step_s(campaign, scores)
-        resilience, slowdown = -cut_off / campaign.cluster.gpus, None
-        if any(score.failure_s for score in scores):
-            failure_s = over_workloads(campaign, (s.failure_s or s.packed_s for s in scores))
-            resilience = resilience if cut_off else min(1.0, self.placed.ideal_s / failure_s)
-            slowdown = failure_s / over_workloads(campaign, (s.packed_s for s in scores))
+        step_s, resilience = self.placed.objectives(scores, cut_off)
         fatal = lifelines(candidate.wiring.compact, reach, relays(campaign))
         return Result(
             key=candidate.wiring.key,
@@ -190,7 +180,7 @@ class Evaluator:
             step_time_error_s=None if relative_error is None else relative_error * step_s,
             resilience=resilience,
             cost=bill.cost,
-            failure_slowdown=slowdown,
+            failure_slowdown=self.placed.slowdown(scores),
             failure_error=round(failure_error, 6) or None,
             work_s=round(work_s, 3) or None,
             gpus_cut_off=cut_off,

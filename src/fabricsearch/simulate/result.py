@@ -93,7 +93,7 @@ class PutOff(Unbuildable):
         return PutOff, (self.best_case,)
 
 
-NO_FRONT = Rivals(most_s=10.0)
+NO_FRONT = Rivals(most_s=1.0)
 """For the first wirings of a search. One that is handed back comes again once there is a front."""
 
 # Raise these with any change to the genome, the key or a score's last bit.

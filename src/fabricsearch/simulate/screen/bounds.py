@@ -20,21 +20,16 @@ _UNROUTED = np.zeros(2)
 
 
 def least_step_s(
-    job: ScreenedJob, known: Mapping[Load, Floats], glimpsed: Mapping[Load, Floats]
+    job: ScreenedJob, known: Mapping[Load, Floats], sampled: Mapping[Load, Floats]
 ) -> float:
-    """From the healthy paces of some loads, and of parts of others.
-
-    With all it is exact, but for a moved job's `floor`.
-    """
-    if all(load in known for load in job.healthy):
-        return job.on(lambda load: known.get(load, _UNROUTED)).healthy_s
+    """From the healthy paces of some loads, and of parts of others."""
     exact = np.zeros(job.width)
     for load, columns in job.columns.items():
         if load in known:
             exact[columns] = known[load]
     paces = exact.copy()
-    for load in glimpsed.keys() & job.columns.keys() - known.keys():
-        paces[job.columns[load]] = glimpsed[load]
+    for load in sampled.keys() & job.columns.keys() - known.keys():
+        paces[job.columns[load]] = sampled[load]
     for transfer in job.transfers:
         if transfer.load not in known:
             whole = paces[job.columns[transfer.load]]

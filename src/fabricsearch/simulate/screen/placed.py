@@ -6,7 +6,7 @@ from itertools import zip_longest
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.simulate.result import WorkloadScore
-from fabricsearch.simulate.scores import over_workloads, placement_shares
+from fabricsearch.simulate.scores import mean_step_s, over_workloads, placement_shares
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.workload.job import place_job
 
@@ -39,3 +39,19 @@ class Placed:
         scattered_s, drained_s = moved_s[: len(self.scattered)], moved_s[len(self.scattered) :]
         rows = zip_longest(packed_s, scattered_s, failed_s, map(max, drained_s, packed_s))
         return [WorkloadScore(*row) for row in rows]
+
+    def objectives(self, scores: Sequence[WorkloadScore], gpus_cut_off: int) -> tuple[float, float]:
+        """The step time and the resilience, given the most GPUs that one switch cuts off."""
+        step_s = mean_step_s(self.campaign, scores)
+        if gpus_cut_off or not any(score.failure_s for score in scores):
+            return step_s, -gpus_cut_off / self.campaign.cluster.gpus
+        return step_s, min(1.0, self.ideal_s / self._failure_s(scores))
+
+    def slowdown(self, scores: Sequence[WorkloadScore]) -> float | None:
+        """Under the worst failures that cut no GPU off, if there are any."""
+        if not any(score.failure_s for score in scores):
+            return None
+        return self._failure_s(scores) / over_workloads(self.campaign, (s.packed_s for s in scores))
+
+    def _failure_s(self, scores: Sequence[WorkloadScore]) -> float:
+        return over_workloads(self.campaign, (s.failure_s or s.packed_s for s in scores))

@@ -8,8 +8,8 @@ from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.workload.costs import Floats
 
 Warn = Callable[[float, Callable[[], list[float]]], None]
-"""Is told how much more work the failures promise, and may ask for a step time of each job that
-some failure reaches. It may raise, to give the wiring up."""
+"""Is told how much work the failures promise in all, and may ask for a step time of each job
+that some failure reaches. It may raise, to give the wiring up."""
 
 _CLOSE = 0.5
 """Every failure that causes this share of the worst one's delay is a runner-up."""

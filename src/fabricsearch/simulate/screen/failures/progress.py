@@ -7,8 +7,6 @@ from fabricsearch.simulate.screen.failures.jobs import Warn
 
 _NEWS = 2.0
 """It warns again once the work that is done has grown by this factor."""
-_TO_COME = 1.0
-"""Failures that have not been asked for yet are expected to take so many times those that have."""
 
 LeastSteps = Callable[[], Iterable[float]]
 
@@ -35,8 +33,7 @@ class Progress:
     def tell(self, left_s: float, least_s: LeastSteps = tuple) -> None:
         """Warn that so much of the work in hand is left."""
         if self._warn:
-            left_s += _TO_COME * (self._done_s + left_s)
-            self._warn(left_s, partial(self._worst_s, least_s))
+            self._warn(self._done_s + left_s, partial(self._worst_s, least_s))
 
     def _worst_s(self, least_s: LeastSteps) -> list[float]:
         for job, step_s in enumerate(least_s()):

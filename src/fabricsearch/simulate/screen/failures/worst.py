@@ -33,6 +33,7 @@ def worst_failures(
     if loads and split:
         found = Leaves(screen, loads, nodes[:split], progress).failures(jobs, listed)
     if loads and split < len(nodes):
+        progress.tell(0.0)
         worst_s = progress.worst_s
         limits_s = [*(map(least_close_s, healthy_s, worst_s) if listed else worst_s)]
         uppers = UpperSwitches(screen, loads, nodes[split:], progress)
@@ -42,3 +43,17 @@ def worst_failures(
         ]
     ranked = (sorted(failures, key=lambda each: (-each.step_s, each.node)) for failures in found)
     return [failures if listed else failures[:1] for failures in ranked]
+
+
+def first_leaf_steps_s(screen: Screen, jobs: Sequence[PacedJob]) -> list[float]:
+    """For each job, a step that it reaches without the first GPU's leaf, which may cut none off.
+
+    That GPU's stage ends the step, so no failure is more often the worst. The floor is left out.
+    """
+    whole = {load: np.zeros(load.lanes + 1) for job in jobs for load in job.whole}
+    loads = [load for job in jobs for load in job.loads if load not in job.whole]
+    if not loads or not screen.router.leaves:
+        return [job.healthy_s for job in jobs]
+    leaf = screen.fabric.compact.servers.leaf[:1]
+    paces = whole | screen.paces_without(leaf, dict.fromkeys(loads, np.zeros(1, np.int32)))
+    return [float(job.steps_s(paces.__getitem__, 1)[0]) for job in jobs]

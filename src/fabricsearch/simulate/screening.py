@@ -1,0 +1,210 @@
+"""A search's screen: the cheapest evidence first, and no more of it once a rival is sure to win.
+
+A wiring has a *bound* once its packed and scattered steps are exact. Until the rest is known, its
+drained steps are taken to be the packed ones, and its worst failure the worst that has been tried.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from itertools import takewhile
+from typing import Any
+
+from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.reach import Connectivity
+from fabricsearch.simulate.agenda import Agenda, Forecast, Section
+from fabricsearch.simulate.giving_up import Dominated, Referee
+from fabricsearch.simulate.pieces import Outcome, Spread
+from fabricsearch.simulate.result import Rivals, Stage, WorkloadScore
+from fabricsearch.simulate.screen.bounds import least_step_s
+from fabricsearch.simulate.screen.failures.worst import first_leaf_steps_s, worst_failures
+from fabricsearch.simulate.screen.jobs import ScreenedJob
+from fabricsearch.simulate.screen.load import Load
+from fabricsearch.simulate.screen.stage import Pace, Screen
+
+SAMPLE_S = 0.001
+"""On a slow wiring, a load that promises more is sampled before it is routed."""
+TOGETHER_S = 0.25
+"""If one load promises more, the rest are routed in one round of pieces, and not in one each."""
+NEWS_S = 0.001
+"""A slow wiring is judged again only around so much work."""
+_SAMPLED = 16
+
+
+class Screening:
+    """One wiring's."""
+
+    def __init__(
+        self, agenda: Agenda, candidate: Candidate, reach: Connectivity, rivals: Rivals
+    ) -> None:
+        self._agenda, self._placed, self._cut_off = agenda, agenda.placed, reach.gpus_cut_off
+        self._lost = int(self._cut_off.max())
+        self._referee = Referee(self._placed, rivals, candidate.bill.cost, self.best_case)
+        self._forecast = Forecast(agenda, candidate.wiring.compact, reach.forwarding)
+        self._unjudged_s = 0.0
+        self._known: dict[Load, Pace] = {}
+        self._sampled: dict[Load, Pace] = {}
+        self._exact: dict[ScreenedJob, ScreenedJob] = {}
+        """The jobs that have all their paces."""
+        self._least_s = {j: j.program.least_s for j in self._placed.packed + self._placed.moved}
+        self._stale: set[ScreenedJob] = set()
+        self._failed_s = [] if self._lost else [0.0] * len(self._placed.packed)
+        self._best_case: tuple[float, float] | None = None
+
+    def run(
+        self, open_screen: Callable[[Spread], Screen], spread: Spread
+    ) -> tuple[Stage, list[WorkloadScore]]:
+        """A bound if a rival dominates it, and else the exact screen. May raise Unbuildable."""
+        try:
+            self._referee.done_s = self._forecast.set_up_s
+            if self._referee.spare_s < 0:
+                self._referee.allow(self._left_s())
+            self._screen = open_screen(partial(self._announced, spread))
+            self._bound()
+            return "screen", self._confirm()
+        except Dominated:
+            return "bound", self._scores()
+        finally:
+            vars(self).clear()  # The screen holds much room, and refers back to this.
+
+    def best_case(self) -> tuple[float, float]:
+        """A step time that the wiring cannot beat, and a resilience that it cannot exceed."""
+        if not self._best_case:
+            self._best_case = self._placed.objectives(self._scores(), self._lost)
+        return self._best_case
+
+    def _bound(self) -> None:
+        packed, scattered, referee = self._agenda.packed, self._agenda.scattered, self._referee
+        self._sample(packed)
+        if self._is_slow(packed):
+            self._sample(scattered)
+        packed_s = self._forecast.left_s("packed")
+        self._route(packed)
+        self._sample(scattered)
+        if self._is_slow(scattered) and packed_s < min(self._left_s(), referee.spare_s):
+            self._fail_first_leaf()
+        self._route(scattered)
+        referee.reach_bound()
+
+    def _confirm(self) -> list[WorkloadScore]:
+        self._fail_first_leaf()
+        self._referee.judge()
+        self._sample(self._agenda.drained)
+        self._route(self._agenda.drained)
+        self._referee.judge()
+        failures = worst_failures(self._screen, self._packed(), self._warned, cut_off=self._cut_off)
+        return self._scores([found[0].step_s for found in failures if found])
+
+    def _scores(self, failed_s: list[float] | None = None) -> list[WorkloadScore]:
+        """At best. No failure lowers a pace, so a job's worst step is at least its healthy one."""
+        for job in self._stale:
+            self._least_s[job] = least_step_s(job, self._known, self._sampled)
+        self._stale.clear()
+        steps_s, count = [*self._least_s.values()], len(self._placed.packed)
+        if failed_s is None:
+            failed_s = [*map(max, self._failed_s, steps_s)]
+        return self._placed.scores(steps_s[:count], steps_s[count:], failed_s)
+
+    def _packed(self) -> list[ScreenedJob]:
+        return [self._exact[job] for job in self._placed.packed]
+
+    def _sample(self, section: Section) -> None:
+        """If it is slow, learn about what steps its loads will give, within the allowance."""
+        forecast, referee = self._forecast, self._referee
+        for load in takewhile(lambda _: self._is_slow(section), section.telling):
+            work_s = forecast.work_s(bases := self._missing([load]))
+            if load in self._sampled or work_s > _SAMPLED * referee.spare_s:
+                continue
+            self._judge_before(work_s)
+            if work_s <= SAMPLE_S:
+                self._route_some(section, [load])
+                continue
+            before_s = self._screen.spent_s
+            self._sampled[load], seen_s = self._screen.router.glance(load)
+            factor = seen_s / forecast.work_s(self._agenda.bases[load])
+            for basis, own_s in [(basis, forecast.work_s([basis])) for basis in bases]:
+                forecast.learn(basis, factor * own_s, is_done=False)
+            self._note(section, self._screen.spent_s - before_s)
+
+    def _route(self, section: Section) -> None:
+        """Make its steps exact. If it is slow, the wiring is judged between its loads."""
+        for load in takewhile(lambda _: self._is_slow(section), section.loads):
+            if self._forecast.left_s(section.placement) > self._referee.spare_s:
+                self._referee.allow(self._left_s())
+            self._judge_before(work_s := self._forecast.work_s(self._missing([load])))
+            if work_s > TOGETHER_S:
+                break
+            self._route_some(section, [load])
+        self._route_some(section, section.loads)
+        for job in section.jobs:
+            self._exact[job] = job.on(self._screen.pace)
+            self._least_s[job] = self._exact[job].healthy_s
+            self._stale.discard(job)
+        self._best_case = None
+
+    def _route_some(self, section: Section, loads: list[Load]) -> None:
+        screen, loads = self._screen, [load for load in loads if load not in self._known]
+        if not loads:
+            return
+        bases = self._missing(loads)
+        screen.route(loads)
+        self._known |= {load: screen.pace(load) for load in loads + bases}
+        works_s = [screen.router.routed[basis].work_s for basis in bases]
+        for basis, work_s in zip(bases, works_s, strict=True):
+            self._forecast.learn(basis, work_s, is_done=True)
+        self._note(section, sum(works_s))
+
+    def _missing(self, loads: list[Load]) -> list[Load]:
+        bases = self._agenda.bases
+        return [*{each: None for load in loads for each in bases[load] if each not in self._known}]
+
+    def _note(self, section: Section, work_s: float) -> None:
+        self._stale.update(section.jobs)
+        self._referee.done_s += work_s
+        self._unjudged_s += work_s
+        self._best_case = None
+
+    def _fail_first_leaf(self) -> None:
+        """Unless that has been done, or could not decide anything."""
+        referee, before_s = self._referee, self._screen.spent_s
+        if self._lost or any(self._failed_s) or not referee.may_lose():
+            return
+        referee.judge()
+        self._failed_s, self._best_case = first_leaf_steps_s(self._screen, self._packed()), None
+        referee.done_s += self._screen.spent_s - before_s
+        self._unjudged_s += NEWS_S
+
+    def _warned(self, work_s: float, failed_s: Callable[[], list[float]]) -> None:
+        if not self._lost and self._referee.may_lose():
+            self._failed_s, self._best_case = [*map(max, self._failed_s, failed_s())], None
+            self._referee.judge()
+        self._referee.allow(work_s)
+
+    def _announced(
+        self,
+        spread: Spread,
+        work: Callable[..., Outcome],
+        parts: Sequence[Any],
+        each_s: float = 0,
+        /,
+        *given: Any,
+    ) -> Iterator[Outcome]:
+        """The screen's `Spread`. A round of pieces tells of its work before it is done."""
+        if work_s := len(parts) * each_s:
+            self._referee.judge()
+            self._referee.allow(max(work_s, self._left_s()))
+        return spread(work, parts, each_s, *given)
+
+    def _left_s(self) -> float:
+        """The routing that its bound still needs, or once it has one, its screen."""
+        if self._referee.has_bound:
+            return self._forecast.left_s("drained")
+        return self._forecast.left_s("packed", "scattered")
+
+    def _is_slow(self, section: Section) -> bool:
+        most_s = max(0.0, min(self._referee.patience_s, self._referee.spare_s))
+        return self._forecast.left_s(section.placement) > most_s
+
+    def _judge_before(self, work_s: float) -> None:
+        if self._unjudged_s + work_s > NEWS_S and self._left_s() > self._referee.patience_s:
+            self._unjudged_s = 0.0
+            self._referee.judge()
