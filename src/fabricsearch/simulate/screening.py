@@ -119,7 +119,7 @@ class Screening:
                 self._route_some(section, [load])
                 continue
             before_s = self._screen.spent_s
-            self._sampled[load], seen_s = self._screen.router.glance(load)
+            self._sampled[load], seen_s = self._screen.router.sample(load, 1 / _SAMPLED)
             factor = seen_s / forecast.work_s(self._agenda.bases[load])
             for basis, own_s in [(basis, forecast.work_s([basis])) for basis in bases]:
                 forecast.learn(basis, factor * own_s, is_done=False)

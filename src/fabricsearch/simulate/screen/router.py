@@ -49,8 +49,6 @@ Ranks = tuple[int, int]
 
 _ORDERS: WeakKeyDictionary[Load, "_Orders"] = WeakKeyDictionary()
 _LIGHT = 100_000_000
-_GLANCED = 16
-"""A glance is at one pair of servers in so many."""
 
 
 class Routed:
@@ -229,20 +227,21 @@ class Router:
         vars(routed)["order"] = order  # It owns the share.
         return routed
 
-    def glance(self, load: Load) -> tuple[Floats, float]:
-        """The pace of what a load sends to its first few leaves, and the work that it all promises.
+    def sample(self, load: Load, share: float) -> tuple[Floats, float]:
+        """The pace of the share of a load that goes to its first leaves, and the work of it all.
 
         The links down to those leaves carry all that they will, so its own pace is not much more.
         """
         if isinstance(load, Sum):
-            pace, work_s = self.glance(load.parts[0].load)
+            pace, work_s = self.sample(load.parts[0].load, share)
             pace[:-1] *= load.parts[0].size
             return pace, work_s * len(load.parts)
         with self.scratch():
             pairs = self._pairs_up_to(circles := find_circles(self.engine, load.pattern))
-            first, last = np.searchsorted(pairs, [1, max(1, pairs[-1] // _GLANCED)]).tolist()
-            seen = self._call([load], [Order(circles=circles)], (first, last + 1))[0]
-            return seen.pace, seen.work_s * float(pairs[-1] / pairs[last])
+            first, last = np.searchsorted(pairs, [1, max(1, int(pairs[-1] * share))]).tolist()
+            [seen] = self._call([load], [Order(circles=circles)], (first, last + 1), paced=False)
+            [tallied] = self._call([load], [Order(circles=circles, share=seen.loaded.share)])
+            return tallied.pace, seen.work_s * float(pairs[-1] / pairs[last]) + tallied.work_s
 
     def portable_share(self, load: Load, ranks: Ranks) -> PortableShare:
         """That of some leaves."""
