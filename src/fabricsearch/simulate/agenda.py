@@ -13,9 +13,9 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.placed import Placed
 
-_SCATTERED, _FORWARDING = 4, 40
+_SCATTERED, _FORWARDING = 4, 10
 """Routing takes about so many times as long on shuffled servers, and where GPUs forward."""
-_ROUTING_S, _SET_UP_S, _FORWARDING_SET_UP = 1e-9, 3e-6, 4
+_ROUTING_S, _SET_UP_S, _FORWARDING_SET_UP = 1e-9, 2e-6, 7
 """For a wiring of size 1, and a load of weight 1. See journal/forecast-of-work.md."""
 
 _Kind = tuple[Placement, bool]
