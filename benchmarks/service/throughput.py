@@ -49,11 +49,11 @@ class TimedAgent(Agent):
         self._ready, self._confirmed, self._counts = {}, confirmed, counts
 
     def evaluated(self, event):
-        super().evaluated(event)
         if isinstance(event, Scored):
-            _, submit = self._worker.outgoing[-1]
-            lane = zlib.crc32(submit.key.encode()) % MOST_LANES
-            self._ready[submit.attempt] = time.time(), int(submit.campaign, 16), lane
+            job = self._worker._runs.jobs[event.task]
+            lane = zlib.crc32(event.result.key.encode()) % MOST_LANES
+            self._ready[job.attempt] = time.time(), int(job.campaign, 16), lane
+        super().evaluated(event)
 
     def receive(self, url, frame):
         now = time.time()
