@@ -21,6 +21,7 @@ from fabricsearch.simulate.screen.peaks.maximum import PeakCache
 from fabricsearch.simulate.screen.peaks.servers import (
     Hosts,
     ServerPeaks,
+    port_edges,
 )
 from fabricsearch.simulate.screen.wiring.distances import Distances, distances_of
 from fabricsearch.simulate.screen.wiring.network import Network, alike_cells, merged, with_gpus
@@ -108,6 +109,7 @@ def start(engine: Engine) -> None:
     hosts.host_gbps = engine.host_gbps if engine.host_gbps < servers.most_gbps else np.inf
     hosts.scratch, hosts.scale_up_gbps = workspace.scratch, engine.scale_up_gbps
     hosts.token = mix(bits_of(hosts.host_gbps), bits_of(hosts.scale_up_gbps))
+    hosts.edge_of = port_edges(lasting, hosts, network)
     hosts.loads = empty(lasting, np.int64, servers.width)
     hosts.changed_loads = copied(lasting, hosts.loads)
     release(workspace.scratch, top)

@@ -7,7 +7,9 @@ from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.workspace import Workspace
 
-_FIRST_ROOM = 8
+_FIRST_ROOM, _BY_SOURCE = 8, -1
+_DENSE = 8
+"""Once one leaf in so many is a source, finding its row directly takes less than merging rows."""
 
 
 class Demand(Struct):
@@ -24,6 +26,7 @@ class Inbound(Struct):
     """Those to one leaf. A source may have several, until room runs out."""
 
     count: int
+    """It is `_BY_SOURCE` while there is a row for every leaf, whose `source` is 1 if it is used."""
     rows: Vector[Demand]
 
 
@@ -62,8 +65,13 @@ def add_demand(
         inbound = demands.inbound[target]
         if inbound.count == len(inbound.rows):
             _make_room(demands, target)
-        row, inbound.count = inbound.rows[inbound.count], inbound.count + 1
-        row.source, row.stages, row.size, row.square = source, stages, size, square
+        if inbound.count == _BY_SOURCE:
+            row = inbound.rows[source]
+            row.source, row.stages = 1, row.stages | stages
+            row.size, row.square = row.size + size, row.square + square
+        else:
+            row, inbound.count = inbound.rows[inbound.count], inbound.count + 1
+            row.source, row.stages, row.size, row.square = source, stages, size, square
 
 
 @helper
@@ -71,12 +79,18 @@ def _make_room(demands: Demands, target: int) -> None:
     inbound = demands.inbound[target]
     if not len(inbound.rows):
         demands.targets[demands.count], demands.count = target, demands.count + 1
-    rows = merged_rows(demands, target)
-    if 2 * len(rows) >= len(inbound.rows):
-        room = min(max(_FIRST_ROOM, 4 * len(inbound.rows)), 2 * len(demands.inbound))
-        inbound.rows = empty(demands.arena, Demand, room)
+    rows, leaves = merged_rows(demands, target), len(demands.inbound)
+    if 2 * len(rows) < len(inbound.rows) and _DENSE * len(rows) < leaves:
+        return
+    if _DENSE * len(rows) < leaves:
+        inbound.rows = empty(demands.arena, Demand, max(_FIRST_ROOM, 4 * len(inbound.rows)))
         for index, row in enumerate(rows):
             copy_demand(row, inbound.rows[index])
+    else:
+        inbound.rows, inbound.count = zeros(demands.arena, Demand, leaves), _BY_SOURCE
+        for row in rows:
+            copy_demand(row, inbound.rows[row.source])
+            inbound.rows[row.source].source = 1
 
 
 @inlined
@@ -87,8 +101,20 @@ def copy_demand(row: Demand, into: Demand) -> None:
 
 @inlined
 def rows_to(demands: Demands, target: int) -> Vector[Demand]:
-    """As they are."""
+    """A source may have several."""
+    if demands.inbound[target].count == _BY_SOURCE:
+        _close_up(demands.inbound[target])
     return demands.inbound[target].rows[: demands.inbound[target].count]
+
+
+@helper
+def _close_up(inbound: Inbound) -> None:
+    count = 0
+    for source, row in enumerate(inbound.rows):
+        used, row.source = row.source, source
+        copy_demand(row, inbound.rows[count])
+        count += used
+    inbound.count = count
 
 
 @helper

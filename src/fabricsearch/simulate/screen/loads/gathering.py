@@ -15,7 +15,13 @@ from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.demands import Demands, add_demand
 from fabricsearch.simulate.screen.loads.drafting import Plan
-from fabricsearch.simulate.screen.loads.plans import Planner, forget_plans, is_full, plan_between
+from fabricsearch.simulate.screen.loads.plans import (
+    Planner,
+    forget_plans,
+    is_full,
+    measure_target,
+    plan_between,
+)
 from fabricsearch.simulate.screen.loads.profiles import Sum, add_profile, settle
 
 FEW_PAIRS = 1 << 13
@@ -57,6 +63,8 @@ class Gatherer(Struct):
     """The ranks of the pass in hand."""
     pairs: int
     """Planned so far."""
+    geometry_ns: int
+    """The work of one sender's geometry with the class in hand."""
 
 
 @helper
@@ -92,6 +100,8 @@ def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
             forget_plans(planner)
         leaves = servers.classes[target].leaves
         owned = not len(leaves) or first <= servers.rank[leaves[0]] < gatherer.end
+        sources = min(circles.pairs[target], len(servers.classes))
+        gatherer.geometry_ns = measure_target(planner, target, sources)
         for member in members_of(circles.receivers, target):
             _receive(gatherer, member, gatherer.sums if owned else gatherer.sums[:0])
         _add_demands(gatherer, target)
@@ -206,8 +216,7 @@ def _add_demands(gatherer: Gatherer, target: int) -> None:
             for term in plan.terms[plan.first_term[place] : plan.first_term[place + 1]]:
                 size, square, terms = term.size * times, term.square * times * plan.size, terms + 1
                 add_demand(demands, starts[term.source], end, stages, size, square)
-    places = len(classes[target].leaves)
     gatherer.planner.workspace.work_ns += (
-        _TERM_NS * terms + (_SENDER_NS + places * places) * gatherer.count
+        _TERM_NS * terms + (_SENDER_NS + gatherer.geometry_ns) * gatherer.count
     )
     gatherer.count = 0

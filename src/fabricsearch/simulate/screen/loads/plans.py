@@ -17,7 +17,7 @@ from fabricsearch.kernels.arena import (
     struct_at,
     zeros,
 )
-from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.calls import helper, inlined, vectorised
 from fabricsearch.kernels.structs import Int16, Struct, Vector, dtype_of
 from fabricsearch.kernels.tables import mix, plus, recall
 from fabricsearch.kernels.workspace import Workspace
@@ -76,6 +76,10 @@ class Planner(Struct):
     """Arbitrary odd numbers, by place."""
     target_tokens: Vector[int]
     geometries: Vector[_KnownGeometry]
+    measured: int
+    """A class of targets, or NONE."""
+    weighted: Vector[int]
+    """By leaf: the sum of its distances from that class's places, each times the place's token."""
     recent: Vector[KnownPlan]
     """A few that are quick to find. Entering one counts as the work of making it, made or not."""
 
@@ -105,6 +109,7 @@ def new_planner(
     planner.source_tokens, planner.target_tokens = tokens[:places], tokens[places:]
     room = 1 << 14 if places * places > _FEW_DISTANCES else 0
     planner.geometries = zeros(lasting, _KnownGeometry, room)
+    planner.measured, planner.weighted = NONE, empty(lasting, np.int64, len(servers.rank))
     planner.recent = zeros(lasting, KnownPlan, _RECENT)
     two = planner.two_gpus = new_two_gpus(lasting, servers.ports)
     two.arena, two.scratch, two.known = cache.whole.arena, workspace.scratch, cache.pairings
@@ -155,6 +160,32 @@ def _geometry(planner: Planner, source: ServerClass, target: ServerClass) -> int
     return key
 
 
+@helper
+def measure_target(planner: Planner, target: int, sources: int) -> int:
+    """Get ready for the geometries of so many classes with one. Returns the work of each.
+
+    The sum separates. If they are many, it is taken over the target's places once for every leaf.
+    """
+    distances, weighted = planner.distances, planner.weighted
+    leaves = planner.servers.classes[target].leaves
+    if 2 * sources * (len(leaves) - 1) < len(weighted):
+        return len(leaves) * len(leaves)
+    planner.measured = target
+    clear(weighted)
+    for place, end in enumerate(leaves):
+        own, away = weighted[end], row_of(distances, distances.type_of[end])
+        _add_weighted(weighted, away, planner.target_tokens[place])
+        weighted[end] = own
+    planner.workspace.work_ns += len(leaves) * len(weighted) // 2
+    return len(leaves)
+
+
+@vectorised
+def _add_weighted(weighted: Vector[int], away: Vector[Int16], token: int) -> None:
+    for leaf in range(len(weighted)):
+        weighted[leaf] = plus(weighted[leaf], away[leaf], token)
+
+
 @inlined
 def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> Plan:
     """With every switch up. The source and the target are classes."""
@@ -171,6 +202,10 @@ def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
     one, other = planner.servers.classes[source], planner.servers.classes[target]
     if motif.local:
         geometry = planner.servers.ports
+    elif target == planner.measured:
+        geometry = plus(one.shape, other.shape, 3)
+        for index, start in enumerate(one.leaves):
+            geometry = plus(geometry, planner.source_tokens[index], planner.weighted[start])
     elif len(one.leaves) * len(other.leaves) <= _FEW_DISTANCES:
         geometry = _geometry(planner, one, other)
     else:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fabricsearch.kernels.arena import Arena, empty, zeros
+from fabricsearch.kernels.arena import Arena, empty, nones, zeros
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.moments import moments
 from fabricsearch.kernels.structs import Int32, Struct, Vector
@@ -19,10 +19,10 @@ from fabricsearch.simulate.screen.peaks.loaded import (
     server_loads,
 )
 from fabricsearch.simulate.screen.peaks.tally import Tally, count_links, raise_floor
-from fabricsearch.simulate.screen.wiring.network import edge_between
+from fabricsearch.simulate.screen.wiring.network import Network, edge_between
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
 
-_SERVER_NS, _PORT_NS = 15, 80
+_SERVER_NS, _PORT_NS = 15, 25
 _SEEN, _ODD = 1 << 10, 0x2545F4914F6CDD1D
 
 
@@ -34,6 +34,7 @@ class ServerPeaks(Struct):
     """Of a port or a host link, like the next."""
     receiving: float
     scale_up: float
+    host: float
 
 
 class Hosts(Struct):
@@ -52,6 +53,8 @@ class Hosts(Struct):
     changed_loads: Vector[int]
     node_of: Vector[Int32]
     """By class and GPU, its node in the merged network. There are none unless GPUs forward."""
+    edge_of: Vector[Int32]
+    """By class, GPU and port: the edge from that node to the port's leaf."""
 
 
 @helper
@@ -88,6 +91,8 @@ def count_server(
         _find_peaks(hosts, own, peaks)
         peaks.key = key
     sends, receives = pattern.sends[server], pattern.receives[server]
+    if len(hosts.node_of) and peaks.host:  # Any stage may be using a host link that forwards.
+        raise_floor(tally, (1 << len(tally.floor)) - 1, peaks.host)
     if sends == receives:
         raise_floor(tally, sends, max(peaks.sending, peaks.receiving, peaks.scale_up))
     else:
@@ -98,6 +103,7 @@ def count_server(
 @helper
 def _find_peaks(hosts: Hosts, own: ServerClass, peaks: ServerPeaks) -> None:
     gpus, ports, loads, scale_up = hosts.servers.gpus, hosts.servers.ports, hosts.loads, 0
+    peaks.host = 0.0
     for way in range(2):
         most, most_gbps, host = 0.0, 1.0, 0
         for gpu in range(gpus):
@@ -108,7 +114,7 @@ def _find_peaks(hosts: Hosts, own: ServerClass, peaks: ServerPeaks) -> None:
                     most, most_gbps = float(load), float(gbps)
                 total += load
             host, scale_up = max(host, total), max(scale_up, loads[(2 * ports + way) * gpus + gpu])
-        peaks.sending = peaks.receiving
+        peaks.sending, peaks.host = peaks.receiving, max(peaks.host, host / hosts.host_gbps / UNIT)
         peaks.receiving = max(most / most_gbps, host / hosts.host_gbps) / UNIT
     peaks.scale_up = scale_up / hosts.scale_up_gbps / UNIT
 
@@ -120,58 +126,79 @@ def count_forwarders(
     """Where GPUs forward, a port carries its GPU's own traffic and that of others.
 
     With `changes`, only the GPUs whose loads a failure changes are counted, in place of their old
-    loads. What changes between switches is then in the spreader's sums.
+    loads. What changes between switches is then in the spreader's sums. Without, only those that
+    pass any traffic on are, since the others were counted with their servers.
     """
-    network, sums, gpus = spreader.network, spreader.sums, hosts.servers.gpus
-    touched = zeros(spreader.workspace.scratch, np.int16, len(network.size))
-    for slot in sums.touched[: sums.count]:
-        edge = spreader.folding.slots[slot].edge
-        touched[max(network.head[edge], network.head[network.opposite[edge]])] = 1
+    sums, gpus, folding = spreader.sums, hosts.servers.gpus, spreader.folding
+    touched = zeros(spreader.workspace.scratch, np.int8, len(spreader.network.size))
+    for slot in sums.touched[: sums.count] if tally.under else loaded.share.slots:
+        touched[folding.slots[slot].last_node] = 1
     for alike in loaded.alike:
         server, read = alike.server, False
         nodes = hosts.node_of[hosts.servers.class_of[server] * gpus :]
         for gpu in range(gpus):
-            if not tally.under or alike.change or touched[nodes[gpu]]:
+            if alike.change or touched[folding.of_node[nodes[gpu]]]:
                 if not read:
-                    server_loads(loaded, changes[:0], server, hosts.loads)
                     server_loads(loaded, changes, server, hosts.changed_loads)
+                    if tally.under:
+                        server_loads(loaded, changes[:0], server, hosts.loads)
                     read = True
                 for way in range(2):
                     _count_ports(hosts, spreader, loaded, alike, gpu, way, tally)
     spreader.workspace.work_ns += _SERVER_NS * len(loaded.alike)
 
 
-@helper
+@inlined
 def _count_ports(
     hosts: Hosts, spreader: Spreader, loaded: Loaded, alike: Alike, gpu: int, way: int, tally: Tally
 ) -> None:
     """One GPU's, out (0) or in (1). Any stage may be using its host link."""
     network, styles, sums, servers = spreader.network, spreader.styles, spreader.sums, hosts.servers
     number, pattern, host = servers.class_of[alike.server], loaded.circles.pattern, 0.0
-    own, node = servers.classes[number], hosts.node_of[number * servers.gpus + gpu]
-    own_stages = pattern.receives[alike.server] if way else pattern.sends[alike.server]
-    for port in range(servers.ports):
-        place, gbps = own.place[gpu * servers.ports + port], own.gbps[gpu * servers.ports + port]
-        if place == NONE:
+    edges = hosts.edge_of[(number * servers.gpus + gpu) * servers.ports :]
+    own_stages, most = pattern.receives[alike.server] if way else pattern.sends[alike.server], 0.0
+    slot_of = loaded.folding.of_opposite if way else loaded.folding.of_edge
+    style_of = styles.of_opposite if way else styles.of_edge
+    for port, edge in enumerate(edges[: servers.ports]):
+        if edge == NONE:
             continue
-        edge = edge_between(network, node, own.leaves[place], gbps)
-        edge, column = (
-            network.opposite[edge] if way else edge,
+        column, style = (
             (way * servers.ports + port) * servers.gpus + gpu,
+            styles.listed[style_of[edge]],
         )
-        load, stages = link_load(loaded, loaded.folding.of_edge[edge])
-        per_gbps, least = 1 / gbps, styles.listed[styles.of_edge[edge]].least_chance
+        load, stages = link_load(loaded, slot_of[edge])
+        per_gbps, least = style.per_gbps, style.least_chance
         if tally.under:
             before = load + moments(hosts.loads[column] / UNIT, 0.0, 0.0, 0.0)
             count_links(tally, before, stages | own_stages, -alike.count, per_gbps, least)
-            slot = spreader.folding.of_edge[edge]
+            slot = spreader.folding.of_opposite[edge] if way else spreader.folding.of_edge[edge]
             load, stages = (
                 load + sums.loads[slot] * (1 / network.links[edge]),
                 stages | sums.stages[slot],
             )
         load += moments(hosts.changed_loads[column] / UNIT, 0.0, 0.0, 0.0)
-        count_links(tally, load, stages | own_stages, alike.count, per_gbps, least)
-        raise_floor(tally, own_stages, (load.certain + load.mean) / gbps)
-        host += load.certain + load.mean
-    raise_floor(tally, (1 << len(tally.floor)) - 1, host / hosts.host_gbps)
+        if stages:
+            count_links(tally, load, stages | own_stages, alike.count, per_gbps, least)
+        most, host = (
+            max(most, (load.certain + load.mean) * per_gbps),
+            host + load.certain + load.mean,
+        )
+    raise_floor(tally, own_stages, most)
+    if hosts.host_gbps < np.inf:
+        raise_floor(tally, (1 << len(tally.floor)) - 1, host / hosts.host_gbps)
     spreader.workspace.work_ns += _PORT_NS * servers.ports
+
+
+@helper
+def port_edges(arena: Arena, hosts: Hosts, network: Network) -> Vector[Int32]:
+    """See `Hosts.edge_of`. It is NONE where a GPU lacks the port."""
+    servers = hosts.servers
+    edge_of = nones(arena, np.int32, len(hosts.node_of) * servers.ports)
+    for index, node in enumerate(hosts.node_of):
+        own, first = servers.classes[index // servers.gpus], index % servers.gpus * servers.ports
+        for port in range(servers.ports):
+            place, gbps = own.place[first + port], own.gbps[first + port]
+            if place != NONE:
+                edge = edge_between(network, node, own.leaves[place], gbps)
+                edge_of[index * servers.ports + port] = edge
+    return edge_of

@@ -58,6 +58,8 @@ class Slot(Struct):
     style: Int32
     links: Int32
     """Of them all. 0 for GPUs' links, which count with their servers."""
+    last_node: Int32
+    """The orbit of the higher of an edge's ends, which is the GPU if either is one."""
     per_link: float
     """1 over their links, also if they are GPUs'."""
 
@@ -68,6 +70,8 @@ class Folding(Struct):
     weight: Vector[Int32]
     """For the lowest leaf of each orbit, the orbit's size. For other leaves, 0."""
     slots: Vector[Slot]
+    of_node: Vector[Int32]
+    """The lowest node of its orbit."""
     of_edge: Vector[Int32]
     of_opposite: Vector[Int32]
 
@@ -120,12 +124,13 @@ def folding_of(
     """Slots are numbered so that those out of a leaf, and those into it, stand together."""
     lasting, scratch, edges = workspace.lasting, workspace.scratch, len(network.head)
     folding, top = new(lasting, Folding), scratch.top
-    leaf_orbit, edge_orbit = counting(scratch, network.leaves), counting(scratch, edges)
+    folding.of_node, edge_orbit = counting(lasting, len(network.size)), counting(scratch, edges)
+    leaf_orbit = folding.of_node[: network.leaves]
     for automorphism in by:
         image, moved = automorphism.image, 0
         for leaf in range(network.leaves):
             moved += leaf_orbit[image[leaf]] != leaf_orbit[leaf]
-        if moved > _MANY_LEAVES * network.leaves and join(leaf_orbit, image[: network.leaves]):
+        if moved > _MANY_LEAVES * network.leaves and join(folding.of_node, image):
             join(edge_orbit, _edge_images(workspace, network, image))
     folding.weight = zeros(lasting, np.int32, network.leaves)
     for leaf in leaf_orbit:
@@ -146,6 +151,7 @@ def folding_of(
             slots[folding.of_edge[edge]].links += network.links[edge]
     for slot in slots[:count]:
         last = max(network.head[slot.edge], network.head[network.opposite[slot.edge]])
+        slot.last_node = folding.of_node[last]
         slot.per_link, slot.links = 1 / slot.links, slot.links * (last < network.switches)
     folding.slots = copied(lasting, slots[:count])
     release(scratch, top)
