@@ -20,6 +20,7 @@ from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.load import Pattern
 from fabricsearch.simulate.screen.loads.circles import Circles, circles_of
+from fabricsearch.simulate.screen.loads.exchanges import server_circles
 from fabricsearch.simulate.screen.loads.gathering import new_gatherer
 from fabricsearch.simulate.screen.loads.profiles import Sum
 from fabricsearch.simulate.screen.loads.share import Share, routed_share
@@ -59,13 +60,17 @@ class Errand(Struct):
 
     order: Order
     folding: Folding
+    column: int
+    """Where its pace goes, or NONE."""
     first: int
     end: int
     """It is lowered to the rank that was reached."""
-    column: int
-    """Where its pace goes, or NONE."""
     loaded: Loaded
     work_ns: int
+    longest: int
+    relayed: int
+    indirect: int
+    """Its `Needs`."""
 
 
 @kernel
@@ -100,6 +105,7 @@ def _route(engine: Engine, errand: Errand, most_ns: int, paces: Vector[float]) -
         errand.end = share.end
     loaded = errand.loaded = new(arena, Loaded)
     loaded.circles, loaded.folding, loaded.share = circles, folding, share
+    errand.longest, errand.relayed, errand.indirect = share.longest, share.relayed, share.indirect
     if errand.end >= end and errand.column != NONE:
         loaded.pace = paces[errand.column :][: circles.pattern.lanes + 1]
         _tally(engine, arena, loaded, order.lasts)
@@ -115,6 +121,8 @@ def find_circles(engine: Engine, pattern: Pattern) -> Circles:
 
 @helper
 def _circles(engine: Engine, arena: Arena, pattern: Pattern) -> Circles:
+    if not len(pattern.first_seat):
+        return server_circles(arena, pattern, engine.servers)
     engine.workspace.work_ns += _SEAT_NS * len(pattern.seats)
     return circles_of(arena, engine.workspace.scratch, pattern, engine.servers)
 

@@ -94,7 +94,9 @@ class Pattern(Struct):
     motif_to: Vector[Int32]
     """By the receiving and the sending server's role, or NONE."""
     exchanges: Vector[Exchange]
-    """Only `Load.by_server` lists them."""
+    """Only `Load.by_server` lists them. They are sorted by target."""
+    first_exchange: Vector[Int32]
+    """By server."""
 
 
 def lane_of_stage(stages: int) -> Indices:
@@ -199,7 +201,9 @@ class Load:
         pattern = server_pattern(self.lanes, self.flows, self.masks)
         pattern.motifs = self.pattern.motifs
         if self.has_small_groups and not self.parts:
-            pattern.exchanges = self._exchanges()
+            exchanges = pattern.exchanges = self._exchanges()
+            servers = np.arange(self.masks.shape[1] + 1)
+            pattern.first_exchange = np.searchsorted(exchanges["target"], servers)
         return pattern
 
     def _exchanges(self) -> NDArray[Any]:
@@ -221,7 +225,7 @@ class Load:
             [source, target, motif, self.masks[0][source] & self.masks[1][target]]
         )
         rows = rows[motif != NONE].astype(np.int32)
-        return np.ravel(rows[np.argsort(rows[:, 2], kind="stable")].view(dtype_of(Exchange)))
+        return np.ravel(rows[np.lexsort(rows.T[[2, 1]])].view(dtype_of(Exchange)))
 
     def _pattern_of(self, parts: Parts, seatings: list[Seating], masks: Indices) -> Pattern:
         groups, servers, roles, between = [], [], [], {}

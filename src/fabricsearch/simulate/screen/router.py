@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, cached_property
-from itertools import filterfalse, pairwise
+from itertools import accumulate, filterfalse, pairwise
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -22,7 +22,7 @@ from fabricsearch.simulate.screen.failures.crossing import MOST_KEPT_BYTES, List
 from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.failures.outage import Ways
 from fabricsearch.simulate.screen.failures.rerouting import Exposed, find_ways
-from fabricsearch.simulate.screen.healthy import Order, find_circles, route
+from fabricsearch.simulate.screen.healthy import Errand, Order, find_circles, route
 from fabricsearch.simulate.screen.load import Load, rotations_in
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.plans import new_plan_cache
@@ -48,7 +48,7 @@ Ranks = tuple[int, int]
 """Of some leaves, from the first up to the second. See `Servers.ranked`."""
 
 _ORDERS: WeakKeyDictionary[Load, "_Orders"] = WeakKeyDictionary()
-_LIGHT = 100_000_000
+_ERRAND_WORDS = dtype_of(Errand).itemsize // 8
 
 
 class Routed:
@@ -63,8 +63,8 @@ class Routed:
     listings: Sequence[PortableListing] = ()
     """Its demands, if they were listed in pieces."""
 
-    def __init__(self, pace: Floats, end: int, address: int, work_ns: int) -> None:
-        self.pace, self.end, self.address = pace, end, address
+    def __init__(self, pace: Floats, end: int, address: int, work_ns: int, *needs: int) -> None:
+        self.pace, self.end, self.address, self._needs = pace, end, address, needs
         self.work_s = 1e-9 * work_ns
         """What routing it takes, with all its parts."""
 
@@ -76,8 +76,7 @@ class Routed:
     @property
     def needs(self) -> Needs:
         """What it needs of the routing."""
-        share = self.loaded.share
-        return Needs(share.longest, share.relayed, share.indirect)
+        return Needs(*self._needs)
 
     @cached_property
     def exposed(self) -> Exposed:
@@ -146,11 +145,6 @@ class Router:
         self._borrowed: set[Load] = set()
         self._foldings: dict[int, Folding] = {}
         self._folding_for: dict[tuple[int, ...], Folding] = {}
-        self.is_light = (
-            not (fabric.forwarding or len(apart))
-            and self.leaves * len(self.engine.network.head) < _LIGHT
-        )
-        """Whether it can route small groups by their exchanges, which is never cut into pieces."""
         self._orbits: dict[bytes, Indices] = {}
 
     def scratch(self) -> Released:
@@ -164,7 +158,9 @@ class Router:
 
         If the last passes it by itself, its rest is cut into parts that take `part_s`.
         """
-        *done, last = self._call(loads, [*map(self._order, loads)], most_ns=int(most_s * 1e9))
+        *done, last = self._call(
+            loads, [_orders(k).routed for k in loads], most_ns=int(most_s * 1e9)
+        )
         is_whole = last.end >= self.leaves
         self.routed.update(zip(loads, [*done, last] if is_whole else done, strict=False))
         return len(done) + 1, None if is_whole else self._cut(last, part_s)
@@ -219,10 +215,8 @@ class Router:
 
     def take(self, load: Load, share: PortableShare) -> Routed:
         """A load that was routed in pieces, or elsewhere."""
-        usual = self._order(load)
-        order = Order(
-            pattern=load.pattern, lasts=usual.lasts, circles=usual.circles, share=share.share()
-        )
+        own = _orders(load)
+        order = Order(pattern=own.pattern, lasts=own.routed.lasts, share=share.share())
         routed = self.routed[load] = self._call([load], [order])[0]
         vars(routed)["order"] = order  # It owns the share.
         return routed
@@ -237,7 +231,7 @@ class Router:
             pace[:-1] *= load.parts[0].size
             return pace, work_s * len(load.parts)
         with self.scratch():
-            pairs = self._pairs_up_to(circles := find_circles(self.engine, load.pattern))
+            pairs = self._pairs_up_to(circles := find_circles(self.engine, _orders(load).pattern))
             first, last = np.searchsorted(pairs, [1, max(1, int(pairs[-1] * share))]).tolist()
             [seen] = self._call([load], [Order(circles=circles)], (first, last + 1), paced=False)
             [tallied] = self._call([load], [Order(circles=circles, share=seen.loaded.share)])
@@ -246,7 +240,9 @@ class Router:
     def portable_share(self, load: Load, ranks: Ranks) -> PortableShare:
         """That of some leaves."""
         with self.scratch():
-            [routed] = self._call([load], [Order(pattern=load.pattern)], ranks, paced=False)
+            [routed] = self._call(
+                [load], [Order(pattern=_orders(load).pattern)], ranks, paced=False
+            )
             return portable(routed.loaded.share)
 
     def portable_listings(self, load: Load, ranks: Ranks) -> list[PortableListing]:
@@ -339,22 +335,15 @@ class Router:
         paced: bool = True,
     ) -> list[Routed]:
         """One call of `route`, with a row of words for each `Errand`."""
-        (first, end), rows, columns = ranks or (0, self.leaves), [], [0]
-        for load, order in zip(loads, orders, strict=True):
-            column = columns[-1] if paced else NONE
-            rows.append((order.address, self.folding(load).address, first, end, column, 0, 0))
-            columns.append(columns[-1] + load.lanes + 1)
-        errands, paces = np.array(rows, np.int64), np.zeros(columns[-1])
-        done = errands[: route(self.engine, errands, most_ns, paces), 3:].tolist()
+        columns = [0, *accumulate(load.lanes + 1 for load in loads)]
+        errands, paces = np.zeros((len(loads), _ERRAND_WORDS), np.int64), np.zeros(columns[-1])
+        errands[:, 0] = [order.address for order in orders]
+        errands[:, 1] = [self.folding(load).address for load in loads]
+        errands[:, 2], errands[:, 3:5] = columns[:-1] if paced else NONE, ranks or (0, self.leaves)
+        done = errands[: route(self.engine, errands, most_ns, paces), 4:].tolist()
         return [
-            Routed(paces[start:stop], end, address, work_ns)
-            for (end, start, address, work_ns), stop in zip(done, columns[1:], strict=False)
+            Routed(paces[a:b], *row) for (a, b), row in zip(pairwise(columns), done, strict=False)
         ]
-
-    def _order(self, load: Load) -> Order:
-        """A load that is routed by exchanges has a member for each server."""
-        orders = _orders(load)
-        return orders.by_exchanges if self.is_light else orders.by_circles
 
     def _pairs_up_to(self, circles: Circles) -> Int64s:
         """By rank: the pairs of members whose receivers are on that leaf or an earlier one."""
@@ -369,16 +358,14 @@ class _Orders:
 
     def __init__(self, load: Load) -> None:
         self.is_part, lasts = load.is_part, load.is_part or not load.shuffled
-        self.by_circles = self.by_exchanges = Order(pattern=load.pattern, lasts=lasts)
+        by_exchanges = load.shuffled and load.has_small_groups and not load.parts
+        self.pattern = load.by_server if by_exchanges else load.pattern
+        self.routed = Order(pattern=self.pattern, lasts=lasts)
         parts = np.array([(0, *part[1:]) for part in load.parts], dtype_of(Part))
-        self.summed = Order(pattern=load.pattern, lasts=lasts, parts=parts)
+        pattern = load.by_server if load.shuffled else load.pattern
+        self.summed = Order(pattern=pattern, lasts=lasts, parts=parts)
         self.addresses = parts["loaded"]
         """Those of its parts are written here for each wiring."""
-        if load.shuffled and (load.has_small_groups or load.parts):
-            circles = Circles(pattern=load.by_server, member_at=load.by_server.seats_of.members)
-            self.summed.circles = circles
-            if not load.parts:
-                self.by_exchanges = self.summed
 
 
 def _orders(load: Load) -> _Orders:

@@ -197,7 +197,7 @@ class Screen:
     def _route(self, router: Router, loads: Iterable[Load]) -> None:
         bases, sums = router.missing(loads)
         self._named |= {load.key: load for load in bases + sums}
-        begun, most_s = {}, SHARE_S * (0.5 if router.is_light else 0.1)
+        begun, most_s = {}, SHARE_S / 4
         spread: Spread = in_turn
         while bases:
             [(count, rest)] = spread(router.begin, [bases], 0, most_s, SHARE_S)

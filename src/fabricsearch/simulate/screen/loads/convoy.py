@@ -109,6 +109,8 @@ class Spreader(Struct):
     start_count: int
     start_of: Vector[Int32]
     """By leaf: its latest."""
+    uplink_of: Vector[Int32]
+    """By leaf: its edge, if it has only one and that has several links. Or else NONE."""
     waiting: Vector[Int32]
     """By distance: a start, or NONE."""
     farthest: int
@@ -138,7 +140,10 @@ def new_spreader(
     own.sure_types = zeros(lasting, np.int64, nodes)
     own.starts = empty(lasting, Start, EIGHT * network.leaves)
     own.start_of = zeros(lasting, np.int32, network.leaves)
-    most_edges = 0
+    own.uplink_of, most_edges = nones(lasting, np.int32, network.leaves), 0
+    for leaf, edge in enumerate(network.first[: network.leaves]):
+        if len(edges_of(network, leaf)) == 1 and network.links[edge] > 1:
+            own.uplink_of[leaf] = edge
     for node in range(nodes):
         most_edges = max(most_edges, len(edges_of(network, node)))
     own.waiting, own.hops = (

@@ -10,11 +10,12 @@ import numpy as np
 from fabricsearch.kernels.arena import clear, empty, new, zeros
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.structs import Int32, Struct, Vector
-from fabricsearch.kernels.tables import counting, members_of
+from fabricsearch.kernels.tables import counting, members_of, plus
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.demands import Demands, add_demand
 from fabricsearch.simulate.screen.loads.drafting import Plan
+from fabricsearch.simulate.screen.loads.exchanges import exchanges_to
 from fabricsearch.simulate.screen.loads.plans import (
     Planner,
     forget_plans,
@@ -23,11 +24,12 @@ from fabricsearch.simulate.screen.loads.plans import (
     plan_between,
 )
 from fabricsearch.simulate.screen.loads.profiles import Sum, add_profile, settle
+from fabricsearch.simulate.screen.wiring.servers import first_rank
 
 FEW_PAIRS = 1 << 13
 """So many are worth a pass of their own. Their demands then fit the processor's cache."""
 _MOST_ROWS = 1 << 20
-_PAIR_NS, _SENDER_NS, _TERM_NS = 4, 15, 4
+_PAIR_NS, _EXCHANGE_NS, _SENDER_NS, _TERM_NS = 4, 8, 15, 4
 
 
 class _Sender(Struct):
@@ -50,6 +52,8 @@ class Gatherer(Struct):
     """By leaf: how many times to count the demand to it. See `Folding`."""
     sums: Vector[Sum]
     """By member. There are none if only the demands are wanted."""
+    tokens: Vector[int]
+    """In their place, if each server is a member: a key for its loads."""
     longest: int
     relayed: int
     indirect: int
@@ -98,12 +102,14 @@ def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
             for total in gatherer.sums:
                 settle(scratch, total)
             forget_plans(planner)
-        leaves = servers.classes[target].leaves
-        owned = not len(leaves) or first <= servers.rank[leaves[0]] < gatherer.end
+        owned = first <= first_rank(servers, target) < gatherer.end
         sources = min(circles.pairs[target], len(servers.classes))
         gatherer.geometry_ns = measure_target(planner, target, sources)
         for member in members_of(circles.receivers, target):
-            _receive(gatherer, member, gatherer.sums if owned else gatherer.sums[:0])
+            if len(circles.members):
+                _receive(gatherer, member, gatherer.sums if owned else gatherer.sums[:0])
+            else:
+                _receive_exchanges(gatherer, member, target, int(owned))
         _add_demands(gatherer, target)
     return gatherer.end
 
@@ -161,14 +167,7 @@ def _receive(gatherer: Gatherer, number: int, sums: Vector[Sum]) -> None:
         motif, partners = motif_from[member.role], member.servers - (index == number)
         if motif == NONE or not partners:
             continue
-        place = gatherer.sender_of[member.server_class]
-        sender = gatherer.senders[place]
-        if (
-            place >= gatherer.count
-            or sender.server_class != member.server_class
-            or sender.motif != motif
-        ):
-            sender = _new_sender(gatherer, member.server_class, target, motif)
+        sender = _sender(gatherer, member.server_class, target, motif)
         sender.exchanges += circle.copies * partners * receiver.servers
         sender.stages |= member.sends & receiver.receives
         if len(sums):
@@ -180,7 +179,25 @@ def _receive(gatherer: Gatherer, number: int, sums: Vector[Sum]) -> None:
 
 
 @inlined
-def _new_sender(gatherer: Gatherer, source: int, target: int, motif: int) -> _Sender:
+def _receive_exchanges(gatherer: Gatherer, server: int, target: int, owned: int) -> None:
+    """`_receive`, where each server is a member."""
+    class_of, tokens = gatherer.planner.servers.class_of, gatherer.tokens
+    exchanges = exchanges_to(gatherer.circles.pattern, server)
+    for each in exchanges:
+        sender = _sender(gatherer, class_of[each.source], target, each.motif)
+        sender.exchanges, sender.stages = sender.exchanges + 1, sender.stages | each.stages
+        tokens[each.source] = plus(tokens[each.source], sender.plan.source.token, owned)
+        tokens[server] = plus(tokens[server], sender.plan.target.token, owned)
+    gatherer.planner.workspace.work_ns += _EXCHANGE_NS * len(exchanges)
+
+
+@inlined
+def _sender(gatherer: Gatherer, source: int, target: int, motif: int) -> _Sender:
+    """The latest of that class if it has this motif, or else a new one."""
+    place = gatherer.sender_of[source]
+    sender = gatherer.senders[place]
+    if place < gatherer.count and sender.server_class == source and sender.motif == motif:
+        return sender
     if gatherer.count == len(gatherer.senders):
         _add_demands(gatherer, target)
     sender, gatherer.sender_of[source] = gatherer.senders[gatherer.count], gatherer.count
@@ -188,18 +205,10 @@ def _new_sender(gatherer: Gatherer, source: int, target: int, motif: int) -> _Se
     sender.server_class, sender.motif, sender.stages, sender.exchanges = source, motif, 0, 0
     plan = plan_between(gatherer.planner, source, target, gatherer.circles.pattern.motifs[motif])
     sender.plan = plan
-    note_needs(gatherer, plan)
-    return sender
-
-
-@inlined
-def note_needs(gatherer: Gatherer, plan: Plan) -> None:
-    """Of a plan that is used."""
     gatherer.longest = max(gatherer.longest, plan.longest)
-    gatherer.relayed, gatherer.indirect = (
-        gatherer.relayed | plan.relayed,
-        gatherer.indirect | plan.indirect,
-    )
+    gatherer.relayed |= plan.relayed
+    gatherer.indirect |= plan.indirect
+    return sender
 
 
 @helper
@@ -212,6 +221,8 @@ def _add_demands(gatherer: Gatherer, target: int) -> None:
         )
         for sender in gatherer.senders[: gatherer.count * (weight > 0)]:
             plan, starts = sender.plan, classes[sender.server_class].leaves
+            if not len(plan.terms):  # One within a server serves classes with any number of places.
+                continue
             times, stages = plan.size * (sender.exchanges * weight), sender.stages
             for term in plan.terms[plan.first_term[place] : plan.first_term[place + 1]]:
                 size, square, terms = term.size * times, term.square * times * plan.size, terms + 1

@@ -8,7 +8,7 @@ from fabricsearch.kernels.moments import Moments, moments
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.demands import forget_demands, rows_to
-from fabricsearch.simulate.screen.loads.exchanges import gather_exchanges
+from fabricsearch.simulate.screen.loads.exchanges import exchanged_profiles
 from fabricsearch.simulate.screen.loads.gathering import FEW_PAIRS, Gatherer, gather
 from fabricsearch.simulate.screen.loads.profiles import Profiles, Sum, profiles_of
 from fabricsearch.simulate.screen.loads.spreading import enter, spread
@@ -39,31 +39,22 @@ def routed_share(
     arena: Arena, gatherer: Gatherer, spreader: Spreader, first: int, end: int, most_ns: int
 ) -> Share:
     """For the leaves that rank from `first` up to `end`, until the work passes a limit."""
-    workspace, width = spreader.workspace, gatherer.planner.servers.width
-    share, start_ns = new(arena, Share), workspace.work_ns
-    if len(gatherer.circles.pattern.exchanges):
-        share.profiles, share.end = gather_exchanges(arena, gatherer), end
+    workspace, planner, circles = spreader.workspace, gatherer.planner, gatherer.circles
+    share, start_ns, scratch = new(arena, Share), workspace.work_ns, workspace.scratch
+    gatherer.sums, share.end = zeros(scratch, Sum, len(circles.members)), first
+    if not len(circles.members):
+        gatherer.tokens = zeros(scratch, np.int64, len(circles.member_at))
+    most_pairs = FEW_PAIRS if most_ns < NO_LIMIT else NO_LIMIT
+    while share.end < end and workspace.work_ns - start_ns <= most_ns:
+        share.end = gather(gatherer, share.end, end, min(most_pairs, most_ns // _LEAST_PAIR_NS + 1))
         _spread_all(gatherer, spreader)
+        pairs_a_ns = gatherer.pairs / (workspace.work_ns + 1 - start_ns)
+        most_pairs = max(most_pairs, int(pairs_a_ns * min(most_ns, NO_LIMIT >> 20)))
+    if len(circles.members):
+        share.profiles = profiles_of(arena, scratch, gatherer.sums, planner.servers.width)
     else:
-        gatherer.sums, share.end = (
-            zeros(workspace.scratch, Sum, len(gatherer.circles.members)),
-            first,
-        )
-        most_pairs = FEW_PAIRS if most_ns < NO_LIMIT else NO_LIMIT
-        while share.end < end and workspace.work_ns - start_ns <= most_ns:
-            share.end = gather(
-                gatherer, share.end, end, min(most_pairs, most_ns // _LEAST_PAIR_NS + 1)
-            )
-            _spread_all(gatherer, spreader)
-            most_pairs = max(
-                most_pairs,
-                int(
-                    gatherer.pairs
-                    / (workspace.work_ns + 1 - start_ns)
-                    * min(most_ns, NO_LIMIT >> 20)
-                ),
-            )
-        share.profiles = profiles_of(arena, workspace.scratch, gatherer.sums, width)
+        pattern, tokens = circles.pattern, gatherer.tokens
+        share.profiles = exchanged_profiles(arena, planner, pattern, tokens, first, share.end)
     share.longest, share.relayed, share.indirect = (
         gatherer.longest,
         gatherer.relayed,

@@ -18,6 +18,7 @@ from fabricsearch.kernels.eights import (
     places_meeting,
     put,
 )
+from fabricsearch.kernels.moments import moments
 from fabricsearch.kernels.structs import Int32, Vector
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.screen.loads.convoy import (
@@ -25,6 +26,7 @@ from fabricsearch.simulate.screen.loads.convoy import (
     SURE,
     Spreader,
     Start,
+    add_to_slot,
     wait,
 )
 from fabricsearch.simulate.screen.loads.demands import Demand
@@ -88,12 +90,16 @@ def enter(
         _take_detours(spreader, detours, bit)
         farther = detours.farther
     sure, stages, starts = spreader.sure[place:], spreader.stages[place:], spreader.starts
+    is_plain = spreader.avoided == NONE and not len(listed)
     for row in rows:
         source = row.source
         length = away[source] + (farther[source] if len(farther) else 0)
-        if length != UNREACHABLE:
+        if is_plain and spreader.uplink_of[source] != NONE and 1 < length < UNREACHABLE:
+            _send_up(spreader, place, row, times, length - 1)
+        elif length != UNREACHABLE:
             start = starts[spreader.start_of[source]]
             if not spreader.sure_types[source] or start.length != length:
+                spreader.start_of[source] = spreader.start_count
                 start = _new_start(spreader, source, length)
             start.types |= bit
             spreader.sure_types[source] |= bit
@@ -104,11 +110,29 @@ def enter(
 
 
 @inlined
+def _send_up(spreader: Spreader, place: int, row: Demand, times: float, length: int) -> None:
+    """Over its source's only edge. A convoy has few demands from one leaf, so each goes alone."""
+    edge = spreader.uplink_of[row.source]
+    head, style = spreader.network.head[edge], spreader.styles.listed[spreader.styles.of_edge[edge]]
+    if head == spreader.failed:
+        return
+    load = moments(0.0, row.size, row.square, row.square) * style.arriving * times
+    add_to_slot(spreader.sums, spreader.folding.of_edge[edge], load, row.stages)
+    if not spreader.stages[EIGHT * head + place]:
+        _new_start(spreader, head, length).types = spreader.bits[place]
+    spreader.stages[EIGHT * head + place] |= row.stages
+    hashed = spreader.hashed[HASHED * head + place :]
+    hashed[0] += load.mean
+    hashed[EIGHT] += load.square
+    hashed[2 * EIGHT] += load.squared_mean
+
+
+@inlined
 def _new_start(spreader: Spreader, source: int, length: int) -> Start:
     number, start = spreader.start_count, spreader.starts[spreader.start_count]
     start.node, start.length, start.types = source, length, 0
     start.behind, spreader.waiting[length] = spreader.waiting[length], number
-    spreader.start_of[source], spreader.start_count = number, number + 1
+    spreader.start_count = number + 1
     spreader.farthest = max(spreader.farthest, length)
     return start
 

@@ -3,9 +3,9 @@
 import numpy as np
 
 from fabricsearch.kernels.arena import Arena, empty, new, nones, zeros
-from fabricsearch.kernels.calls import helper
+from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.structs import Int32, Struct, Vector
-from fabricsearch.kernels.tables import Groups, grouped, mix, plus
+from fabricsearch.kernels.tables import Groups, counting, grouped, mix, plus
 from fabricsearch.simulate.routing.network import NONE
 
 
@@ -51,6 +51,8 @@ class Servers(Struct):
     """Of all one GPU's ports."""
     class_of: Vector[Int32]
     classes: Vector[ServerClass]
+    in_class: Groups
+    """Each class's servers."""
     on_leaf: Groups
     """Each leaf's classes, in order."""
     ranked: Vector[Int32]
@@ -87,6 +89,8 @@ def servers_of(
                     own.shape, gbps = plus(own.shape, token, 1), gbps + rows.gbps[row]
             servers.most_gbps = max(servers.most_gbps, gbps)
         own.shape = mix(own.shape, gpus << 20 | servers.ports)
+    every = counting(arena, len(rows.class_of))
+    servers.in_class = grouped(arena, rows.class_of, every, len(rows.size))
     servers.on_leaf = grouped(arena, rows.place_leaf, owner, leaves)
     servers.ranked, servers.rank, count = (
         empty(arena, np.int32, leaves),
@@ -99,6 +103,13 @@ def servers_of(
         own = servers.classes[owner[index]]
         own.last_rank = max(own.last_rank, servers.rank[leaf])
     return servers
+
+
+@inlined
+def first_rank(servers: Servers, number: int) -> int:
+    """That of a class's first leaf, with whose demands the class's own loads are counted."""
+    leaves = servers.classes[number].leaves
+    return servers.rank[leaves[0]] if len(leaves) else 0
 
 
 @helper
