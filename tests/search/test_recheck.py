@@ -11,7 +11,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import MATCH, matched_share, near_fastest
-from fabricsearch.search.recheck import Rechecks
+from fabricsearch.search.recheck import MOST_WORK_S, Rechecks
 from fabricsearch.search.waves import greedy_cover
 from tests.search.world import scored
 
@@ -51,7 +51,7 @@ def recheck(screen, fine):
 
 
 @pytest.mark.parametrize(
-    ("noise", "bias", "most"), [(0, 1, 120), (0.02, 1, 330), (0.05, 1.2, 540), (0.03, 0.8, 440)]
+    ("noise", "bias", "most"), [(0, 1, 120), (0.02, 1, 330), (0.05, 1.2, 580), (0.03, 0.8, 440)]
 )
 def test_the_rechecked_front_matches_the_true_fine_front(noise, bias, most):
     screen, fine = two_stages(noise, bias)
@@ -133,6 +133,41 @@ def test_a_few_wirings_that_cost_nothing_or_lose_servers_are_covered(count, resi
     with np.errstate(all="raise", under="ignore"):
         saved, _ = recheck(screen, {r.key: replace(r, stage="fine") for r in screen})
     assert matched_share(points_of(saved), points_of(screen)) == 1
+
+
+def with_work(fine, work_s):
+    return {key: replace(result, work_s=work_s) for key, result in fine.items()}
+
+
+def test_dearer_rechecks_are_fewer_but_still_match_the_fast_end():
+    screen, fine = two_stages(0.03, 1)
+    truth, counts = points_of(front_of(fine.values())), []
+    for work_s in (0.01, 0.5, 2, 6):
+        saved, _ = recheck(screen, with_work(fine, work_s))
+        counts.append(len(saved))
+        if work_s <= 2:
+            assert matched_share(points_of(saved), truth[near_fastest(truth)]) >= 0.97
+    assert counts == sorted(set(counts), reverse=True)
+    cover = len(recheck(screen, with_work(fine, 1e6))[0])
+    assert counts[-1] <= MOST_WORK_S / 6 + cover / 2
+
+
+@pytest.mark.parametrize(("work_s", "wanted"), [(0.5, {"fast", "slow"}), (5, {"fast"})])
+def test_beaten_textbook_builds_wait_and_only_the_fastest_is_rechecked_if_dear(work_s, wanted):
+    builds = {"slow": (200, 9), "fast": (300, 5.01), "lavish": (400, 5), "poor": (300, 9)}
+    screens = {k: replace(scored(k, *each, 0.5), known_as="tree") for k, each in builds.items()}
+    rechecks, saved = Rechecks(), set()
+    screens["best"] = scored("best", 100, 4, 0.9)
+    for key, result in screens.items():
+        rechecks.tell(replace(result, stage="bound") if key in ("fast", "lavish") else result)
+    rechecks.review(100)
+    assert not rechecks.take()
+    while not rechecks.complete:
+        rechecks.review(0)
+        while task := rechecks.take():
+            saved.add((task.stage, task.key))
+            rechecks.tell(replace(screens[task.key], stage=task.stage, work_s=work_s))
+    assert saved == {("screen", "fast"), ("fine", "best")} | {("fine", key) for key in wanted}
 
 
 def naive_cover(settles, worths, most):

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.report.downtime import downtime
+from fabricsearch.report.downtime import Downtimes
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.point import Point
 from fabricsearch.search.front import point_of
@@ -45,7 +45,7 @@ class Table:
     """One stage's scored results as columns, which take a tenth of the memory."""
 
     def __init__(self, campaign: Campaign, wirings: Iterable[Point] = ()) -> None:
-        self._campaign = campaign
+        self._downtimes = Downtimes(campaign)
         self.places: dict[str, int] = {}
         self._values = array("d")
         for point in wirings:
@@ -55,9 +55,9 @@ class Table:
         if result.key not in self.places and (point := point_of(result)):
             self.places[result.key], (cost, step_s, fragility) = len(self.places), point
             watts = math.inf if result.watts is None else result.watts
-            useful_s = step_s * (1 + downtime(result, self._campaign).lost)
-            row = cost, step_s, -fragility, watts, useful_s, frame_of(result.design)
-            self._values.extend(row)
+            useful_s = step_s * (1 + self._downtimes.of(result).lost)
+            frame = 0 if result.stage == "bound" else frame_of(result.design)
+            self._values.extend((cost, step_s, -fragility, watts, useful_s, frame))
 
     def extend(self, other: "Table") -> None:
         """Take in a later part of the log."""

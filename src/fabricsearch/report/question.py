@@ -5,6 +5,9 @@ reader of a folder all call it, so they agree on whether a pick is settled.
 """
 
 from collections.abc import Collection, Iterable
+from heapq import nsmallest
+from operator import attrgetter
+from statistics import median
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +24,10 @@ from fabricsearch.simulate.result import Result, Stage
 
 MOST_CHALLENGERS = 300
 """Of the screened wirings within the gap, so many are re-checked, the likeliest first."""
+CHALLENGERS_S, _FEWEST_CHALLENGERS = 100, 60
+"""They are fewer if they would take more counted work."""
+_SAMPLE = 100
+"""A campaign's first so many re-checks show what one costs, so later ones never move the cap."""
 MOST_RIVALS = 10
 """The same of the re-checked ones, for final scores. Without a GPU price, half are the knee's."""
 MOST_PROPOSALS = 10
@@ -104,7 +111,7 @@ class Evidence:
         rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
         contest = Contest(self._screens, rechecked, gpus_cost, filters)
         fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
-        band = contest.band(MOST_CHALLENGERS, out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
+        band = contest.band(self._cap(), out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
         if band.unscreened:
             return Plan("screen", list(band.unscreened), band.gap, band.beyond, self.upto)
         wanted = dict.fromkeys([*contest.best_of(own, MOST_PROPOSALS), *band.keys])
@@ -123,6 +130,12 @@ class Evidence:
         )
         keys = [key for key in wanted if key not in final and key not in out]
         return Plan("final", keys, band.gap, band.beyond, self.upto)
+
+    def _cap(self) -> int:
+        firsts = nsmallest(_SAMPLE, self.rechecks["fine"].values(), attrgetter("position", "key"))
+        if not (each_s := median([result.work_s or 0 for result in firsts] or [0])):
+            return MOST_CHALLENGERS
+        return min(MOST_CHALLENGERS, max(_FEWEST_CHALLENGERS, int(CHALLENGERS_S / each_s)))
 
     def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
         """A wiring's fine result decides, since that is the one that rankings have."""

@@ -1,8 +1,10 @@
 """Keep the re-checks that a campaign waits for, and decide when to add a wave of them."""
 
+import math
 from array import array
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from itertools import compress
 from zlib import crc32
 
 import msgspec
@@ -13,18 +15,23 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
+from fabricsearch.search.match import MATCH
 from fabricsearch.search.residuals import Indices, Residuals
 from fabricsearch.search.task import Task
 from fabricsearch.search.traits import Traits
 from fabricsearch.search.waves import MANY, band_wave, front_wave
-from fabricsearch.simulate.result import SCORED_STAGES, Result
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result
 
-EARLY_WAVES = (0.75, 0.9, 0.97)
-"""The shares of the screens after which a wave goes out, so that little is left for the end."""
-_FIRST_SCORES, _MOST_SCORES = 100, 1500
-"""Guesses wait for so many fine scores, or for half of those asked for, and use at most the second.
-Their work grows with its cube."""
-_COST = 0
+EARLY_WAVES = (0.6, 0.8, 0.93)
+"""The shares of the budget after which a wave goes out, so that little is left for the end."""
+_FIRST_SCORES = 100
+"""Guesses wait for so many fine scores, or for half of those asked for."""
+CHEAP_S, DEAR_S = 0.1, 1.0
+"""Of a re-check's counted work. Above the first, each must be worth more in proportion. Above the
+second, only the fastest build of each textbook family is re-checked."""
+MOST_WORK_S = 800
+"""The band gets no more once a campaign's fine scores have taken so much counted work."""
+_COST, _TIME = 0, 1
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
 """Scores that agree so far are a tie, as the order of a sum moves their last bits."""
@@ -48,12 +55,12 @@ class _Queue:
 
 
 class Rechecks:
-    """Re-checks users' designs, each textbook family's own front, and then waves.
+    """Re-checks users' designs at once, and the rest in waves.
 
-    A wave covers the screen's front, and the band: whatever the fine front might still fail to
-    match. The band leaves out a wiring that ties with a cheaper one of the same tiers, as its side
-    links do nothing, and it could win only by its hash seeds. Whoever settles a question may
-    request more, at any stage.
+    A wave takes the leading textbook builds, a cover of the screen's front, and the band: screened
+    wirings that the fine front might still fail to match. The band leaves out a wiring that ties
+    with a cheaper one of the same tiers, as its side links do nothing, and it could win only by its
+    hash seeds. Whoever settles a question may request more, at any stage.
     """
 
     def __init__(self) -> None:
@@ -62,15 +69,16 @@ class Rechecks:
         self._frames = array("q")
         self._traits = Traits()
         self._index: dict[str, int] = {}
-        self._builds: dict[str, list[Point]] = defaultdict(list)
-        """The screen scores of each textbook family's builds."""
+        self._builds: dict[str, dict[str, Point]] = defaultdict(dict)
+        """By family and key, the textbook builds' screen scores, or else their bounds."""
         self._bounds: dict[str, Task] = {}
         """The screens that would confirm them."""
         self._queues = {stage: _Queue() for stage in SCORED_STAGES}
         self._fine, self._pending = self._queues["fine"].ended, self._queues["fine"].pending
         self.abandoned: set[str] = set()
         """The keys of those that could not be run."""
-        self._screens_reviewed = 0
+        self._work_s = 0.0
+        self._wirings = self._wirings_reviewed = 0
         self._pending_reviewed = 0
         """After the last review, or 0 if that asked for nothing."""
         self._was_full = False
@@ -94,11 +102,16 @@ class Rechecks:
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
+        self._changed |= result.stage != "final"
+        if result.stage in SCREENS:
+            self._wirings += result.key not in self._bounds
+            if result.known_as and (point := point_of(result)):
+                self._builds[result.known_as][result.key] = point
         if result.stage == "bound":
             self._bounds[result.key] = Task.recheck("screen", result)
             return
         point, queue = point_of(result), self._queues[result.stage]
-        self._changed |= result.stage != "final"
+        self._work_s += (result.work_s or 0) * (result.stage == "fine")
         queue.ended[result.key] = point
         queue.pending.pop(result.key, None)
         self.abandoned.discard(result.key)
@@ -109,8 +122,7 @@ class Rechecks:
             self._tasks.append(task)
             self._screen_points.extend(point)
             self._frames.append(frame_of(result.design))
-            leads_family = result.known_as and self._add_build(result.known_as, point)
-            if leads_family or result.source == "user":
+            if result.source == "user":
                 self.request(task)
 
     def request(self, task: Task) -> None:
@@ -120,7 +132,7 @@ class Rechecks:
             queue.pending[task.key] = task
             queue.waiting.append(task)
 
-    def request_screened(self, key: str, is_own: bool) -> None:
+    def request_screened(self, key: str, is_own: bool = False) -> None:
         """Re-check a wiring that has been told, perhaps as a user's. A bound is only screened."""
         if key in self._index:
             task = self._tasks[self._index[key]]
@@ -154,41 +166,57 @@ class Rechecks:
         """Queue a wave, if one is due."""
         if not self._changed or not self._is_due(screens_to_come):
             return
-        screen = np.array(self._screen_points).reshape(-1, 3)
-        asked, stragglers = self._indices([*self._scored(), *self._pending]), self.pending
+        screen, stragglers = np.array(self._screen_points).reshape(-1, 3), len(self._pending)
+        for builds in self._builds.values():
+            for key in self._leading(builds):
+                self.request_screened(key)
+        asked = self._indices([*self._scored(), *self._pending])
         members = self._unasked(np.flatnonzero(non_dominated(screen)))
         self._request_all(front_wave(screen, members, asked), screen)
-        band = self._band(screen)
+        # After the last screen, each further wave is a round that the campaign waits for.
+        goes_on = self._wirings > self._wirings_reviewed or self._was_full
+        band = self._band(screen) if goes_on or self._each_s <= CHEAP_S else self._indices([])
         self._request_all(band, screen)
-        self._was_full = len(band) == MANY or (self.pending > 0 and len(self._fine) < _FIRST_SCORES)
-        self._screens_reviewed = len(screen)
-        self._pending_reviewed = self.pending if self.pending > stragglers else 0
+        pending = len(self._pending)
+        self._was_full = len(band) == MANY or (pending > 0 and len(self._fine) < _FIRST_SCORES)
+        self._wirings_reviewed = self._wirings
+        self._pending_reviewed = pending if pending > stragglers else 0
         self._changed = screens_to_come > 0
 
-    def _add_build(self, family: str, point: Point) -> bool:
-        """Whether no earlier build of the family dominates this one."""
-        self._builds[family].append(point)
-        return bool(non_dominated(as_points(self._builds[family]))[-1])
+    @property
+    def _each_s(self) -> float:
+        """The mean counted work of a re-check."""
+        return self._work_s / len(self._fine) if self._fine else math.inf
+
+    def _leading(self, builds: dict[str, Point]) -> list[str]:
+        """A family's cheapest build that is as fast as any and, unless they are dear, its front."""
+        builds = {key: point for key, point in builds.items() if key not in self.abandoned}
+        most_s = min((point[_TIME] for point in builds.values()), default=0) * (1 + MATCH.step_time)
+        fastest = sorted((point, key) for key, point in builds.items() if point[_TIME] <= most_s)
+        screened = [key for key in builds if key in self._index and self._each_s <= DEAR_S]
+        front = compress(screened, non_dominated(as_points(map(builds.__getitem__, screened))))
+        return [*(key for _, key in fastest[:1]), *front]
 
     def _is_due(self, screens_to_come: int) -> bool:
         """The last wave's stragglers do not hold the next one up."""
-        screens, reviewed = len(self._tasks), self._screens_reviewed
-        total, is_in = screens + screens_to_come, 4 * self.pending <= self._pending_reviewed
+        wirings, reviewed = self._wirings, self._wirings_reviewed
+        is_in = 4 * len(self._pending) <= self._pending_reviewed
         if not screens_to_come:
-            return screens > reviewed or is_in
-        if any(reviewed < share * total <= screens for share in EARLY_WAVES):
-            return True
-        is_closing = reviewed >= EARLY_WAVES[-1] * total and self._pending_reviewed > self.pending
-        return is_in and (self._was_full or is_closing)
+            return wirings > reviewed or (is_in and not self._queues["screen"].pending)
+        total = wirings + screens_to_come
+        is_passed = any(reviewed < share * total <= wirings for share in EARLY_WAVES)
+        return is_passed or (is_in and self._was_full)
 
     def _band(self, screen: Points) -> Indices:
-        scored = self._scored()
-        if not scored or len(scored) < min(_FIRST_SCORES, self.pending):
+        scored, each_s = self._scored(), max(CHEAP_S, self._each_s)
+        most = min(MANY, int((MOST_WORK_S - self._work_s) / each_s) - len(self._pending))
+        if most <= 0 or not scored or len(scored) < min(_FIRST_SCORES, len(self._pending)):
             return self._indices([])
         checked, fine = self._indices(scored), as_points(scored.values())
-        residuals = Residuals(screen, self._traits, checked[-_MOST_SCORES:], fine[-_MOST_SCORES:])
+        residuals = Residuals(screen, self._traits, checked, fine)
         candidates = self._unasked(cheapest_of_ties(screen, np.array(self._frames)))
-        return band_wave(residuals, candidates, self._indices(self._pending), fine)
+        pending = self._indices(self._pending)
+        return band_wave(residuals, candidates, pending, fine, each_s / CHEAP_S)[:most]
 
     def _request_all(self, indices: Indices, screen: Points) -> None:
         """The dearest first: they have the most links, and so take longest."""

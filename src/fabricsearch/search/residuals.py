@@ -30,6 +30,8 @@ _LEAST_DELAY, _FIRST_DOUBT = 0.03, 0.1
 """The second is added to every error, divided by the number of re-checks."""
 _ENOUGH, _MOST_WIDENING = 1000, 2
 """Fewer re-checks are too much alike to show how far other wirings may be off."""
+_MOST_SCORES = 500
+"""The regression uses an even sample of so many re-checks, since its work grows with the cube."""
 _WINDOW, _BLOCK = 64, 128
 _TIME, _FRAGILITY = 1, 2
 
@@ -54,6 +56,9 @@ class Residuals:
     """What the `fine` scores of those `checked` say about the rest of the `screen`."""
 
     def __init__(self, screen: Points, traits: Traits, checked: Indices, fine: Points) -> None:
+        widening = min(_MOST_WIDENING, max(1, _ENOUGH / len(checked)))
+        some = np.unique(np.linspace(0, len(checked) - 1, _MOST_SCORES).round().astype(np.intp))
+        checked, fine = checked[some], fine[some]
         self._screen, self._traits, self._checked = screen, traits, checked
         self._fastest_s, self._known = screen[:, _TIME].min(), _residuals(screen[checked], fine)
         features = self._features(checked)
@@ -68,7 +73,7 @@ class Residuals:
         np.fill_diagonal(distances, np.inf)
         errors = np.abs(pulls) / inverse.diagonal()[:, None] / _novelty(distances.min(axis=1))
         self._pulls = pulls.astype(np.float32)
-        errors *= min(_MOST_WIDENING, max(1, _ENOUGH / len(checked)))
+        errors *= widening
         self._errors = (errors + _FIRST_DOUBT / len(checked)).astype(np.float32)
 
     def best_case(self, wirings: Indices) -> Points:

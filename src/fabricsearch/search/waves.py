@@ -1,5 +1,8 @@
 """Choose one wave of re-checks: the fewest wirings that would match what may still be missing."""
 
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -7,8 +10,9 @@ from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.search.match import MATCH, NEAR_FASTEST, near_fastest, reached, reaches, slackened
 from fabricsearch.search.residuals import Guess, Indices, Residuals
 
-NEAR_SHARE = 0.25
-"""Of a match's tolerances, how much holds near the fastest, where people buy."""
+NEAR_SHARE, LOOSEST = 0.25, 0.75
+"""Of a match's tolerances, how much holds near the fastest, where people buy, and the most that the
+band allows there if re-checks are dear."""
 NEAR_MARGIN = 0.02
 """A wiring this far outside the fast end may turn out to be inside it."""
 WORTH, NEAR_WORTH = 0.00025, 0.0015
@@ -38,23 +42,27 @@ def front_wave(screen: Points, members: Indices, asked: Indices) -> Indices:
     return members[missing[greedy_cover(settles, np.ones(len(missing)), len(missing))[0]]]
 
 
-def band_wave(residuals: Residuals, candidates: Indices, pending: Indices, fine: Points) -> Indices:
+def band_wave(
+    residuals: Residuals, candidates: Indices, pending: Indices, fine: Points, price: float
+) -> Indices:
     """The candidates that are expected to match most of what the `fine` scores so far would miss.
 
     Everyone's fine scores are drawn many times over, and each draw's front is to be covered.
-    A pending re-check counts at its likely scores.
+    A pending re-check counts at its likely scores. At a `price` above 1, a match near the fastest
+    may be so many times looser, and a re-check further away must be worth so many times more.
     """
     front = np.concatenate([fine, residuals.guess(pending).scores()])
     front = front[non_dominated(front)]
     near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * front[:, _TIME].min()
-    hopeful = candidates[~reached(front, _targets(residuals.best_case(candidates), near_s))]
-    band, draws, missed = _band(residuals.guess(hopeful), front, near_s)
+    targets = partial(_targets, near_s=near_s, near_share=min(LOOSEST, price * NEAR_SHARE))
+    hopeful = candidates[~reached(front, targets(residuals.best_case(candidates)))]
+    band, draws, missed = _band(residuals.guess(hopeful), front, targets)
     settles, is_near = [], []
     for scores, is_missed in zip(draws, missed, strict=True):
         members = scores[is_missed][non_dominated(scores[is_missed])]
-        settles.append(reaches(scores, _targets(members, near_s)))
+        settles.append(reaches(scores, targets(members)))
         is_near.append(members[:, _TIME] <= near_s)
-    units = NEAR_WORTH * near_fastest(front).sum(), WORTH * len(front)
+    units = NEAR_WORTH * near_fastest(front).sum(), price * WORTH * len(front)
     worths = 1 / (_DRAWS * np.where(np.concatenate(is_near), *units))
     chosen, worth = greedy_cover(np.concatenate(settles), worths, MANY)
     return hopeful[band[chosen if worth >= WAVE_WORTH else chosen[:0]]]
@@ -79,19 +87,21 @@ def greedy_cover(
     return np.array(chosen, dtype=np.intp), float(worths[~unsettled].sum())
 
 
-def _band(guess: Guess, front: Points, near_s: float) -> tuple[Indices, Points, NDArray[np.bool_]]:
+def _band(
+    guess: Guess, front: Points, targets: Callable[[Points], Points]
+) -> tuple[Indices, Points, NDArray[np.bool_]]:
     """Those that the front misses in some draw, and by draw their scores and whether it does."""
-    hopeful = np.flatnonzero(~reached(front, _targets(guess.scores(_ERRORS[0]), near_s)))
+    hopeful = np.flatnonzero(~reached(front, targets(guess.scores(_ERRORS[0]))))
     guess, random = guess.pick(hopeful), np.random.default_rng(len(front))
     errors = random.permuted(np.tile(_ERRORS[:, None, None], (len(hopeful), 2)), axis=0)
     draws = np.array([guess.scores(each) for each in errors])
-    missed = ~reached(front, _targets(draws.reshape(-1, 3), near_s)).reshape(_DRAWS, -1)
+    missed = ~reached(front, targets(draws.reshape(-1, 3))).reshape(_DRAWS, -1)
     counts = missed.sum(axis=0)
     band = np.argsort(-counts, kind="stable")[: min(_MOST_CONSIDERED, np.count_nonzero(counts))]
     return hopeful[band], draws[:, band], missed[:, band]
 
 
-def _targets(points: Points, near_s: float) -> Points:
+def _targets(points: Points, near_s: float, near_share: float = NEAR_SHARE) -> Points:
     """The worst scores that would do in place of each."""
-    close, far = (slackened(points, MATCH.scaled(share - _ROUNDING)) for share in (NEAR_SHARE, 1))
+    close, far = (slackened(points, MATCH.scaled(share - _ROUNDING)) for share in (near_share, 1))
     return np.where(points[:, _TIME, None] <= near_s, close, far)
