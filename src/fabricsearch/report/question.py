@@ -31,6 +31,8 @@ _SAMPLE = 100
 MOST_RIVALS = 10
 """The same of the re-checked ones, for final scores. Without a GPU price, half are the knee's."""
 MOST_PROPOSALS = 10
+_BEST_BUILDS = 3
+"""So many screened textbook builds are re-checked for the pick to be held against."""
 _FLOOR_SLACK = 0.001
 """No re-check is expected to beat the fastest so far by more than this share."""
 
@@ -65,6 +67,7 @@ class Evidence:
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
         self._screens, self._bounds = Table(campaign), Table(campaign)
         self._own: set[str] = set()
+        self._builds: set[str] = set()
         self._need_counts: set[str] = set()
         for result in results:
             self.add(result)
@@ -74,6 +77,8 @@ class Evidence:
         self.upto = max(self.upto, result.position)
         if result.is_own:
             self._own.add(result.key)
+        if result.known_as:
+            self._builds.add(result.key)
         if needs_counts(result):
             self._need_counts.add(result.key)
         if result.stage in self.rechecks:
@@ -85,6 +90,7 @@ class Evidence:
         """Take in that of a later part of the log."""
         self.upto = max(self.upto, other.upto)
         self._own |= other._own
+        self._builds |= other._builds
         self._need_counts |= other._need_counts
         self._screens.extend(other._screens)
         self._bounds.extend(other._bounds)
@@ -114,7 +120,8 @@ class Evidence:
         band = contest.band(self._cap(), out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
         if band.unscreened:
             return Plan("screen", list(band.unscreened), band.gap, band.beyond, self.upto)
-        wanted = dict.fromkeys([*contest.best_of(own, MOST_PROPOSALS), *band.keys])
+        named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
+        wanted = dict.fromkeys(named + band.keys)
         if keys := [key for key in wanted if key not in fine and key not in out]:
             return Plan("fine", keys, band.gap, band.beyond, self.upto)
         finals = Ranking(campaign, points(r for r in final.values() if r.key not in failed))

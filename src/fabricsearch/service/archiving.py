@@ -93,6 +93,7 @@ def _check_copied(view: View, copied: Place) -> None:
     """Refuse a copy that lacks results, or that was not read from this log.
 
     One who gives a bare position may not know of the search's own verdicts, which outlive the log.
+    Bounds do not, so a campaign that has any needs the end of the whole log.
     """
     upto = position_of(copied)
     if upto > max(view.tally.position, view.cursor.revision):
@@ -100,7 +101,8 @@ def _check_copied(view: View, copied: Place) -> None:
             f"this cluster has not given out position {upto}, so that copy is of another's results:"
             " archive again"
         )
-    last = view.tally.position if isinstance(copied, Prefix) else view.tally.needs_copy_to or 0
+    needs_all = isinstance(copied, Prefix) or view.tally.stages["bound"].saved
+    last = view.tally.position if needs_all else view.tally.needs_copy_to or 0
     if last > upto:
         advice = "download them with stage=all, and archive again"
         advice = "another's archive has them" if view.control.archived else advice

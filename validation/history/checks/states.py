@@ -307,6 +307,7 @@ def _covered(c, archive):
     """A bare position need not cover the search's own final results, which stay as verdicts."""
     later = c.log[c.size(archive["upto"]) :]
     are_kept = all(r["stage"] == "final" and r["source"] != "user" for r in later)
+    are_kept &= not (later and c.upto(math.inf, "bound"))
     is_enough = later and are_kept and not archive.get("cursor")
     return later[-1]["position"] if is_enough else archive["upto"]
 
