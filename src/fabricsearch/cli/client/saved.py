@@ -150,6 +150,13 @@ class Saved(Source):
         if prefix.position <= position:
             self._check_place(place, prefix, prefix.position)
 
+    def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
+        """From the start, no cursor is needed, so only the files of those stages are read."""
+        stages = selected(stage)
+        if after or not set(stages) <= set(ALL_STAGES):
+            return super().results(stage, after)
+        return (result for result in self._every_result(stages) if result.stage in stages)
+
     def verdicts(self) -> list[Result]:
         failed = self.results("fine") if self.front().failed else ()
         return [result for result in chain(failed, self._extra("final")) if result.is_verdict]
@@ -239,9 +246,10 @@ class Saved(Source):
     def _has_store(self) -> bool:
         return (self._path / STORE).is_file()
 
-    def _every_result(self) -> Iterator[Result]:
-        logs = self._log(RESULTS), *map(self._extra, EXTRA_STAGES)
-        return iter(heapq.merge(*logs, key=attrgetter("position")))
+    def _every_result(self, stages: Iterable[Stage] = ALL_STAGES) -> Iterator[Result]:
+        """Of screen and fine, and of any others among those stages."""
+        extras = (self._extra(stage) for stage in stages if stage in EXTRA_STAGES)
+        yield from heapq.merge(self._log(RESULTS), *extras, key=attrgetter("position"))
 
     def _extra(self, stage: Stage) -> Iterable[Result]:
         return () if self._predates(stage) else self._log(_EXTRA_RESULTS.format(stage))
@@ -311,7 +319,7 @@ class Saved(Source):
         return InputError(f"{self._path / name} is damaged: {how}")
 
 
-def write_records(source: Source, create: Create) -> int:
+def write_records(source: Source, create: Create, with_bounds: bool = True) -> int:
     """Write all but the status, and return the last position that was written."""
     with create(FORMAT) as file:
         file.write(pretty_json(_OWN_FORMAT))
@@ -326,6 +334,8 @@ def write_records(source: Source, create: Create) -> int:
         file.write(pretty_json(source.proposals()))
     last_position, cable_lists = 0, set()
     for name, stages in LOGS.items():
+        if "bound" in stages and not with_bounds:
+            continue
         with create(name) as file:
             for result in source.results(None if stages == STAGES else stages[0]):
                 file.write(msgspec.json.encode(result) + b"\n")

@@ -106,7 +106,7 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
         standing = finished.settle(question, tell)
         if is_behind or finished.status().all_saved != written.all_saved:
             with_report = is_behind or question == Question() or _own_pick(finished) != before
-            _write_files(finished, folder, cores, REWRITING, with_report)
+            _write_files(finished, folder, cores, REWRITING, with_report, with_bounds=is_behind)
     return standing
 
 
@@ -190,12 +190,14 @@ def _write_files(
     workers: int,
     message: str = "writing the files",
     with_report: bool = True,
+    with_bounds: bool = True,
 ) -> tuple[Status, Section | None]:
+    """A question adds no bounds, so their long file can be left as it is."""
     from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.report.front_csv import front_csv
 
     def write_the_rest() -> None:
-        write_records(campaign, lambda name: atomic_file(folder / name))
+        write_records(campaign, lambda name: atomic_file(folder / name), with_bounds)
         write_atomically(folder / FRONT_CSV, front_csv(overview.front, overview.proposals).encode())
 
     overview, firmness = dataclasses.replace(campaign.whole_overview(), argument=str(folder)), None
