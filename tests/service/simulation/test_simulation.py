@@ -1,6 +1,7 @@
 """The promises hold on many seeds, and the simulation notices when they are broken on purpose."""
 
 import itertools
+import json
 import os
 import subprocess
 import sys
@@ -23,6 +24,7 @@ from fabricsearch.store.base import Span
 from tests.service.core.test_campaigns import put_away
 from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
+from tests.service.simulation.checks import check_front_changes
 from tests.service.simulation.promises import Broken
 from tests.service.simulation.reusing import check_reused
 from tests.service.simulation.scenario import simulate
@@ -155,7 +157,6 @@ def keep_old_summaries(patch):
         (read_lanes_at_different_revisions, "exact_fronts"),
         (create_without_a_ratchet, "lands_once"),
         (skip_an_earlier_result, "reuses"),
-        (list_a_member_twice, "exact_fronts"),
         (forget_the_idempotency_key, "one_campaign"),
         (keep_old_summaries, "no_leaks"),
     ],
@@ -182,6 +183,25 @@ def test_skipping_lost_repricings_breaks_the_promise_of_reuse(monkeypatch):
     with pytest.raises(ExceptionGroup) as raised:
         lose_a_worker()
     assert [error.promise for error in raised.value.exceptions] == ["reuses"]
+
+
+def test_listing_a_member_twice_breaks_the_promise_of_exact_fronts(monkeypatch):
+    """Few seeds ask for changes from a member's very position, so this asks from each one."""
+
+    @simulated()
+    async def follow_the_front(world):
+        campaign = await put_away(world, 40)
+        for upto in sorted({result["position"] for result in world.store.results[campaign]}):
+            held = await world.call(
+                lambda api, upto=upto: api.front(None, campaign, "screen", upto)
+            )
+            await check_front_changes(world, campaign, "screen", json.loads(held))
+
+    follow_the_front()
+    list_a_member_twice(monkeypatch)
+    with pytest.raises(ExceptionGroup) as raised:
+        follow_the_front()
+    assert [error.promise for error in raised.value.exceptions] == ["exact_fronts"]
 
 
 def promise_broken_by(seed):
