@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from fabricsearch.kernels import jit
+from fabricsearch.kernels import jit, targets
 
 CALLEE = """
 from fabricsearch.kernels.jit import kernel
@@ -50,6 +50,7 @@ def answer_and_cache_hits(site, script, **modules):
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
     shutil.copy(Path(jit.__file__), package)
+    shutil.copy(Path(targets.__file__), package)
     for name, source in modules.items():
         (package / f"{name}.py").write_text(source)
     cache = site.parent / "cache"

@@ -15,6 +15,8 @@ from numba.core import serialize
 from numba.core.caching import FunctionCache, IndexDataCacheFile, UserProvidedCacheLocator
 from platformdirs import user_cache_path
 
+from fabricsearch.kernels.targets import runnable_targets
+
 F = TypeVar("F", bound=Callable[..., Any])
 
 _SAVE_WAIT_S = 30
@@ -24,10 +26,20 @@ _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^ *from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _MODULE = re.compile(rb"fabricsearch[\w.]*")
 
+if numba.config.CPU_NAME is None:
+    numba.config.CPU_NAME, numba.config.CPU_FEATURES = runnable_targets()[0], ""
+
 
 def cache_root() -> Path:
     """Where compiled kernels are kept."""
     return Path(os.environ.get("FABRICSEARCH_CACHE") or user_cache_path("fabricsearch"))
+
+
+def cache_is_writable() -> bool:
+    with contextlib.suppress(OSError):
+        cache_root().mkdir(parents=True, exist_ok=True)
+        return os.access(cache_root(), os.W_OK)
+    return False
 
 
 def kernel(function: F) -> F:

@@ -194,6 +194,4 @@ def _simulate(work: Callable[[], T], stage: "Stage") -> T:
     from fabricsearch.service.pool.kernels import with_kernels
 
     with few_wirings():
-        return with_kernels(
-            work, stage, lambda: note("Compiling the kernels, once on this machine.")
-        )
+        return with_kernels(work, stage, note)

@@ -33,7 +33,7 @@ def with_rescoring(audit: Audit, source: Source) -> Audit:
                 f"This campaign was scored by {result.simulator}, and this fabricsearch has"
                 f" {SIMULATOR[result.stage]}. Only the release that scored it can do so again."
             )
-    with_kernels(proof.prove, "fine", lambda: note("Compiling the kernels, once on this machine."))
+    with_kernels(proof.prove, "fine", note)
     note(f"Scoring {len(results):,} results again.")
     whole = [replace(result, design=source.complete(result.design)) for result in results]
     check = partial(_difference, source.input().model_dump_json())

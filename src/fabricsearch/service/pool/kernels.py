@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import logging
 import multiprocessing
 import os
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from typing import TypeVar
 import filelock
 from numba.core import event
 
-from fabricsearch.kernels.jit import cache_root
+from fabricsearch.kernels.jit import cache_is_writable, cache_root
 from fabricsearch.kernels.portable import LOOPS
 from fabricsearch.service.pool.signatures import LIST, compile_listed
 from fabricsearch.service.system.lifetime import ctrl_c_held, die_with
@@ -25,6 +26,8 @@ _LOCK_WAIT_S = 300
 _SELDOM = 200_000, 10, 1000
 """At its usual thresholds, Python's garbage collector takes an eighth of numba's time."""
 _FINE = '["fabricsearch.simulate.fine.'
+
+_log = logging.getLogger(__name__)
 
 
 class _NotCached(BaseException):
@@ -40,7 +43,7 @@ class _RefuseToCompile(event.Listener):  # type: ignore[misc]
 
 
 def with_kernels(
-    work: Callable[[], T], stage: Stage, before_compiling: Callable[[], None] = lambda: None
+    work: Callable[[], T], stage: Stage, tell: Callable[[str], None] = _log.warning
 ) -> T:
     """Do some work. If it needs a kernel that is not cached, compile and begin again.
 
@@ -52,20 +55,27 @@ def with_kernels(
         event.install_listener("numba:compile", _RefuseToCompile()),
     ):
         return work()
-    before_compiling()
+    if not cache_is_writable():
+        tell(
+            f"Compiling the kernels, as every time: {cache_root()} cannot be written. To keep them,"
+            " set FABRICSEARCH_CACHE to a folder that can, or fill it with `fabricsearch warm`."
+        )
+        return work()
+    tell("Compiling the kernels, once on this machine.")
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(filelock.Timeout, OSError):
             stack.enter_context(filelock.FileLock(cache_root() / "compiling.lock", _LOCK_WAIT_S))
         stack.callback(gc.set_threshold, *gc.get_threshold())
         gc.set_threshold(*_SELDOM)
         if usable_cores() > 1:
-            lines = LIST.read_text().splitlines()
-            _compile([line for line in lines if stage != "screen" or not line.startswith(_FINE)])
+            compile_all(stage)
         return work()
 
 
-def _compile(lines: list[str]) -> None:
+def compile_all(stage: Stage) -> None:
     """An executor would hang on Ctrl-C as it starts, and a `Pool` if one of its processes died."""
+    listed = LIST.read_text().splitlines()
+    lines = [line for line in listed if stage != "screen" or not line.startswith(_FINE)]
     fork = multiprocessing.get_context("fork")
     tasks: list[Callable[[], None]] = [partial(compile_listed, line) for line in lines]
     tasks += [each.compile for each in LOOPS]
