@@ -65,6 +65,12 @@ def service_in(folder, workers=2):
         yield service
 
 
+def admin_token(folder):
+    """That of a cluster's folder."""
+    show = '. "$0"; echo "$FABRICSEARCH_TOKEN"'
+    return subprocess.check_output(["sh", "-c", show, folder / "client.env"], text=True).strip()
+
+
 def spawn(*arguments):
     """The command as a process group of its own."""
     return subprocess.Popen(

@@ -66,6 +66,10 @@ def _options(
 
 def main() -> None:
     """Run the command line. Only a fault in fabricsearch itself ends in a traceback."""
+    if os.getpid() == 1:
+        from fabricsearch.service.system.init import become_init
+
+        become_init()
     if isinstance(sys.stdout, io.TextIOWrapper):  # Not every terminal can show every script.
         sys.stdout.reconfigure(errors="backslashreplace")
     # Or importing numpy starts a thread for each core, here and in every child, and they all spin.

@@ -7,16 +7,19 @@ import logging
 import signal
 import socket
 import sys
+from functools import partial
 
 import uvloop
 
 from fabricsearch.service.api.app import serve_api
+from fabricsearch.service.api.readiness import WhyNotReady, alone
 from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin
 from fabricsearch.service.common.errors import OtherRelease
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log.integrity import is_whole
+from fabricsearch.service.node.peers.readiness import why_not_ready
 from fabricsearch.service.ownership.manager import Silences
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.service.system.resources import allow_more_open_files
@@ -34,6 +37,7 @@ async def serve_until_told(
     breeders: BreederProcesses,
     tls: Tls | None = None,
     silences: Silences = dict,
+    why_not_ready: WhyNotReady = alone,
 ) -> None:
     """Serve until SIGTERM, and then close the store and the breeders."""
     stop = asyncio.Event()
@@ -48,6 +52,7 @@ async def serve_until_told(
             first_tokens=config.first_tokens,
             listener=listener,
             tls=tls,
+            why_not_ready=why_not_ready,
         ):
             await stop.wait()
 
@@ -64,7 +69,10 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
     listener = socket.create_server((config.listen_host, config.listen_port), family=family)
     etcd = EtcdStore(config.etcd, is_whole)
     store: Store = UntilWritten(etcd, config.until_key) if config.until_key else etcd
-    await serve_until_told(store, settings, config, listener, breeders, config.tls, etcd.silences)
+    readiness = partial(why_not_ready, *config.site)
+    await serve_until_told(
+        store, settings, config, listener, breeders, config.tls, etcd.silences, readiness
+    )
 
 
 def main() -> None:

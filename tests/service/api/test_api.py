@@ -84,8 +84,10 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     assert call("POST", f"{one}/evaluations", {"design": own, "stage": "fine"}) == own
     assert "expect:" in call("POST", f"{one}/imports", {"design": cables})["mapping"]
     values |= {"key": own["key"], "sha256": own["design"]["sha256"]}
+    untried.remove(("GET", "/readyz"))
+    assert http("GET", "/readyz").json() == {"error": "this is the only server"}
     for method, path in operations(schema):
-        if method == "GET":
+        if method == "GET" and (method, path) in untried:
             call(method, path)
     assert call("POST", f"{one}/question", gpu_price="35k", max_watts="1M")["settled"]
     call("POST", f"{one}/extend", {"budget": 10_000})
@@ -101,17 +103,18 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
 def test_each_role_reaches_only_its_own_routes(service, http, schema):
     secrets = {
         role: service.client.create_token("t", role).secret
-        for role in ("team", "worker", "monitor")
+        for role in ("team", "viewer", "worker", "monitor")
     }
     routes = [*operations(schema), ("GET", "/internal/worker"), ("GET", "/ui/campaigns")]
     for method, path in routes:
-        if path in ("/healthz", "/openapi.json"):
+        if path in ("/healthz", "/readyz", "/openapi.json"):
             continue
         for token in (None, "wrong"):
             assert http(method, filled(path), token).status_code == 401, path
         owner = {"/metrics": "monitor", "/internal/worker": "worker"}.get(path, "team")
         for role, secret in secrets.items():
-            forbidden = role != owner or path.startswith("/v1/tokens")
+            acts_as = "team" if (role, method) == ("viewer", "GET") else role
+            forbidden = acts_as != owner or path.startswith("/v1/tokens")
             assert (http(method, filled(path), secret).status_code == 403) == forbidden, path
     assert http("GET", "/internal/worker").status_code == 403
 

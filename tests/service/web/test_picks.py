@@ -9,11 +9,12 @@ import msgspec
 import pytest
 from playwright.sync_api import expect
 
-from fabricsearch.client import InputError, Saved
+from fabricsearch.client import Client, InputError, Saved
 from fabricsearch.report.recommendation import BillOfMaterials, Recommendation
 from tests.cli.support import command as command
 from tests.report import samples
-from tests.report.browser import needs_chromium
+from tests.report.browser import needs_chromium, tab
+from tests.service.web.test_pages import sign_in
 from tests.service.web.test_verdicts import browser as browser
 from tests.service.web.test_verdicts import cable_list
 from tests.service.web.test_verdicts import page as page
@@ -137,3 +138,26 @@ def test_a_page_settles_a_question_and_an_archive_calls_it_provisional(service, 
     page.get_by_label("Budget").fill(str(budget))
     expect(page.locator("#pick")).to_contain_text("provisional")
     assert not campaign.pick(max_cost=budget).settled
+
+
+@needs_chromium
+def test_a_viewer_reads_a_provisional_pick_and_changes_nothing(service, browser):
+    campaign = searched(service)
+    budget, before = unsettled_budget(service, campaign), campaign.status().all_saved
+    secret = service.client.create_token("admin", "viewer").secret
+    with Client([service.url], secret) as viewer:
+        answer = viewer.campaign(campaign.id).pick(max_cost=budget)
+        assert answer.pick and not answer.settled
+    with tab(browser) as page:
+        page.goto(service.url)
+        sign_in(page, secret)
+        expect(page.locator("#submit")).to_be_hidden()
+        page.goto(f"{service.url}/#/campaigns/{campaign.id}")
+        page.get_by_label("Budget").fill(str(budget))
+        expect(page.locator("#doing")).to_contain_text("this token only reads")
+        expect(page.locator("#pick")).to_contain_text("provisional")
+        for form in "#extend", "#score":
+            expect(page.locator(form)).to_be_hidden()
+    assert campaign.status().all_saved == before
+    stranger = service.client.create_token("strangers", "viewer").secret
+    assert get(service, campaign, "pick", stranger).status_code == 404

@@ -7,7 +7,6 @@ import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 
 import httpx
 import msgspec
@@ -16,6 +15,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.errors import ServiceError, Unreachable
 from fabricsearch.report.text import printable
 from fabricsearch.service.api.shapes import Error
+from fabricsearch.service.common.hosts import THROUGH_PROXY, proxy_for
 
 _CONNECT_TIMEOUT_S = 2
 _MAX_DOUBLINGS = 5
@@ -79,21 +79,29 @@ class Transport:
         self, servers: Sequence[str], token: str, ca: str | None, patience_s: float
     ) -> None:
         self._servers = [_checked_url(server) for server in servers]
+        self._token = token
         self._current = 0
         self._patience_s = patience_s
         uses_tls = any(server.startswith("https") for server in self._servers)
-        self._connect = partial(
-            httpx.Client,
+        # Loading the system's authorities is slow, so plain HTTP gets a context with none.
+        self._tls = _trust(ca) if uses_tls else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._proxies = {url: proxy for url in self._servers if (proxy := proxy_for(url))}
+        self._clients = {os.getpid(): self._connect()}
+
+    def _connect(self) -> httpx.Client:
+        return httpx.Client(
             headers={
-                "Authorization": f"Bearer {token}",
+                "Authorization": f"Bearer {self._token}",
                 "User-Agent": "fabricsearch",
                 "Prefer": "processing",  # A server that is at work then says so every second.
             },
-            # Loading the system's authorities is slow, so plain HTTP gets a context with none.
-            verify=_trust(ca) if uses_tls else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
+            verify=self._tls,
             trust_env=False,
+            mounts={
+                url: httpx.HTTPTransport(self._tls, proxy=proxy)
+                for url, proxy in self._proxies.items()
+            },
         )
-        self._clients = {os.getpid(): self._connect()}
 
     @property
     def _http(self) -> httpx.Client:
@@ -153,7 +161,8 @@ class Transport:
         """
         if not retries.count:  # Until now the server may have been at work, however long.
             retries.give_up_at_s = time.monotonic() + retries.patience_s
-        retries.reasons[self._servers[self._current]] = str(error)
+        server = self._servers[self._current]
+        retries.reasons[server] = str(error) + THROUGH_PROXY * (server in self._proxies)
         retries.count += 1
         self._current = (self._current + 1) % len(self._servers)
         if isinstance(error, _NoRoom):

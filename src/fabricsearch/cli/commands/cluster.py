@@ -127,6 +127,15 @@ def status(data: Data, as_json: JsonOption = False) -> None:
 
 
 @cluster.command()
+def can_stop(data: Data, name: Name) -> None:
+    """Exit with 0 only if the other nodes would keep serving without this one."""
+    with _admin(data) as admin:
+        if why := admin.why_needed(name):
+            raise Failure(f"{name} cannot stop now: {why}")
+    say(f"{name} can stop.")
+
+
+@cluster.command()
 def add(data: Data, host: NewHost = None) -> None:
     """Write the folder of one more node, which joins when it is started."""
     with _admin(data) as admin:
@@ -258,6 +267,19 @@ def worker(
 
     config = WorkerBundle.load(folder).config(folder, workers or usable_cores())
     run_agent(replace(config, idle_exit_s=idle_exit_s))
+
+
+@app.command()
+def warm() -> None:
+    """Compile the kernels into the cache, for every kind of processor in a pool."""
+    from fabricsearch.kernels.jit import cache_is_writable, cache_root
+    from fabricsearch.service.pool.warm import warm
+
+    if not cache_is_writable():
+        raise InputError(f"{cache_root()} cannot be written. Set FABRICSEARCH_CACHE to a folder.")
+    if not warm(note):
+        raise Failure("The kernels could not be compiled.")
+    say(f"The kernels are in {cache_root()}.")
 
 
 @contextlib.contextmanager

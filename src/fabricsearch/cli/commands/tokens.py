@@ -16,7 +16,8 @@ def create(
         str, typer.Argument(metavar="TEAM", help="Tokens of one team share its campaigns.")
     ],
     role: Annotated[
-        Literal["team", "admin", "worker", "monitor"], typer.Option(help="What it may do.")
+        Literal["team", "viewer", "admin", "worker", "monitor"],
+        typer.Option(help="What it may do."),
     ] = "team",
     remark: Annotated[str, typer.Option("--note", help="Who or what it is for.")] = "",
     only_team: Annotated[

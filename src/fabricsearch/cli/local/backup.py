@@ -30,7 +30,8 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
     check_destination(out)
     _discard_abandoned(out)
     with _unfinished(out) as new, new.open("wb") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+        with contextlib.suppress(OSError):  # Where there are no locks, nothing is discarded.
+            fcntl.flock(file, fcntl.LOCK_EX)
         if new.is_file():
             made = _write_checked(admin, disk, file, new)
         else:  # A pipe or a device cannot be read back.

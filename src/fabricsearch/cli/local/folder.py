@@ -31,7 +31,13 @@ from fabricsearch.report.records import Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.reader.view import View, read_header
-from fabricsearch.service.system.files import atomic_path, discard_unfinished, write_atomically
+from fabricsearch.service.system.files import (
+    atomic_path,
+    can_be_locked,
+    discard_unfinished,
+    locking_in,
+    write_atomically,
+)
 from fabricsearch.store.base import prefix
 from fabricsearch.store.sqlite import SqliteStore
 
@@ -72,7 +78,8 @@ def locked(folder: Path, wait_s: float = 1) -> Iterator[None]:
         raise InputError(f"{folder} is a file. --out needs a folder.")
     folder.mkdir(parents=True, exist_ok=True)
     try:
-        lock = filelock.FileLock(folder / _LOCK).acquire(timeout=wait_s)
+        with locking_in(folder):
+            lock = filelock.FileLock(folder / _LOCK).acquire(timeout=wait_s)
     except filelock.Timeout:
         raise InputError(f"Another run is using {folder}.") from None
     with lock:
@@ -84,9 +91,13 @@ def _locked_to_read(folder: Path) -> Iterator[None]:
     """Keep runs out of a folder that may be read-only."""
     with contextlib.ExitStack() as stack:
         try:
-            lock = os.open(folder / _LOCK, os.O_RDONLY | os.O_CREAT, 0o666)
-            stack.callback(os.close, lock)
-            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            if can_be_locked(folder / STORE):
+                lock = os.open(folder / _LOCK, os.O_RDONLY | os.O_CREAT, 0o666)
+                stack.callback(os.close, lock)
+                with locking_in(folder):
+                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            else:  # A run's lock is then the file's existence.
+                stack.enter_context(locked(folder))
         except BlockingIOError:
             raise InputError(f"Another run is using {folder}.") from None
         except OSError as error:  # With no lock's file, no run is at work.

@@ -35,22 +35,25 @@ def is_a_frequent_read(request: web.Request) -> bool:
     return request.method == hdrs.METH_GET and route_of(request) in _FREQUENT_READS
 
 
-def roles_for(route: str) -> tuple[Role, ...] | None:
+def roles_for(method: str, route: str) -> tuple[Role, ...] | None:
     """Who may call a route. None is anyone: those routes hold no one's data."""
-    if route in ("/", "/healthz", "/openapi.json") or route.startswith("/static"):
+    if route in ("/", "/healthz", "/readyz", "/openapi.json") or route.startswith("/static"):
         return None
     if route.startswith("/internal/"):
         return ("worker",)
     if route.startswith("/v1/tokens"):
         return ("admin",)
-    return ("admin", "monitor") if route == _METRICS else ("admin", "team")
+    if route == _METRICS:
+        return ("admin", "monitor")
+    only_reads = method in (hdrs.METH_GET, hdrs.METH_HEAD)
+    return ("admin", "team", "viewer") if only_reads else ("admin", "team")
 
 
 @web.middleware
 async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Admit only the roles that the route allows. The token is looked up for every request."""
     route = route_of(request)
-    if not (roles := roles_for(route)):
+    if not (roles := roles_for(request.method, route)):
         return await handler(request)
     if is_a_frequent_read(request):
         seen = request.app[BACKEND].tokens.last_seen(secret_of(request))

@@ -30,6 +30,7 @@ from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.patience import mind_the_caller
+from fabricsearch.service.api.readiness import READINESS, Readiness, WhyNotReady, alone, ready
 from fabricsearch.service.api.relay import RELAY, Relay
 from fabricsearch.service.api.sending import ANSWERS, deliver
 from fabricsearch.service.api.shapes import Health
@@ -68,6 +69,7 @@ async def serve_api(
     first_tokens: FirstTokens,
     listener: socket.socket,
     tls: Tls | None,
+    why_not_ready: WhyNotReady = alone,
 ) -> AsyncIterator[None]:
     """Answer clients, browsers and workers on a bound socket."""
     first = {
@@ -87,6 +89,7 @@ async def serve_api(
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
     app[question_routes.QUESTIONS] = Questions(server.campaigns, store, offload.run_for)
+    app[READINESS] = Readiness(why_not_ready)
     app[ANSWERS] = Allowance(_ANSWERS_BYTES, owner_of)
     app[UPLOADS] = Allowance(_UPLOADS_BYTES, owner_of)
     app[CALLERS], app[ERRORS] = Callers(), RationedLog(_log, "the server's failures")
@@ -172,6 +175,7 @@ OPERATIONS = [
     *import_routes.OPERATIONS,
     *token_routes.OPERATIONS,
     Operation("GET", "/healthz", health, Health),
+    Operation("GET", "/readyz", ready, Health),
     Operation("GET", "/metrics", prometheus, str, media_type="text/plain"),
     Operation("GET", "/openapi.json", openapi, dict),
 ]

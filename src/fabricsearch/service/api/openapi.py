@@ -61,7 +61,7 @@ class _Types:
 
 def _describe(operation: Operation, types: _Types) -> Schema:
     summary, _, description = (inspect.getdoc(operation.handler) or "").partition("\n\n")
-    roles = roles_for(operation.path)
+    roles = roles_for(operation.method, operation.path)
     success: Schema = {"204": {"description": "Done."}}
     if operation.answer is not None:
         content = {operation.media_type: {"schema": types.schema(operation.answer)}}

@@ -39,8 +39,8 @@ TRUSTED_S = 3.0
 class Grant(Struct, frozen=True, omit_defaults=True):
     """What a token allows.
 
-    A team reaches its own campaigns. An admin reaches all campaigns and manages tokens. A worker
-    takes work and submits scores, and a monitor reads metrics; neither does anything else.
+    A team reaches its own campaigns, and a viewer only reads them. An admin reaches all campaigns
+    and manages tokens. A worker only takes work and submits scores, and a monitor reads metrics.
     """
 
     role: Role
@@ -98,7 +98,7 @@ class Tokens:
         while True:
             await asyncio.sleep(RECHECK_S)
             known = (self._assumed | self._valid).items()
-            digests = [digest for digest, valid in known if valid.grant.role != "team"]
+            digests = [key for key, valid in known if valid.grant.role not in ("team", "viewer")]
             with contextlib.suppress(Unavailable, Damaged):
                 for start in range(0, len(digests), MAX_OPERATIONS):
                     await self._look_up(digests[start : start + MAX_OPERATIONS])

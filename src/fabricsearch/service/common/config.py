@@ -20,6 +20,8 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     """Unique in the cluster, and the same after a restart."""
     node: str
+    site: tuple[str, str] = "", ""
+    """Its node's folder, and where that listens."""
     listen_host: str
     listen_port: int
     url: str

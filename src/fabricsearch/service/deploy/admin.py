@@ -14,6 +14,7 @@ from fabricsearch.service.deploy import founding, layout
 from fabricsearch.service.node.host import children
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.peers.ledger import Ledger
+from fabricsearch.service.node.peers.readiness import ask_why_needed
 from fabricsearch.service.node.peers.remote import Agreement, OtherRelease, Remote
 from fabricsearch.service.node.peers.removal import remove_node
 from fabricsearch.service.node.policy.address import Address
@@ -68,6 +69,16 @@ class Admin:
     def agreement(self) -> Agreement:
         """A node that holds everything saved so far."""
         return self._run(self._agreement)
+
+    def why_needed(self, name: str) -> str:
+        """Why the others would not keep serving without a node, or nothing."""
+
+        async def ask(remote: Remote) -> str:
+            roster = (await self._agreement(remote)).roster
+            layout.check_name(self.plan.known_nodes | self._unknown_in(roster), name)
+            return await ask_why_needed(remote, roster, name, self.plan.servers)
+
+        return self._run(ask)
 
     def trust(self, name: str) -> None:
         """Let the nodes in sight of a waiting one go on from the newest of their logs."""

@@ -25,6 +25,7 @@ from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.storage.disk import member_folders
 from fabricsearch.service.node.supervise.deposed import last_acknowledged
+from fabricsearch.service.system.files import locking_in
 
 
 class _Owner(msgspec.Struct):
@@ -42,7 +43,8 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
         raise InputError(f"{data} is of a node that had yet to catch up: use another node's")
     with store.open("rb") as file:
         try:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # etcd holds this lock as it runs.
+            with locking_in(data):
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # etcd holds this as it runs.
         except BlockingIOError:
             raise InputError(f"{data} is in use: stop its node first") from None
         _check_owner(plan, data, log := read_log(folder))

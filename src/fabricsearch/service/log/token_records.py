@@ -11,7 +11,7 @@ from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.store.base import Entry
 
-Role = Literal["admin", "team", "worker", "monitor"]
+Role = Literal["admin", "team", "viewer", "worker", "monitor"]
 
 
 class Token(Struct, frozen=True, kw_only=True, omit_defaults=True):

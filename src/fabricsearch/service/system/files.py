@@ -1,6 +1,8 @@
 """Write files that are whole or absent, whatever happens."""
 
 import contextlib
+import errno
+import fcntl
 import glob
 import os
 import secrets
@@ -11,7 +13,35 @@ from typing import IO
 
 import msgspec
 
+from fabricsearch.campaign.errors import InputError
+
 _NAME_KEPT = 40
+_NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP
+
+
+def can_be_locked(file: Path) -> bool:
+    """Lustre and NFS may be mounted without locks."""
+    descriptor = os.open(file, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+    except OSError as error:
+        return error.errno not in _NO_LOCKS
+    finally:
+        os.close(descriptor)
+    return True
+
+
+@contextlib.contextmanager
+def locking_in(folder: Path) -> Iterator[None]:
+    """Around the taking of a lock, to name a folder that has none."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _NO_LOCKS:
+            raise
+        raise InputError(
+            f"The file system of {folder} has no file locks. Use a folder on a local disk."
+        ) from None
 
 
 @contextlib.contextmanager

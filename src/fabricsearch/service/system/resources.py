@@ -4,23 +4,23 @@ import contextlib
 import math
 import os
 import resource
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
 
 _LEAST_MEMORY_BYTES = 8 * 2**30
 _CGROUP = Path("/sys/fs/cgroup")
+_OWN_GROUPS = Path("/proc/self/cgroup")
 
 
 def usable_cores() -> int:
-    """The cores that this process may run on, within its container's quota."""
+    """The cores that this process may run on, within its container's or job's quota."""
     cores = (
         len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     )
-    with contextlib.suppress(OSError, ValueError):
-        quota, period = map(int, (_CGROUP / "cpu.max").read_text().split())
-        return min(cores, math.ceil(quota / period))
-    return cores
+    quotas = *_limits("", "cpu.max"), *_limits("cpu", "cpu.cfs_quota_us", "cpu.cfs_period_us")
+    return min([cores, *(math.ceil(quota / period) for quota, period in quotas)])
 
 
 def allow_more_open_files() -> None:
@@ -32,7 +32,24 @@ def allow_more_open_files() -> None:
 
 def default_memory_limit_bytes() -> int:
     """What one evaluator may use: half of the machine's, or up to 8 GiB if that is more."""
-    total: int = psutil.virtual_memory().total
-    with contextlib.suppress(OSError, ValueError):
-        total = min(total, int((_CGROUP / "memory.max").read_text()))
+    limits = *_limits("", "memory.max"), *_limits("memory", "memory.limit_in_bytes")
+    total: int = min([psutil.virtual_memory().total, *(limit for (limit,) in limits)])
     return max(total // 2, min(total, _LEAST_MEMORY_BYTES))
+
+
+def _limits(controller: str, *files: str) -> Iterator[list[int]]:
+    """The files' numbers, for each cgroup around this process that sets them.
+
+    Version 2 has one hierarchy, whose controller has no name.
+    """
+    own = Path()
+    with contextlib.suppress(OSError):
+        for line in _OWN_GROUPS.read_text().splitlines():
+            _, controllers, path = line.split(":", 2)
+            if controller in controllers.split(","):
+                own = Path(path.lstrip("/"))
+    for group in (own, *own.parents):
+        with contextlib.suppress(OSError):
+            words = " ".join((_CGROUP / controller / group / x).read_text() for x in files).split()
+            if words and all(map(str.isdecimal, words)):  # No limit is `max` or -1.
+                yield list(map(int, words))

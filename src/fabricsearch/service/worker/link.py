@@ -15,6 +15,7 @@ import msgspec
 from fabricsearch import __version__
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.errors import sole_error
+from fabricsearch.service.common.hosts import THROUGH_PROXY, proxy_for
 from fabricsearch.service.pool.events import Event
 from fabricsearch.service.pool.job import Pool
 from fabricsearch.service.wire.channel import Channel, upgrade_headers
@@ -98,13 +99,16 @@ class Links:
 
     async def converse(self, url: str) -> None:
         """Hold one connection until it is lost."""
+        headers, proxy = upgrade_headers(), proxy_for(url)
         try:
-            async with self._session.get(url + PATH, headers=upgrade_headers()) as reply:
+            async with self._session.get(url + PATH, headers=headers, proxy=proxy) as reply:
                 problem = f"it answered {reply.status} {reply.reason}"
                 if reply.status == 101 and reply.connection and reply.connection.transport:
                     problem = await self._listen(url, reply.connection.transport)
+        except aiohttp.ClientHttpProxyError as error:  # Its text may hold the proxy's password.
+            problem = f"it answered {error.status} {error.message}{THROUGH_PROXY}"
         except (aiohttp.ClientError, OSError, msgspec.MsgspecError) as error:
-            problem = str(error) or type(error).__name__
+            problem = (str(error) or type(error).__name__) + THROUGH_PROXY * bool(proxy)
         if self._problems.get(url) != problem:
             self._problems[url] = problem
             log.warning("no connection to %s: %s", url, problem)

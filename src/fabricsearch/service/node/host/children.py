@@ -16,6 +16,7 @@ from typing import TypeVar
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.system.files import locking_in
 from fabricsearch.service.system.lifetime import die_with, module_command
 from fabricsearch.service.system.strain import STRAIN
 
@@ -32,7 +33,7 @@ def locked(folder: Path, patience_s: float) -> Iterator[int]:
     give_up = time.monotonic() + patience_s
     try:
         while True:
-            with contextlib.suppress(BlockingIOError):
+            with contextlib.suppress(BlockingIOError), locking_in(folder):
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
             if time.monotonic() > give_up:

@@ -80,6 +80,7 @@ class Site:
                 cluster=plan.cluster,
                 name=f"{self.name}-{number}",
                 node=self.name,
+                site=(str(self.folder), str(self.listen)),
                 listen_host=self.listen.host,
                 listen_port=self.listen.port + offset,
                 url=self.address.url(offset, plan.servers_use_tls),

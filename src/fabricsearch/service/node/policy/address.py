@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.hosts import is_loopback
 
 DEFAULT_PORT = 7400
 MAX_SERVERS = 16
@@ -38,10 +39,7 @@ class Address(msgspec.Struct, frozen=True):
 
     @property
     def is_loopback(self) -> bool:
-        try:
-            return ipaddress.ip_address(self.host).is_loopback
-        except ValueError:
-            return self.host == "localhost"
+        return is_loopback(self.host)
 
     @property
     def is_wildcard(self) -> bool:

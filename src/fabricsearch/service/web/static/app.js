@@ -54,6 +54,7 @@ async function route(reason) {
       signal.throwIfAborted();
       const [pattern, name, view] = VIEWS.find(([pattern]) => pattern.test(location.hash));
       byId("who").textContent = `${identity.team} (${identity.role})`;
+      document.body.dataset.role = identity.role;
       byId("tokens-link").hidden = identity.role !== "admin";
       showProblem(byId("problem"), null);
       return view(enter(name), signal, location.hash.match(pattern)[1]);

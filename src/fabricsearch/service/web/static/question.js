@@ -54,6 +54,7 @@ class Answers {
 
   /** The last line of the progress. It outlasts a node's outage, as a repeat carries on. */
   async settle(query, signal, show) {
+    if (document.body.dataset.role === "viewer") return { problem: "this token only reads" };
     for (; ; await pause()) {
       try {
         const { body } = await call(`${this.api}/question?${query}`, { method: "POST", signal });
