@@ -1,7 +1,7 @@
 """The order in which a search's screen routes a campaign's loads, and what work they promise."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ import numpy as np
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.fabric.compact import Compact
+from fabricsearch.simulate.screen.bounds import least_step_s
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.placed import Placed
@@ -18,6 +19,7 @@ _SCATTERED, _FORWARDING = 4, 10
 _ROUTING_S, _SET_UP_S, _FORWARDING_SET_UP = 1e-9, 2e-6, 7
 """For a wiring of size 1, and a load of weight 1. See journal/forecast-of-work.md."""
 
+_THIN_GBPS, _LEAST_WORTH = 25, 0.1
 _Kind = tuple[Placement, bool]
 
 
@@ -37,7 +39,7 @@ class Section(NamedTuple):
     jobs: list[ScreenedJob]
     loads: list[Load]
     telling: list[Load]
-    """Those that set most of a step."""
+    """Those that can set much of a step, by how much for their work."""
 
 
 class Agenda:
@@ -60,9 +62,17 @@ class Agenda:
             self.bases[load] = list(dict.fromkeys(load.bases))
             for basis in self.bases[load]:
                 self.about.setdefault(basis, _described(basis, placement))
-        loads.sort(key=lambda load: sum(self.about[basis].weight for basis in self.bases[load]))
-        telling = {load for job in jobs for load in _telling(job)}
-        return Section(placement, jobs, loads, [load for load in loads if load in telling])
+        worth: defaultdict[Load, float] = defaultdict(float)
+        for job in jobs:
+            for load in _telling(job):
+                worth[load] += job.workload.weight * _delay(job, load)
+        least = _LEAST_WORTH * max(worth.values(), default=0)
+        telling = [load for load in worth if worth[load] > least]
+        telling.sort(key=lambda load: self._weight(load) / worth[load])
+        return Section(placement, jobs, sorted(loads, key=self._weight), telling)
+
+    def _weight(self, load: Load) -> int:
+        return sum(self.about[basis].weight for basis in self.bases[load])
 
 
 class Forecast:
@@ -100,7 +110,14 @@ class Forecast:
 def _telling(job: ScreenedJob) -> list[Load]:
     """One slow stage holds up a whole pipeline, so the busiest says nearly as much as all."""
     sent = [each for each in job.transfers if each.collective < len(job.collectives)]
-    return [each.load for each in sent] + [one.load for each in sent for one in each.alone[:1]]
+    lone = [one.load for each in sent for one in each.alone[:1]]
+    return list(dict.fromkeys([*(each.load for each in sent), *lone]))
+
+
+def _delay(job: ScreenedJob, load: Load) -> float:
+    """The share of a job's step that one load would account for, on a very thin fabric."""
+    pace = np.full(load.lanes + 1, (job.workload.parallel.ep if load.relays else 1) / _THIN_GBPS)
+    return 1 - job.program.least_s / least_step_s(job, {}, {load: pace})
 
 
 def _described(load: Load, placement: Placement) -> Basis:
