@@ -83,6 +83,9 @@ def test_servers_lost_with_their_ports_equal_failing_every_switch_in_turn(draw, 
         switches = range(graph.gpus, graph.gpus + graph.switches)
         expected = [size * servers_lost(graph, size, forwarding, down) for down in switches]
         assert Reach(compact_of(graph, size), forwarding).cut_off_by_port().tolist() == expected
+        quick = Reach(compact_of(graph, size), forwarding, exact=2).cut_off_by_port().tolist()
+        assert sorted(quick)[-2:] == sorted(expected)[-2:]
+        assert [*map(bool, quick)] == [*map(bool, expected)]
         harmless, harmful = harmless + expected.count(0), harmful + np.count_nonzero(expected)
     assert min(harmless, harmful) > 50
 

@@ -7,7 +7,7 @@ strays' servers. Nearly always that is plainly the least. Otherwise the least is
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cache, reduce
 from operator import or_
 
@@ -119,8 +119,19 @@ class Losses:
 
         The strays on the switch itself need not be given.
         """
-        home, rifts = self._island[down], defaultdict[int, int](int)
-        on_piece = cache(lambda piece: self._gather(after, piece))
+        rifts = defaultdict[int, int](int)
+        for member, parted in self._parted(down, after, strays):
+            rifts[parted] |= self._servers_of(member)
+        sides = [(own, self._folded(parted)) for parted, own in rifts.items()]
+        return self._servers - _most_kept(sides, self._servers, self._servers - lost)
+
+    def parts_any(self, down: int, after: Int32s, strays: Iterable[int] = ()) -> bool:
+        """Whether `least` is above 0, which is much quicker to tell."""
+        return any(self._parted(down, after, strays))
+
+    def _parted(self, down: int, after: Int32s, strays: Iterable[int]) -> Iterator[tuple[int, int]]:
+        """Each stray that is parted from some members, and those."""
+        home, on_piece = self._island[down], cache(lambda piece: self._gather(after, piece))
         for member in sorted({*strays, *self._seated[down]}):
             left = [leaf for leaf in self._leaves(member) if leaf != down]
             if any(after[leaf] == home for leaf in left):
@@ -129,9 +140,8 @@ class Losses:
             for leaf in left:
                 gathered = on_piece if self._island[leaf] == home else self._on_island
                 parted &= ~gathered(after[leaf])
-            rifts[parted] |= self._servers_of(member)
-        sides = [(own, self._folded(parted)) for parted, own in rifts.items() if parted]
-        return self._servers - _most_kept(sides, self._servers, self._servers - lost)
+            if parted:
+                yield member, parted
 
     def least_of(self, rifts: Iterable[tuple[Integers, Integers]]) -> int:
         """The servers to lose if each rift parts one set of members from another."""

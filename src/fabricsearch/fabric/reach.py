@@ -6,6 +6,8 @@ each end of a path, so it is enough that their servers do. `pairing` has what ch
 pair by position.
 """
 
+import heapq
+from collections.abc import Iterable
 from functools import cache, cached_property
 from typing import NamedTuple
 
@@ -35,6 +37,9 @@ from fabricsearch.fabric.pairing import first_crossing, lost_by_position
 from fabricsearch.fabric.splitting import splits_of
 from fabricsearch.kernels.portable import Int32s
 
+EXACT_LOSSES = 5
+"""Scores use only the largest loss, and `explain` lists so many."""
+
 
 class Connectivity(NamedTuple):
     """How a wiring holds together."""
@@ -42,7 +47,7 @@ class Connectivity(NamedTuple):
     forwarding: bool
     """GPUs forward only if they may, and if the wiring would be worse off without it."""
     gpus_cut_off: Integers
-    """For each switch, the GPUs of the servers that its failure takes with it."""
+    """For each switch, the GPUs of the servers that its failure takes with it. See `Reach`."""
 
 
 @for_latest_wiring
@@ -81,10 +86,13 @@ def _forwarding_joins(plain: "Reach", joined: "Reach") -> bool:
 
 
 class Reach:
-    """One wiring's islands, with or without forwarding."""
+    """One wiring's islands, with or without forwarding.
 
-    def __init__(self, compact: Compact, forwarding: bool) -> None:
-        self.compact, self._forwarding = compact, forwarding
+    If only the largest few losses need be `exact`, the others may be too high, unless they are 0.
+    """
+
+    def __init__(self, compact: Compact, forwarding: bool, exact: int | None = None) -> None:
+        self.compact, self._forwarding, self._exact = compact, forwarding, exact
         self._servers = len(compact.servers.class_of)
 
     @cached_property
@@ -145,22 +153,30 @@ class Reach:
         needed, losses = needed_islands(contacts, everyone), cache(lambda: Losses(members, island))
         lost = sole_members(members, island, contacts, needed)
         doubtful = doubtful_leaves(members, island, contacts, needed, lost)
+        largest = [0] * (self._exact or len(island))
+
+        def least(switch: int, most: int, after: Int32s, strays: Iterable[int] = ()) -> int:
+            if most <= largest[0]:
+                return most * losses().parts_any(switch, after, strays)
+            heapq.heappushpop(largest, most := losses().least(switch, most, after, strays))
+            return most
+
         for switch, (left, sizes, strays) in splits_of(self.islands, members, contacts, needed):
             is_lost = np.zeros(len(self.compact.servers.size), np.bool_)
             is_lost[strays // members.a_class] = True
             most = int(self.compact.servers.size[is_lost].sum())
             if is_doubtful_split(members, island, left, sizes, switch, strays, most):
-                most = losses().least(switch, most, left, strays.tolist())
+                most = least(switch, most, left, strays.tolist())
             lost[switch], doubtful[switch] = most, False
-        for switch in np.flatnonzero(doubtful).tolist():
-            lost[switch] = losses().least(switch, int(lost[switch]), island)
+        for switch in sorted(np.flatnonzero(doubtful).tolist(), key=lambda each: -lost[each]):
+            lost[switch] = least(switch, int(lost[switch]), island)
         return lost.astype(np.int64)
 
 
 @for_latest_wiring
 def reach_of(compact: Compact, forwarding: bool) -> Reach:
     """One that keeps what earlier callers have had it work out."""
-    return Reach(compact, forwarding)
+    return Reach(compact, forwarding, EXACT_LOSSES)
 
 
 def _of_members(contacts: Contacts, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:

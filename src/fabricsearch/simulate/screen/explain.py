@@ -10,6 +10,7 @@ import numpy as np
 from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.lossless import lossless_classes
+from fabricsearch.fabric.reach import EXACT_LOSSES
 from fabricsearch.simulate.explanation import (
     Bottleneck,
     PhaseName,
@@ -35,7 +36,7 @@ def explain_job(
     step_s, graph = job.step_s(screen.pace), screen.fabric.graph
     worst = [
         SwitchFailure(graph.gpus + switch, None, int(gpus_cut_off[switch]))
-        for switch in np.argsort(-gpus_cut_off, kind="stable")[:_FAILURES_SHOWN].tolist()
+        for switch in np.argsort(-gpus_cut_off, kind="stable")[:EXACT_LOSSES].tolist()
         if gpus_cut_off[switch]
     ]
     worst += [
