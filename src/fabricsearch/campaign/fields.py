@@ -1,6 +1,7 @@
 """The kinds of value in a campaign file, and how people may spell them."""
 
 import re
+from enum import Enum, auto
 from typing import Annotated, Any, ClassVar
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, model_validator
@@ -46,6 +47,18 @@ class Section(BaseModel):
         if cls.preset_field in values:
             return {**cls.presets.get(str(_lower_case(values[cls.preset_field])), {}), **values}
         return values
+
+
+class Effect(Enum):
+    """In a field's annotation: what a change to it does to a wiring's step times.
+
+    A field that declares none changes them, so that a new one is safe by default.
+    """
+
+    NONE = auto()
+    """They hold, so a new quote reuses them. Cost and limits are worked out again."""
+    WEIGHT = auto()
+    """Each workload's hold, and only their mean changes."""
 
 
 def derived() -> Any:

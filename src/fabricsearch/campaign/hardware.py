@@ -7,6 +7,7 @@ from pydantic import Field
 from fabricsearch.campaign.fields import (
     AnyCase,
     Count,
+    Effect,
     Gbps,
     Metres,
     Price,
@@ -50,9 +51,9 @@ class Cluster(Section):
 
     gpus: Annotated[int, Field(ge=2, le=MAX_GPUS)]
     """Any multiple of gpus_per_server."""
-    gpu: Annotated[GpuName, AnyCase] | None = None
+    gpu: Annotated[Annotated[GpuName, AnyCase] | None, Effect.NONE] = None
     """Supplies gpus_per_server, scale_up_gbps, gpu_tflops and host_gbps, unless they are stated."""
-    gpu_price: Price | None = None
+    gpu_price: Annotated[Price | None, Effect.NONE] = None
     """One GPU with its share of the server. It decides the recommendation, and no score."""
     gpus_per_server: Annotated[int, Field(ge=1, le=1024)] = 8
     """One scale-up (NVLink) domain."""
@@ -62,7 +63,8 @@ class Cluster(Section):
     """Scale-up bandwidth of a GPU, each direction."""
     gpu_tflops: Tflops = 500
     """Sustained while computing, not the data-sheet peak."""
-    host_gbps: Gbps = derived()
+    # It changes only the scores of wirings that can fill it, which `Requote` leaves behind.
+    host_gbps: Annotated[Gbps, Effect.NONE] = derived()
     """Caps all of one GPU's NIC traffic (PCIe). Default: the fastest NIC's total, up to 450."""
     nic_failover: Annotated[Literal["port", "server"], AnyCase] = "port"
     """port: a GPU survives only on another of its own ports. server: also through its server's."""
@@ -76,21 +78,21 @@ class Cluster(Section):
     """Weight of that placement in step time. Default: 0.45, or what scattered_share leaves."""
     hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
     """Latency of each link that a flow crosses."""
-    servers_per_rack: Count = 4
+    servers_per_rack: Annotated[Count, Effect.NONE] = 4
     """Servers fill racks in rank order."""
-    racks_per_row: Count = 16
+    racks_per_row: Annotated[Count, Effect.NONE] = 16
     """Server racks in a row."""
-    rack_pitch_m: Metres = 0.6
+    rack_pitch_m: Annotated[Metres, Effect.NONE] = 0.6
     """Distance between neighbouring racks of a row."""
-    row_pitch_m: Metres = 2.4
+    row_pitch_m: Annotated[Metres, Effect.NONE] = 2.4
     """Distance between neighbouring rows."""
-    cable_slack_m: Metres = 2
+    cable_slack_m: Annotated[Metres, Effect.NONE] = 2
     """Added to every cable, for the rise and the bends."""
-    switch_height_u: Count = 2
+    switch_height_u: Annotated[Count, Effect.NONE] = 2
     """Rack units that a switch takes."""
-    switch_space_u: Annotated[int, Field(ge=0, le=1000)] = 8
+    switch_space_u: Annotated[int, Field(ge=0, le=1000), Effect.NONE] = 8
     """Rack units left for switches in a server rack."""
-    network_rack_u: Count = 42
+    network_rack_u: Annotated[Count, Effect.NONE] = 42
     """Rack units for switches in a network rack."""
 
 

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from pydantic import Field, model_validator
 
 from fabricsearch.campaign.failures import Failures
-from fabricsearch.campaign.fields import AnyCase, Count, Name, Section
+from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Section
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.workload import Workload
@@ -19,23 +19,25 @@ Routing = Literal["ecmp", "spray"]
 class Limits(Section):
     """A wiring that breaks one of these is never scored."""
 
-    max_tiers: Annotated[int, Field(ge=1, le=4)] = 3
+    max_tiers: Annotated[int, Field(ge=1, le=4), Effect.NONE] = 3
     """Tiers of switches."""
-    max_nics_per_gpu: Annotated[int, Field(ge=1, le=8)] = 1
+    max_nics_per_gpu: Annotated[int, Field(ge=1, le=8), Effect.NONE] = 1
     """Network cards that one GPU may have."""
     gpu_forwarding: bool = False
     """May a GPU relay between its own NIC ports, as in BCube?"""
-    survive_any_switch: bool = False
+    survive_any_switch: Annotated[bool, Effect.NONE] = False
     """True refuses wirings in which one switch can cut GPUs off."""
-    lossless_classes: Annotated[int, Field(ge=0, le=15)] = 2
+    lossless_classes: Annotated[int, Field(ge=0, le=15), Effect.NONE] = 2
     """PFC priorities or virtual lanes that routes may use to avoid deadlock. 0: a lossy fabric."""
-    max_cost: Annotated[float, Field(gt=0, le=1e15)] | None = None
+    max_cost: Annotated[Annotated[float, Field(gt=0, le=1e15)] | None, Effect.NONE] = None
     """The most that the fabric may cost."""
-    max_watts: Annotated[float, Field(gt=0, le=1e12)] | None = None
+    max_watts: Annotated[Annotated[float, Field(gt=0, le=1e12)] | None, Effect.NONE] = None
     """The most power that the fabric may draw."""
-    max_switches: Count | None = None
+    max_switches: Annotated[Count | None, Effect.NONE] = None
     """The most switches that the fabric may have."""
-    max_oversubscription: Annotated[float, Field(gt=0, le=1e6)] | None = None
+    max_oversubscription: Annotated[Annotated[float, Field(gt=0, le=1e6)] | None, Effect.NONE] = (
+        None
+    )
     """The most that a leaf's bandwidth to GPUs may be, over its bandwidth to switches."""
 
 
@@ -53,15 +55,15 @@ class Search(Section):
 class Campaign(Section):
     """A question for fabricsearch: a cluster, a catalogue, workloads and a budget."""
 
-    name: Name
+    name: Annotated[Name, Effect.NONE]
     cluster: Cluster
-    hardware: Hardware
+    hardware: Annotated[Hardware, Effect.NONE]
     workloads: Annotated[tuple[Workload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]
     routing: Annotated[Routing, AnyCase] = "ecmp"
     """ecmp hashes each flow to one path. spray spreads it over all shortest paths."""
     limits: Limits = Limits()
-    failures: Failures = Failures()
-    search: Search = Search()
+    failures: Annotated[Failures, Effect.NONE] = Failures()
+    search: Annotated[Search, Effect.NONE] = Search()
 
     @model_validator(mode="before")
     @classmethod

@@ -5,7 +5,16 @@ from typing import Annotated, Any, Literal
 
 from pydantic import BeforeValidator, ConfigDict, Field
 
-from fabricsearch.campaign.fields import AnyCase, Count, Name, Section, Share, Tflops, derived
+from fabricsearch.campaign.fields import (
+    AnyCase,
+    Count,
+    Effect,
+    Name,
+    Section,
+    Share,
+    Tflops,
+    derived,
+)
 from fabricsearch.campaign.presets import MODELS, ModelName
 
 # Bounds micro-batches x pp x virtual_stages, and micro-batches x the layers that send.
@@ -24,7 +33,7 @@ class Model(Section):
     model_config = ConfigDict(json_schema_extra=_preset_or_sizes)
     preset_field, presets = "preset", MODELS
 
-    preset: Annotated[ModelName, AnyCase] | None = None
+    preset: Annotated[Annotated[ModelName, AnyCase] | None, Effect.NONE] = None
     """A published model, which supplies the fields that are not stated."""
     layers: Annotated[int, Field(ge=1, le=1024)]
     """Need not divide by pp."""
@@ -111,7 +120,7 @@ class Workload(Section):
     """A training job, simulated alone. The defaults are those of a tuned Megatron-Core 0.20."""
 
     name: Name
-    weight: Annotated[float, Field(gt=0, le=1e6)] = 1
+    weight: Annotated[float, Field(gt=0, le=1e6), Effect.WEIGHT] = 1
     """Its weight in the geometric mean over workloads."""
     gpus: Count = derived()
     """GPUs that it uses. Any others are spares, wired like the rest. Default: the cluster's."""

@@ -118,3 +118,13 @@ def test_failures_other_simulators_and_unwanted_textbook_designs_stay_behind(old
 )
 def test_a_change_that_scores_depend_on_is_named(old, change):
     assert len(changes_to_scores(old, campaign_with(change))) == 1
+
+
+def test_new_weights_reuse_every_screen_and_no_recheck(designs):
+    def weighted(weight):
+        other = {"name": "other", "weight": weight, "dp_overlap": 0}
+        return campaign_with(lambda f: f["workloads"].append(f["workloads"][0] | other))
+
+    old, new = weighted(1), weighted(7)
+    before, after = (scored(each, designs[:6]) for each in (old, new))
+    assert carried(old, new, before) == after[::2] != before[::2]

@@ -115,7 +115,8 @@ class Backlog:
 
     def refused(self, result: Result, problem: str) -> None:
         self._out.discard((result.stage, result.key))
-        if result.source == "user":
+        is_screened = result.outcome == "scored" and result.key in self._saved["screen"]
+        if result.source == "user" and not is_screened:
             self._left_out.setdefault(result.key, problem)
 
     def lost(self, result: Result) -> None:

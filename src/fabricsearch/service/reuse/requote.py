@@ -1,10 +1,12 @@
 """Carry saved scores over to a campaign with a new quote."""
 
-from fnmatch import fnmatchcase
+from functools import cached_property
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from fabricsearch.campaign.compare import differences
+from fabricsearch.campaign.fields import Effect
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import KnownWirings
@@ -14,45 +16,25 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.oversubscription import check_oversubscription
 from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.reprice import Repricer
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import RECHECKS, SIMULATOR, Result
 
-# A field that is not listed here, such as one added later, is taken to change the scores.
-_NOT_IN_SCORES = (
-    "name",
-    "hardware.*",
-    "search.*",
-    "failures.*",
-    "cluster.gpu_price",
-    "limits.max_*",
-    "limits.survive_any_switch",
-    "limits.lossless_classes",
-    "cluster.gpu",  # What a preset supplies is compared in the fields that it fills.
-    "workloads*.model.preset",
-    "cluster.host_gbps",  # Only where it cannot bind: see `_host_is_no_matter`.
-    "cluster.servers_per_rack",
-    "cluster.racks_per_row",
-    "cluster.rack_pitch_m",
-    "cluster.row_pitch_m",
-    "cluster.cable_slack_m",
-    "cluster.switch_height_u",
-    "cluster.switch_space_u",
-    "cluster.network_rack_u",
-)
+if TYPE_CHECKING:
+    from fabricsearch.simulate.screen.placed import Placed
 
 
 def changes_to_scores(old: Campaign, new: Campaign) -> list[str]:
-    """The fields that differ and that step time or resilience depends on."""
-    changed = differences(old, new)
-    return [field for field in changed if not any(fnmatchcase(field, p) for p in _NOT_IN_SCORES)]
+    """The fields that differ and that a workload's step times depend on."""
+    return [field for field, effect in differences(old, new).items() if effect is None]
 
 
 class Requote:
-    """An earlier campaign, and a new one in which its step times and resilience still hold."""
+    """An earlier campaign, and a new one in which its workloads' step times still hold."""
 
     def __init__(self, old: Campaign, new: Campaign) -> None:
         self._old, self._new = old, new
         self._repricer, self._known = Repricer(old, new), KnownWirings(new)
         self._same_textbook = self._known.builds == KnownWirings(old).builds
+        self._reweighs = Effect.WEIGHT in differences(old, new).values()
 
     def reprice(self, result: Result, design: Design) -> Result:
         """A scored result as the new campaign would give it. `design` is its own, in full.
@@ -61,6 +43,8 @@ class Requote:
         """
         if result.simulator != SIMULATOR[result.stage] or not self._host_is_no_matter(result):
             raise Unbuildable("stale", "it might score differently now")
+        if self._reweighs:
+            result = self._reweighed(result)
         if result.gpus_cut_off and self._new.limits.survive_any_switch:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
         check_oversubscription(result.oversubscription, self._new.limits)
@@ -73,6 +57,21 @@ class Requote:
             candidate = assemble(design, self._new)
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
         return replace(result, known_as=known_as, **bill._asdict())
+
+    def _reweighed(self, result: Result) -> Result:
+        """Each of a bound's times is optimistic, so their mean is too, under any weights."""
+        if result.stage in RECHECKS:
+            raise Unbuildable("stale", "a re-check's draws follow the workloads' weights")
+        scores = [result.workloads[workload.name] for workload in self._new.workloads]
+        step_s, resilience = self._placed.objectives(scores, result.gpus_cut_off or 0)
+        slowdown = self._placed.slowdown(scores)
+        return replace(result, step_time_s=step_s, resilience=resilience, failure_slowdown=slowdown)
+
+    @cached_property
+    def _placed(self) -> "Placed":
+        from fabricsearch.simulate.screen.placed import Placed  # Servers load no kernel.
+
+        return Placed(self._new)
 
     def _host_is_no_matter(self, result: Result) -> bool:
         """A faster NIC may come with a faster host link, which matters only if it was full."""
