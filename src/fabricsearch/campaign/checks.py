@@ -31,6 +31,8 @@ def check_cluster(cluster: Cluster) -> Iterator[Problem]:
 
 def check_host_link(cluster: Cluster, hardware: Hardware) -> Iterator[Problem]:
     """A NIC that PCIe 5 cannot fill is worth its price only on some hosts, so say which."""
+    if not hardware.nics:
+        return
     fastest = max(hardware.nics, key=lambda nic: nic.ports * nic.gbps)
     gbps = fastest.ports * fastest.gbps
     if gbps > PCIE5_GBPS and "host_gbps" not in cluster.model_fields_set:

@@ -3,9 +3,7 @@
 from typing import TypeVar
 
 from fabricsearch.campaign.fields import Section
-from fabricsearch.campaign.hardware import Hardware
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.parts import Switch
 from fabricsearch.campaign.workload import Workload
 
 S = TypeVar("S", bound=Section)
@@ -13,33 +11,15 @@ S = TypeVar("S", bound=Section)
 
 def with_derived_defaults(campaign: Campaign) -> Campaign:
     """The campaign with every `derived()` field that the user left out worked out."""
-    fastest_nic_gbps = max(nic.ports * nic.gbps for nic in campaign.hardware.nics)
     return campaign.model_copy(
         update={
-            "cluster": _fill(campaign.cluster, host_gbps=fastest_nic_gbps),
-            "hardware": with_cages(campaign.hardware),
+            "cluster": _fill(campaign.cluster, host_gbps=campaign.fastest_nic_gbps),
+            "hardware": campaign.hardware.with_cages(),
             "workloads": tuple(
                 derive_workload(w, campaign.cluster.gpus) for w in campaign.workloads
             ),
         }
     )
-
-
-def with_cages(hardware: Hardware) -> Hardware:
-    """A switch of 64 ports that takes twin-port modules has 32 cages."""
-
-    def caged(switch: Switch) -> Switch:
-        filled = [
-            -(-switch.ports[gbps] // ports)
-            for module in hardware.modules
-            for gbps, ports in module.ports.items()
-            if module.goes_in(switch) and gbps in switch.ports
-        ]
-        if switch.cages or not filled:
-            return switch
-        return switch.model_copy(update={"cages": min(*filled, *switch.ports.values())})
-
-    return hardware.model_copy(update={"switches": tuple(map(caged, hardware.switches))})
 
 
 def derive_workload(workload: Workload, cluster_gpus: int) -> Workload:

@@ -99,8 +99,8 @@ class Cluster(Section):
 class Hardware(Section):
     """The catalogue. Prices are plain numbers in one currency."""
 
-    switches: Annotated[tuple[Switch, ...], Field(min_length=1, max_length=MAX_PARTS)]
-    nics: Annotated[tuple[Nic, ...], Field(min_length=1, max_length=MAX_PARTS)]
+    switches: Annotated[tuple[Switch, ...], Field(max_length=MAX_PARTS)] = ()
+    nics: Annotated[tuple[Nic, ...], Field(max_length=MAX_PARTS)] = ()
     cables: Annotated[tuple[Cable, ...], Field(max_length=MAX_PARTS)] = ()
     modules: Annotated[tuple[Module, ...], Field(max_length=MAX_PARTS)] = ()
     fibres: Annotated[tuple[Fibre, ...], Field(max_length=MAX_PARTS)] = ()
@@ -126,6 +126,27 @@ class Hardware(Section):
             or any(nic.cages and nic.cages < nic.ports for nic in self.nics)
             or any(p.spares or p.discounts for p in (*self.switches, *self.nics, *self.cables))
         )
+
+    def with_shared(self, shared: "Hardware") -> "Hardware":
+        """An offer's catalogue, and after its own parts those that every offer has."""
+        lists = {n: getattr(self, n) + getattr(shared, n) for n in (*PART_LISTS, "discounts")}
+        return shared.model_copy(update=lists).with_cages()
+
+    def with_cages(self) -> "Hardware":
+        """A switch of 64 ports that takes twin-port modules has 32 cages."""
+
+        def caged(switch: Switch) -> Switch:
+            filled = [
+                -(-switch.ports[gbps] // ports)
+                for module in self.modules
+                for gbps, ports in module.ports.items()
+                if module.goes_in(switch) and gbps in switch.ports
+            ]
+            if switch.cages or not filled:
+                return switch
+            return switch.model_copy(update={"cages": min(*filled, *switch.ports.values())})
+
+        return self.model_copy(update={"switches": tuple(map(caged, self.switches))})
 
     def by_protocol(self) -> list["Hardware"]:
         """For each protocol of the switches, the parts that work together, if any."""

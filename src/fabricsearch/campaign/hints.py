@@ -11,7 +11,7 @@ from typing import Any, get_args
 
 from fabricsearch.campaign.errors import FieldPath
 from fabricsearch.campaign.fields import Section
-from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.model import Campaign, Offer
 
 _SYNONYMS = {
     "layers": "num_hidden_layers num_layers n_layer n_layers",
@@ -113,5 +113,5 @@ def _fields(section: type[Section], home: str) -> Iterator[tuple[str, str]]:
     for name, field in section.model_fields.items():
         yield home, name
         inner = (*get_args(field.annotation), field.annotation)[0]
-        if isinstance(inner, type) and issubclass(inner, Section):
+        if isinstance(inner, type) and issubclass(inner, Section) and inner is not Offer:
             yield from _fields(inner, name)

@@ -14,14 +14,16 @@ from fabricsearch.campaign.checks import (
 )
 from fabricsearch.campaign.derive import derive_workload, with_derived_defaults
 from fabricsearch.campaign.document import MAX_BYTES as MAX_BYTES
-from fabricsearch.campaign.document import Document
+from fabricsearch.campaign.document import MAX_VALUES, Document
+from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.fields import Section
-from fabricsearch.campaign.hardware import Cluster, Hardware
+from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
 from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.quote_checks import check_hardware
+from fabricsearch.campaign.parts import MAX_PARTS
+from fabricsearch.campaign.quote_checks import check_hardware, check_offers
 from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.workload import Workload
 
@@ -49,16 +51,29 @@ def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = 
     document = Document.parse(data, source)
     problems = list(_disagreements(migrated(document.values)))
     try:
-        campaign = with_derived_defaults(Campaign.model_validate(document.values))
+        campaign = with_derived_defaults(stated := Campaign.model_validate(document.values))
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
+    problems += dict.fromkeys(check_offers(stated.offers, stated.hardware, stated.cluster))
+    problems += _too_long_to_store(campaign)
     problems += doubtful_points(campaign, document, data)
     if check and not problems:
         problems += check(campaign)
     if problems or document.repeated:
         raise _refusal(document, problems)
     return campaign
+
+
+def _too_long_to_store(campaign: Campaign) -> Iterator[Problem]:
+    """It is stored with every default, and must then read back."""
+    quotes = campaign.hardware, *(offer.hardware for offer in campaign.offers)
+    if sum(len(getattr(each, kind)) for each in quotes for kind in PART_LISTS) > MAX_PARTS:
+        try:
+            Document.parse(campaign_json(campaign.model_dump(mode="json")), "")
+        except InputError:
+            text = f"with their defaults, the parts pass the limit of {MAX_VALUES:,} values"
+            yield Problem(("hardware",), f"{text}; leave out those that you would not buy")
 
 
 def _disagreements(values: object) -> Iterator[Problem]:
@@ -69,8 +84,11 @@ def _disagreements(values: object) -> Iterator[Problem]:
     workloads = [_section(Workload, item) for item in listed] if isinstance(listed, list) else []
     yield from check_names(("workloads",), (w.name if w else None for w in workloads))
     cluster = _section(Cluster, values.get("cluster"))
-    if hardware := _section(Hardware, values.get("hardware")):
+    hardware = None if values.get("offers") else _section(Hardware, values.get("hardware"))
+    if hardware:
         yield from check_hardware(hardware, cluster)
+    elif values.get("hardware") is None and not values.get("offers"):
+        yield Problem(("hardware",), "is missing; add it")
     if cluster:
         yield from check_cluster(cluster)
         if hardware:

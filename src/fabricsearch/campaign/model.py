@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import Field, model_validator
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Section
 from fabricsearch.campaign.hardware import Cluster, Hardware
@@ -12,8 +13,10 @@ from fabricsearch.campaign.workload import Workload
 
 MAX_EVALUATIONS = 1_000_000
 MAX_WORKLOADS = 16
+MAX_OFFERS = 8
 
 Routing = Literal["ecmp", "spray"]
+Classes = Annotated[int, Field(ge=0, le=15)]
 
 
 class Limits(Section):
@@ -27,7 +30,7 @@ class Limits(Section):
     """May a GPU relay between its own NIC ports, as in BCube?"""
     survive_any_switch: Annotated[bool, Effect.NONE] = False
     """True refuses wirings in which one switch can cut GPUs off."""
-    lossless_classes: Annotated[int, Field(ge=0, le=15), Effect.NONE] = 2
+    lossless_classes: Annotated[Classes, Effect.NONE] = 2
     """PFC priorities or virtual lanes that routes may use to avoid deadlock. 0: a lossy fabric."""
     max_cost: Annotated[Annotated[float, Field(gt=0, le=1e15)] | None, Effect.NONE] = None
     """The most that the fabric may cost."""
@@ -52,18 +55,72 @@ class Search(Section):
     """False keeps the textbook designs out of the campaign altogether."""
 
 
+class Offer(Section):
+    """One vendor's bid. A wiring is bought from one offer."""
+
+    name: Name
+    hardware: Annotated[Hardware, Effect.NONE] = Hardware()
+    """Its own parts and discounts. The campaign's are added to them."""
+    routing: Annotated[Routing, AnyCase] | None = None
+    """In place of the campaign's."""
+    lossless_classes: Annotated[Classes | None, Effect.NONE] = None
+    """In place of the campaign's limit."""
+
+
 class Campaign(Section):
     """A question for fabricsearch: a cluster, a catalogue, workloads and a budget."""
 
     name: Annotated[Name, Effect.NONE]
     cluster: Cluster
-    hardware: Annotated[Hardware, Effect.NONE]
+    hardware: Annotated[Hardware, Effect.NONE] = Hardware()
+    offers: Annotated[tuple[Offer, ...], Field(max_length=MAX_OFFERS)] = ()
     workloads: Annotated[tuple[Workload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]
     routing: Annotated[Routing, AnyCase] = "ecmp"
     """ecmp hashes each flow to one path. spray spreads it over all shortest paths."""
     limits: Limits = Limits()
     failures: Annotated[Failures, Effect.NONE] = Failures()
     search: Annotated[Search, Effect.NONE] = Search()
+
+    @property
+    def fastest_nic_gbps(self) -> int:
+        """The total of its ports, in any offer."""
+        quotes = self.hardware, *(offer.hardware for offer in self.offers)
+        return max((nic.ports * nic.gbps for each in quotes for nic in each.nics), default=1)
+
+    def offer_named(self, name: str = "") -> str:
+        """The offer of a design that gives this name. A lone offer needs none.
+
+        It is empty if the campaign has no offers. Raises InputError if it has only others.
+        """
+        names = [offer.name for offer in self.offers]
+        if not names or (len(names) == 1 and not name):
+            return "".join(names)
+        if name not in names:
+            what = (
+                f"there is no offer {name[:100]!r}"
+                if name
+                else "name the offer, as in DESIGN@OFFER"
+            )
+            raise InputError(f"{what}; the campaign has {', '.join(map(repr, names))}")
+        return name
+
+    def for_offer(self, name: str = "") -> "Campaign":
+        """With one offer's parts and routing in place. Of its `offers`, only that name is left."""
+        if not (name := self.offer_named(name)):
+            return self
+        [offer] = (each for each in self.offers if each.name == name)
+        classes = offer.model_dump(include={"lossless_classes"}, exclude_none=True)
+        own = {
+            "hardware": offer.hardware.with_shared(self.hardware),
+            "routing": offer.routing or self.routing,
+            "limits": self.limits.model_copy(update=classes),
+            "offers": (Offer(name=name),),
+        }
+        return self.model_copy(update=own)
+
+    def by_offer(self) -> dict[str, "Campaign"]:
+        """Each offer's campaign. With no offers it is this one, under an empty name."""
+        return {offer.name: self.for_offer(offer.name) for offer in self.offers} or {"": self}
 
     @model_validator(mode="before")
     @classmethod

@@ -1,12 +1,37 @@
 """Find parts in a catalogue that don't agree with one another."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
-from fabricsearch.campaign.checks import check_names
-from fabricsearch.campaign.errors import Problem
+from fabricsearch.campaign.checks import check_host_link, check_names
+from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
+from fabricsearch.campaign.model import Offer
 from fabricsearch.campaign.parts import ANY_NIC, Module, Nic, Switch
+
+
+def check_offers(offers: Sequence[Offer], shared: Hardware, cluster: Cluster) -> Iterator[Problem]:
+    """Each has a name of its own, and is a whole catalogue with the shared parts."""
+    yield from check_names(("offers",), (offer.name for offer in offers))
+    for index, offer in enumerate(offers):
+        whole = offer.hardware.with_shared(shared)
+        yield from (in_offer(problem, index, offer) for problem in check_hardware(whole, cluster))
+        yield from check_host_link(cluster, whole)
+        if offer.hardware.price_per_watt:
+            path = "offers", index, "hardware", "price_per_watt"
+            yield Problem(path, "is the same for every offer; move it to the top-level hardware")
+
+
+def in_offer(problem: Problem, index: int, offer: Offer) -> Problem:
+    """A problem of one offer's campaign, at its place in the file."""
+    match problem.path:
+        case ("hardware", str(kind), int(at), *rest) if at >= len(getattr(offer.hardware, kind)):
+            path: FieldPath = ("hardware", kind, at - len(getattr(offer.hardware, kind)), *rest)
+        case ("hardware", *_):
+            return Problem(("offers", index, *problem.path), problem.text)
+        case _:
+            path = problem.path
+    return Problem(path, f"for offer {offer.name}, {problem.text}")
 
 
 def check_hardware(hardware: Hardware, cluster: Cluster | None) -> Iterator[Problem]:
@@ -14,8 +39,11 @@ def check_hardware(hardware: Hardware, cluster: Cluster | None) -> Iterator[Prob
     problems = [*_price_of_power(hardware.price_per_watt), *_protocols(hardware)]
     for kind in PART_LISTS:
         problems += check_names((kind,), (part.name for part in getattr(hardware, kind)))
-    if not hardware.link_speeds:
-        problems.append(Problem(("cables",), "is missing; add it, or modules and fibres"))
+    for kind in "switches", "nics", "modules" if hardware.modules else "cables":
+        if not getattr(hardware, kind):
+            is_stated = kind in hardware.model_fields_set
+            text = "is empty; fill it in" if is_stated else "is missing; add it"
+            problems.append(Problem((kind,), text))
     for index, module in enumerate(hardware.modules):
         found = _module(module, hardware, cluster)
         problems += (Problem(("modules", index, *path), text) for path, text in found)

@@ -27,11 +27,13 @@ hardware:
   nics: # gbps is for one port
     - {name: 1x400G, ports: 1, gbps: 400, price: 1700, watts: 25}
     - {name: 2x200G, ports: 2, gbps: 200, price: 1800, watts: 25}
-  cables: # one whole link, both transceivers included
+  cables: # one whole link each; transceivers may instead be listed as `modules`, with `fibres`
     - {name: dac-200, gbps: 200, max_m: 3, price: 90}
     - {name: dac-400, gbps: 400, max_m: 3, price: 160}
     - {name: optic-200, gbps: 200, max_m: 500, price: 700, price_per_m: 1, watts: 10}
     - {name: optic-400, gbps: 400, max_m: 500, price: 1300, price_per_m: 1, watts: 18}
+  # A quote may also have part numbers, spares, extras, discounts and owned switches: see
+  # examples/superpod-h100.yaml, and examples/offers.yaml for bids that compete.
   # price_per_watt: 0 # over the fabric's life
 
 workloads: # each is simulated alone; several combine by weighted geometric mean

@@ -49,12 +49,15 @@ StageOption = Annotated[
 NoPricesOption = Annotated[
     bool, typer.Option("--no-prices", help="Leave every price out, to send it to a vendor.")
 ]
+OfferOption = Annotated[
+    str, typer.Option(help="Which of the campaign's offers, if it has several.")
+]
 
 _ROLES = (
     "recommended|likely best value|cheapest|fastest|most resilient|knee|as fast,? for less|"
     "cheapest that survives any switch|leans (?:hard )?to (?:cost|speed|resilience)|alternative"
 ).replace(" ", "[ -]")
-_KEY = re.compile(rf"(?:(.+)/)?([0-9a-f]{{4,32}}|{_ROLES})", re.IGNORECASE)
+_KEY = re.compile(rf"(?:(.+)/)?([0-9a-f]{{4,32}}|{_ROLES})(?:@(.+))?", re.IGNORECASE)
 
 
 def file_to_write(argument: str) -> Path:
@@ -136,6 +139,7 @@ def open_saved(
 
     if not (key := _as_key(argument)):
         return None
+    offer = key[3] or ""
     holder = open_source(key[1]) if key[1] else source
     if holder is None:
         raise InputError(f"{argument} names a saved result. Say whose: FOLDER/{argument}.")
@@ -148,9 +152,12 @@ def open_saved(
         filters = question.filters if question else UNFILTERED
         for warning in provisional_notes(overview, filters):
             note(warning)
-        result = with_role(overview, key[2], filters)
+        result = with_role(overview, key[2], filters, offer)
         return holder, replace(result, design=holder.complete(result.design))
-    return holder, holder.named(key[2])
+    result = holder.named(key[2])
+    if offer not in ("", result.design.offer):
+        raise InputError(f"{key[2]} is not a wiring of the offer {offer!r}.")
+    return holder, result
 
 
 def answered(source: "Source", question: "Question", stage: StageName) -> "Overview":
@@ -187,12 +194,14 @@ def open_priced(
     """
     from fabricsearch.fabric.baselines import family_named
     from fabricsearch.importing.notes import inferred
-    from fabricsearch.importing.resolve import read_design
+    from fabricsearch.importing.resolve import offered, read_design, split_offer
 
     if saved := open_saved(argument, source):
         return priced_as_saved(campaign, *saved)
-    if source and ":" not in argument and (family := family_named(argument)):
-        return campaign, usual_build(family, campaign, source, shown)
+    name, offer = split_offer(argument, campaign)
+    if source and ":" not in name and (family := family_named(name)):
+        usual = usual_build(family, campaign.for_offer(offer), source, shown)
+        return campaign, offered(usual, campaign, offer)
     design = read_design(argument, campaign)
     if lines := inferred(design):
         note("\n  ".join([f"How {argument} was read:", *lines]))

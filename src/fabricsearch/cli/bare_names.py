@@ -43,6 +43,7 @@ def usual_build(
     key, cost = usual.candidate.wiring.key, text.money(usual.candidate.bill.cost)
     overview = _first_shown(source) if shown else None
     results = shown(overview) if shown and overview else []
+    results = [result for result in results if result.design.offer == campaign.offer_named()]
     if others := points(
         {r.key: r for r in results if r.known_as == family and r.key != key}.values()
     ):

@@ -34,12 +34,13 @@ class Candidate(NamedTuple):
 
 
 def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = None) -> Candidate:
-    """Build, check, key and price a design. For many, keep the campaign's `catalogue` and pass it.
+    """Build, check, key and price a design. For many, pass one offer's campaign and `catalogue`.
 
     Raises Unbuildable unless its ports fit, its cables reach, every limit holds, its routes cannot
     deadlock, and any GPU can reach any other with at most one scale-up hop at each end.
     """
-    catalogue = catalogue or Catalogue(campaign)
+    if not catalogue:
+        catalogue = Catalogue(campaign := campaign.for_offer(design.offer))
     compact, gpus, switches = _connected(design, campaign, catalogue)
     order, limits, floor = canonical_order(compact), campaign.limits, floor_of(campaign.cluster)
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
@@ -48,7 +49,7 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     _check_deadlock(compact, limits.lossless_classes)
     plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
     bill = purchase(compact, plan, gpus, switches, catalogue, limits).bill
-    return Candidate(design, Wiring(compact), bill)
+    return Candidate(design, Wiring(compact, campaign.offer_named()), bill)
 
 
 def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:

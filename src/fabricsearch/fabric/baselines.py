@@ -117,6 +117,7 @@ class KnownWirings:
             self._unbuilt[_shape(genome, campaign.cluster.gpus)].append(build)
         self.builds = [(genome, build.family) for genome, build in distinct.items()]
         """Where these are equal, so is every wiring's family."""
+        self._offer = campaign.offer_named()
         self._cluster, self._shapes = campaign.cluster, frozenset(self._unbuilt)
 
     def family_of_genome(self, genome: Genome, key: str, switches: int) -> str | None:
@@ -138,7 +139,7 @@ class KnownWirings:
             with suppress(Unbuildable):
                 self._unkeyed[_outline(build_compact(build.genome, gpus, size))].append(build)
         for build in self._unkeyed.pop(_outline(compact), []):
-            built = canonical_wiring(build_compact(build.genome, gpus, size))
+            built = canonical_wiring(build_compact(build.genome, gpus, size), self._offer)
             self._families.setdefault(built.key, build.family)
         return self._families.get(key)
 

@@ -30,8 +30,8 @@ from fabricsearch.kernels.portable import (
 class Wiring:
     """Servers and switches, with the switches in canonical order."""
 
-    def __init__(self, compact: Compact) -> None:
-        self.compact = compact
+    def __init__(self, compact: Compact, offer: str = "") -> None:
+        self.compact, self.offer = compact, offer
 
     @cached_property
     def graph(self) -> Graph:
@@ -40,7 +40,7 @@ class Wiring:
 
     @cached_property
     def key(self) -> str:
-        """A digest of the whole graph, in 32 hexadecimal digits.
+        """A digest of the whole graph and of its offer, in 32 hexadecimal digits.
 
         So two different wirings never share one, whatever the labelling does.
         """
@@ -50,6 +50,7 @@ class Wiring:
         digest = _opening(graph.gpus, each).copy()
         for column in (graph.a[graph.gpus * each :], graph.b, graph.gbps, graph.links):
             digest.update(column.astype("<i4", copy=False).data)
+        digest.update(self.offer.encode())
         return str(digest.hexdigest()[:32])
 
 
@@ -60,9 +61,9 @@ def _opening(gpus: int, rows_a_gpu: int) -> Any:
     return hashlib.sha256(gpus.to_bytes(4, "little") + ends.tobytes())
 
 
-def canonical_wiring(compact: Compact) -> Wiring:
+def canonical_wiring(compact: Compact, offer: str = "") -> Wiring:
     """The wiring, whatever the order of its switches."""
-    return Wiring(in_order(compact, canonical_order(compact)))
+    return Wiring(in_order(compact, canonical_order(compact)), offer)
 
 
 def canonical_order(compact: Compact) -> Int32s:

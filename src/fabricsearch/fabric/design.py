@@ -18,6 +18,7 @@ class CableList(Struct, frozen=True, tag_field="kind", tag="cables", omit_defaul
     csv: str = ""
     sha256: str = ""
     literal: bool = False
+    offer: str = ""
 
 
 Design = Genome | CableList

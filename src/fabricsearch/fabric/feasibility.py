@@ -12,6 +12,7 @@ from operator import attrgetter
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.quote_checks import in_offer
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of, stock_steps
 from fabricsearch.fabric.pricing.assemblies import Assemblies, End
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
@@ -25,6 +26,14 @@ MOST_SERVER_PAIRS = 2**24
 def feasibility_problems(campaign: Campaign) -> Iterator[Problem]:
     """Why nothing can be built from the catalogue, or which limits no wiring can meet."""
     yield from _wide_expert_groups(campaign)
+    if not campaign.offers:
+        yield from _catalogue_problems(campaign)
+    for index, offer in enumerate(campaign.offers):
+        own = _catalogue_problems(campaign.for_offer(offer.name))
+        yield from (in_offer(problem, index, offer) for problem in own)
+
+
+def _catalogue_problems(campaign: Campaign) -> Iterator[Problem]:
     quotes = campaign.hardware.by_protocol()
     each = [list(_quote_problems(campaign.model_copy(update={"hardware": q}))) for q in quotes]
     for quote, problems in zip(quotes, each, strict=True) if all(each) else ():

@@ -86,3 +86,5 @@ class Genome(_Gene, frozen=True, tag_field="kind", tag="genome"):
 
     tiers: tuple[Attached | Upper, ...]
     bundles: tuple[Bundle, ...] = ()
+    offer: str = ""
+    """The one that it is bought from, if its campaign has offers."""

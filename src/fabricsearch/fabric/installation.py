@@ -98,7 +98,10 @@ class Installation(NamedTuple):
 def install(candidate: Candidate, campaign: Campaign) -> Installation:
     """Everything that an order and its installers need. It depends on the wiring alone."""
     compact, graph = candidate.wiring.compact, candidate.wiring.graph
-    floor, offered = floor_of(campaign.cluster), Catalogue(campaign)
+    floor, offered = (
+        floor_of(campaign.cluster),
+        Catalogue(campaign.for_offer(candidate.wiring.offer)),
+    )
     plan = place(trunks_of(compact, floor.gpus_per_rack, offered.speeds), compact.tier, floor)
     of_gpus, of_switches = tally_ports(compact, offered)
     catalogue, upgrades, *_, mix, outfit = purchase(

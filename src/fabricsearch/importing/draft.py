@@ -50,6 +50,7 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
     file, mapping = file_of(upload), read_mapping(upload.mapping)
     is_revised = mapping.file not in ("", digest := digest_of(file))
     mapping = _for_a_revision(mapping) if is_revised else mapping
+    campaign = campaign and campaign.for_offer(upload.offer)
     reading = Reading(mapping.answered("expect", expect) if expect else mapping, campaign)
     reading.questions += [Question(_REVISED, "file", digest)] * is_revised
     problem = None

@@ -53,6 +53,7 @@ class Upload(
     sha256: str = ""
     file: bytes = b""
     mapping: str = ""
+    offer: str = ""
     literal: bool = False
     """A saved design may have this field. It has no effect on one that is sent."""
 

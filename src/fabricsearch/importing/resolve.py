@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -18,7 +19,20 @@ from fabricsearch.importing.files import ZIP_MARK, Upload, text_of
 
 def read_design(argument: str, campaign: Campaign) -> Design:
     """The design that a command's argument names: a textbook build, a JSON file or a cable list."""
-    return design_from_json(design_argument(argument), campaign)
+    argument, offer = split_offer(argument, campaign)
+    return design_from_json(design_argument(argument), campaign, offer)
+
+
+def split_offer(argument: str, campaign: Campaign) -> tuple[str, str]:
+    """DESIGN@OFFER as its two parts. The offer is empty unless it is one of the campaign's."""
+    names = (offer.name for offer in campaign.offers if argument.endswith(f"@{offer.name}"))
+    offer = max(names, key=len, default="")
+    return (argument.removesuffix(f"@{offer}") if offer else argument), offer
+
+
+def offered(design: Design, campaign: Campaign, offer: str = "") -> Design:
+    """The design under that offer, or else its own, by the name that the campaign gives it."""
+    return replace(design, offer=campaign.offer_named(offer or design.offer))
 
 
 def design_argument(argument: str) -> object:
@@ -44,22 +58,26 @@ def upload_of(path: Path) -> Upload:
     return Upload(csv=text_of(data, str(path)), mapping=_mapping_beside(path))
 
 
-def design_from_json(value: object, campaign: Campaign) -> Design:
+def design_from_json(value: object, campaign: Campaign, offer: str = "") -> Design:
     """The design in a JSON value: a design, a result, a textbook name or a cable list's text.
 
     A vendor's file becomes a plain cable list here, so that what is stored has one meaning.
+    An `offer` overrules the design's own.
     This never reads a file, so a server may call it on what a client sent.
     """
     if isinstance(value, dict) and "design" in value:
         value = value["design"]
     if isinstance(value, dict) and "members" in value:
         raise InputError("design: this is a whole front; give one of its members")
-    if isinstance(value, str):
-        if "\n" in value.strip():
-            return as_cable_list(Upload(csv=value), campaign)
-        return named_baseline(value, campaign).candidate.design
-    design = given_design(value)
-    return as_cable_list(design, campaign) if isinstance(design, Upload) else design
+    design: Design | Upload
+    if isinstance(value, str) and "\n" not in value.strip():
+        name, own = split_offer(value, campaign)
+        design = named_baseline(name, campaign.for_offer(offer := offer or own)).candidate.design
+    else:
+        design = Upload(csv=value) if isinstance(value, str) else given_design(value)
+    if isinstance(design, Upload):
+        design = as_cable_list(design, campaign.for_offer(offer := offer or design.offer))
+    return offered(design, campaign, offer)
 
 
 def given_design(value: object) -> Genome | Upload:

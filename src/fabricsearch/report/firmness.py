@@ -1,6 +1,7 @@
 """How firm the pick is: the best few wirings, screened again under other assumptions."""
 
 from collections.abc import Iterator
+from functools import cache
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -61,9 +62,10 @@ def screen(trial: Trial) -> Screens:
 
     if any(problem.path[0] == "workloads" for problem in feasibility_problems(trial.varied)):
         return [UNTRIED] * len(trial.results)
-    evaluator, screens = Evaluator(trial.varied), Screens()
+    of_offer, screens = cache(lambda offer: Evaluator(trial.varied.for_offer(offer))), Screens()
     for result in trial.results:
         terms = Rivals(most_s=MOST_WORK_S if screens else MOST_PICK_WORK_S)
+        evaluator = of_offer(result.design.offer)
         try:
             candidate = evaluator.prepare(design_as_saved(trial.campaign, result))
             screens.append(evaluator.score(candidate, "screen", terms))
@@ -238,8 +240,7 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
     for case, varied in of_workloads.items():
         if tuple(varied) != workloads:
             yield case, campaign.model_copy(update={"workloads": tuple(varied)})
-    nic_gbps = max(nic.ports * nic.gbps for nic in campaign.hardware.nics)
-    capped = nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
+    capped = campaign.fastest_nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
     gbps = 2 * cluster.host_gbps if capped else -(-cluster.host_gbps // 2)
     yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)
     if "drained" in placement_shares(cluster) and cluster.hosts_out < _MANY_HOSTS_OUT:

@@ -38,7 +38,8 @@ def lenient_notes(campaign: Campaign) -> list[str]:
     cluster, assumed = campaign.cluster, []
     if "drained" not in placement_shares(cluster) and cluster.scattered_share < 1:
         assumed.append("no host is ever out of use (see cluster.drained_share)")
-    if cluster.port_pairing == "best" and any(nic.ports > 1 for nic in campaign.hardware.nics):
+    nics = (nic for each in campaign.by_offer().values() for nic in each.hardware.nics)
+    if cluster.port_pairing == "best" and any(nic.ports > 1 for nic in nics):
         assumed.append("ports pair freely, unlike in stock NCCL (see cluster.port_pairing)")
     return [
         f"The campaign assumes that {', and that '.join(assumed)}. A pick can rest on that, and be"

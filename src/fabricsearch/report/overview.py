@@ -244,6 +244,10 @@ def question_section(campaign: "Campaign") -> Section:
     cluster, limits = campaign.cluster, campaign.limits
     rates = campaign.failures
     routing = {"ecmp": "hashed to one path (ECMP)", "spray": "sprayed over all shortest paths"}
+    routed = [
+        routing[own.routing] + f" under offer {name}" * bool(name)
+        for name, own in campaign.by_offer().items()
+    ]
     bounds = [text.count(limits.max_tiers, "tier"), text.count(limits.max_nics_per_gpu, "NIC")]
     bounds[1] += " a GPU"
     if classes := limits.lossless_classes:
@@ -257,7 +261,7 @@ def question_section(campaign: "Campaign") -> Section:
         "What was asked",
         [
             f"{text.count(cluster.gpus, 'GPU')} in servers of {cluster.gpus_per_server}, each "
-            f"sustaining {cluster.gpu_tflops:g} TFLOP/s. Flows are {routing[campaign.routing]}. "
+            f"sustaining {cluster.gpu_tflops:g} TFLOP/s. Flows are {text.listed(routed)}. "
             f"At most {text.listed(bounds)}.",
             weights_sentence(cluster),
             f"Each year {rates.link_per_year:.2%} of links are taken to fail, with "

@@ -106,6 +106,7 @@ class FrontPage(Struct, frozen=True):
     screened: list[Screened]
     """Best first."""
     parts: dict[str, str]
+    offers: list[str]
 
 
 class PageAnswer(Struct, frozen=True):
@@ -192,6 +193,7 @@ def front_page(overview: Overview) -> FrontPage:
         marks,
         list(_screened(overview, marks)),
         parts,
+        [offer.name for offer in overview.campaign.offers],
     )
 
 

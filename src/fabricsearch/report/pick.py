@@ -4,6 +4,7 @@ from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.offers import bid_notes
 from fabricsearch.report.outdated import lenient_notes, outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.placements import pick_notes
@@ -86,6 +87,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
             *_reasons(overview, filters, pick),
+            *bid_notes(ranking, filters),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
             *pick_notes(pick.result, overview.campaign),

@@ -79,7 +79,8 @@ class Point(Struct, frozen=True):
         """What follows its key, in brackets after a space, if anything does."""
         uncabled = self.gpus_without_cable
         warning = f"{text.count(uncabled, 'GPU')} with no cable" if uncabled else None
-        notes = "; ".join(filter(None, [self.origin, self.counts_mark, warning]))
+        offer = self.result.design.offer and f"offer {self.result.design.offer}"
+        notes = "; ".join(filter(None, [offer, self.origin, self.counts_mark, warning]))
         return f" ({notes})" if notes else ""
 
     @property

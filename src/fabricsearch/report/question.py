@@ -20,7 +20,7 @@ from fabricsearch.report.proposed import needs_counts
 from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking
 from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.report.shortlist import beside_the_pick, shortlist
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
 
 MOST_CHALLENGERS = 300
 """Of the screened wirings within the gap, so many are re-checked, the likeliest first."""
@@ -69,12 +69,16 @@ class Evidence:
         self._own: set[str] = set()
         self._builds: set[str] = set()
         self._need_counts: set[str] = set()
+        offers = campaign.by_offer() if campaign.offers[1:] else {}
+        self._offers = {name: Evidence(own) for name, own in offers.items()}
         for result in results:
             self.add(result)
 
     def add(self, result: Result) -> None:
         """Take in a saved result of any stage."""
         self.upto = max(self.upto, result.position)
+        if self._offers:
+            self._offers[result.design.offer].add(result)
         if result.is_own:
             self._own.add(result.key)
         if result.known_as:
@@ -89,6 +93,8 @@ class Evidence:
     def extend(self, other: "Evidence") -> None:
         """Take in that of a later part of the log."""
         self.upto = max(self.upto, other.upto)
+        for name, own in self._offers.items():
+            own.extend(other._offers[name])
         self._own |= other._own
         self._builds |= other._builds
         self._need_counts |= other._need_counts
@@ -106,8 +112,20 @@ class Evidence:
         """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
-        passed over, as are lists whose counts are not checked.
+        passed over, as are lists whose counts are not checked. Each offer's best is settled too.
         """
+        plans = [self._own_plan(question, proposals, unscorable)]
+        if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
+            cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
+            question = Question(cost / self.campaign.cluster.gpus, question.filters)
+        plans += (each.plan(question, proposals, unscorable) for each in self._offers.values())
+        first = min(plans, key=lambda plan: (not plan.keys, SCORED_STAGES.index(plan.stage)))
+        keys = (key for plan in plans if plan.stage == first.stage for key in plan.keys)
+        return first._replace(keys=list(dict.fromkeys(keys)))
+
+    def _own_plan(
+        self, question: Question, proposals: Collection[Proposal], unscorable: Collection[str]
+    ) -> Plan:
         campaign, filters = question.campaign_of(self.campaign), question.filters
         fine, final = self.rechecks["fine"], self.rechecks["final"]
         failed = failed_keys([*fine.values(), *final.values()])

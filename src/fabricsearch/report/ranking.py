@@ -86,6 +86,13 @@ class Ranking:
         few._whole = self._whole if self.wirings else few
         return few
 
+    def of_offer(self, offer: str) -> "Ranking":
+        """For that offer's wirings alone. With no name it is this one."""
+        if not offer:
+            return self
+        own = [point for point in self.wirings if point.result.design.offer in ("", offer)]
+        return self.of(own, self.campaign.for_offer(offer))
+
     @cached_property
     def order(self) -> list[Point]:
         """All the wirings. The first is the one to recommend."""
@@ -214,11 +221,18 @@ def contender_table(wirings: Iterable[Point], campaign: Campaign) -> Points:
     """A row each, of all that the order or a filter looks at. A dominated one is never first.
 
     A list that may lack its counts displaces no other wiring, since it may be no candidate.
+    Nor does one offer's wiring displace another's.
     """
+    wirings = list(wirings)
     rows = [
         (p.cost, useful_step_s(p, campaign), *_bounded(p), needs_counts(p.result)) for p in wirings
     ]
-    return np.array(rows, dtype=np.float64).reshape(-1, 6)
+    table = np.array(rows, dtype=np.float64).reshape(-1, 6)
+    if len(campaign.offers) < 2:
+        return table
+    names = [offer.name for offer in campaign.offers]
+    offer = np.array([names.index(point.result.design.offer) for point in wirings])
+    return np.column_stack((table, offer, -offer))
 
 
 def useful_step_s(point: Point, campaign: Campaign) -> float:

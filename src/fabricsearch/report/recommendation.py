@@ -11,6 +11,7 @@ from fabricsearch.fabric.pricing.catalogue import Kind
 from fabricsearch.fabric.pricing.terms import Status
 from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.offers import Bid, bids
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.report.provisional import is_settled
@@ -41,6 +42,8 @@ class Recommendation(Struct, frozen=True):
     shortlist: list[Finalist]
     notes: list[str]
     """Why it is the pick, and what to know before ordering it."""
+    offers: list[Bid] = []
+    """The winner first."""
 
 
 class BillLine(Struct, frozen=True):
@@ -79,6 +82,7 @@ def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recomme
         ],
         shortlist=shortlist(ranking, filters),
         notes=list(pick_section(overview, filters).sentences),
+        offers=bids(ranking, filters),
     )
 
 

@@ -9,6 +9,7 @@ from msgspec import Struct
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.offers import best_by_offer, bids
 from fabricsearch.report.point import COLUMNS, Point, evenly_spaced, points
 from fabricsearch.report.ranking import Place, Ranking, Scale, unbeaten, usable
 from fabricsearch.simulate.result import Result
@@ -50,6 +51,8 @@ class Finalist(Struct, frozen=True):
     """Its step time with its share of what failures lose."""
     gpu_prices: tuple[float, float | None] | None
     """Those between which it trains for less than any other finalist. None is no end."""
+    wins_below: float | None = None
+    """For an offer's best, the cost below which it beats every other offer's."""
 
 
 def beside_the_pick(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Row]:
@@ -70,7 +73,7 @@ def beside_the_pick(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Row
 
 
 def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]:
-    """Up to ten finalists of those that pass the filters, cheapest first."""
+    """Up to ten of those that pass the filters, and each offer's best, cheapest first."""
     passing = list(filter(filters.admits, ranking.wirings))
     if not passing:
         return []
@@ -84,7 +87,8 @@ def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]
     candidates = usable(front, firsts.values())
     rivals = usable(front + ranking.worthwhile(passing), firsts.values())
     roles: dict[str, list[str]] = {}
-    for role, point in (firsts | _extremes(ranking, candidates, rivals)).items():
+    bests = {f"best of {offer}": p for offer, p in best_by_offer(ranking, filters).items()}
+    for role, point in (firsts | bests | _extremes(ranking, candidates, rivals)).items():
         roles.setdefault(point.key, []).append(role)
     pool = ranking.worthwhile(usable(passing))
     _add_leanings(roles, ranking, ranking.serious(pool))
@@ -95,6 +99,7 @@ def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]
         key: (low, high if high < math.inf else None)
         for key, (low, high) in ranking.winning_prices(finalists).items()
     }
+    wins_below = {bid.best.key: bid.wins_below for bid in bids(ranking, filters) if bid.best}
     return [
         Finalist(
             roles[p.key],
@@ -102,6 +107,7 @@ def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]
             [q.key for q in front if q is not p and q.ties_with(p)],
             ranking.useful_step_s(p),
             prices.get(p.key),
+            wins_below.get(p.key),
         )
         for p in finalists
     ]

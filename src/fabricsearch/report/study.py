@@ -20,6 +20,7 @@ def study(campaign: Campaign, design: Design, stress: bool = False, final: bool 
 
     Its failures are the `final` stage's, which take seconds, or else the screen's.
     """
+    campaign = campaign.for_offer(design.offer)
     evaluator = _evaluator(campaign.model_dump_json())
     candidate = evaluator.prepare(design)
     installation = install(candidate, campaign)

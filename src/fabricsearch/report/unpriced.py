@@ -6,6 +6,7 @@ has no data for scripts, no roles and no order that would tell which wiring cost
 
 from collections.abc import Sequence
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.report import pages, text
@@ -20,9 +21,13 @@ from fabricsearch.simulate.result import Result
 _SHOWN = ["Family", "Step time", "Resilience", "Worst switch down", "Power"]
 
 
-def wirings_to_quote(overview: Overview) -> list[Result]:
-    """The shortlist, but for users' own wirings, which may be another vendor's proposals."""
-    results = (finalist.result for finalist in shortlist(overview.ranking_for()))
+def wirings_to_quote(overview: Overview, offer: str = "") -> list[Result]:
+    """One offer's shortlist, but for users' own wirings, which may be another vendor's."""
+    if not offer and len(offers := overview.campaign.offers) > 1:
+        names = text.listed([repr(each.name) for each in offers])
+        raise InputError(f"A vendor may see only its own offer. Choose among {names} (--offer).")
+    ranking = overview.ranking_for().of_offer(offer)
+    results = (finalist.result for finalist in shortlist(ranking))
     return [result for result in results if isinstance(result.design, Genome) and not result.is_own]
 
 

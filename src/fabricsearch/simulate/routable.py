@@ -12,4 +12,4 @@ def check_routes(candidate: Candidate, campaign: Campaign) -> None:
     if cluster.nic_failover == "port" and reach.of_gpus.size.max() < cluster.gpus:
         from fabricsearch.simulate.evaluator import Evaluator
 
-        Evaluator(campaign).prepare(candidate.design)
+        Evaluator(campaign.for_offer(candidate.wiring.offer)).prepare(candidate.design)

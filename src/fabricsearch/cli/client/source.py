@@ -115,7 +115,9 @@ class Source(ABC):
         name, notes = wiring if isinstance(wiring, str) else wiring.key, []
         if not _is_key(name):
             overview = self.answer(OWN_QUESTION)
-            name, notes = with_role(overview, name, UNFILTERED).key, provisional_notes(overview)
+            role, _, offer = name.partition("@")
+            name = with_role(overview, role, UNFILTERED, offer).key
+            notes = provisional_notes(overview)
         result = self.named(name)
         notes += saved_notes(result, self.proposals())
         return bill_of_materials(self.input(), result, notes)
@@ -205,7 +207,7 @@ class Source(ABC):
     def complete(self, design: Design) -> Design:
         """The design with its text filled in, if it is a cable list that is named by its hash."""
         if isinstance(design, CableList) and not design.csv:
-            return CableList(csv=self.cable_list(design.sha256))
+            return CableList(csv=self.cable_list(design.sha256), offer=design.offer)
         return design
 
     def _overview_as_of(self, take_standing: Callable[[], Standing]) -> "Overview":
@@ -252,11 +254,12 @@ class Source(ABC):
             yield self.results("all")
 
 
-def with_role(overview: "Overview", role: str, filters: Filters) -> Result:
-    """The one finalist that has a role on the shortlist."""
+def with_role(overview: "Overview", role: str, filters: Filters, offer: str = "") -> Result:
+    """The one finalist that has a role on the shortlist, or on that of one offer's wirings."""
     from fabricsearch.report.shortlist import shortlist
 
-    finalists, role = shortlist(overview.ranking_for(filters), filters), role.lower()
+    finalists = shortlist(overview.ranking_for(filters).of_offer(offer), filters)
+    role = role.lower()
     found = [each.result for each in finalists if _words(role) in map(_words, each.roles)]
     if len(found) > 1:
         keys = ", ".join(result.key for result in found)

@@ -1,12 +1,15 @@
 """Commands about campaign files."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import CampaignFile, file_to_write
 from fabricsearch.cli.output import JsonOption, print_json, say
+
+if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
 
 app = typer.Typer()
 
@@ -32,33 +35,48 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
     from fabricsearch.campaign.load import load_campaign
     from fabricsearch.cli.derived import cluster_line, workload_lines
-    from fabricsearch.fabric.baselines import families_that_fit, named_baseline
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.report.outdated import lenient_notes
-    from fabricsearch.simulate.textbook import unrouted_families
     from fabricsearch.simulate.workload.summary import summarize
 
     campaign = load_campaign(file, feasibility_problems)
-    families = families_that_fit(campaign)
-    unrouted = unrouted_families(campaign, families)
-    families = [family for family in families if family not in unrouted]
+    fits = {offer: _textbook(own) for offer, own in campaign.by_offer().items()}
+    families = [*dict.fromkeys(family for own, _ in fits.values() for family in own)]
     summaries = [summarize(workload, campaign.cluster) for workload in campaign.workloads]
     if json:
-        print_json({"textbook": families, "workloads": summaries})
+        offers = (
+            {"offers": {name: own for name, (own, _) in fits.items()}} if campaign.offers else {}
+        )
+        print_json({"textbook": families, "workloads": summaries, **offers})
         return
     say(f"{file} is valid. Textbook designs that fit: {', '.join(families) or 'none'}.")
-    if not families and not unrouted:
-        try:
-            named_baseline("fat-tree", campaign)
-        except InputError as refusal:
-            say(f"A search may find nothing to build. For one, {refusal}.")
-    for family, problem in unrouted.items():
-        say(f"On plain {family}, {problem}. The search also tries its other builds.")
+    for offer, (own, warnings) in fits.items():
+        for line in [f"Under offer {offer}: {', '.join(own) or 'none'}."] * bool(offer) + warnings:
+            say(line)
     for note in lenient_notes(campaign):
         say(note)
     say(cluster_line(campaign.cluster))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
+
+
+def _textbook(campaign: "Campaign") -> tuple[list[str], list[str]]:
+    """The families that fit and have routes, and warnings about the others."""
+    from fabricsearch.fabric.baselines import families_that_fit, named_baseline
+    from fabricsearch.simulate.textbook import unrouted_families
+
+    families = families_that_fit(campaign)
+    unrouted = unrouted_families(campaign, families)
+    warnings = [
+        f"On plain {family}, {problem}. The search also tries its other builds."
+        for family, problem in unrouted.items()
+    ]
+    if not families:
+        try:
+            named_baseline("fat-tree", campaign)
+        except InputError as refusal:
+            warnings.append(f"A search may find nothing to build. For one, {refusal}.")
+    return [family for family in families if family not in unrouted], warnings
 
 
 @app.command()

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.arguments import open_campaign
+from fabricsearch.cli.arguments import OfferOption, open_campaign
 from fabricsearch.cli.output import JsonOption, note, print_json
 
 app = typer.Typer()
@@ -21,12 +21,15 @@ def import_file(
     ] = None,
     switches: Annotated[int | None, typer.Option(help="How many the quote has.")] = None,
     links: Annotated[int | None, typer.Option(help="The same, the GPUs' included.")] = None,
+    offer: OfferOption = "",
     json: JsonOption = False,
 ) -> None:
     """Write a file's mapping, with all that you must confirm.
 
     It goes beside the file, where every other command finds it. Earlier answers are kept.
     """
+    from msgspec.structs import replace
+
     from fabricsearch.cli.destination import output_path
     from fabricsearch.importing.draft import draft_of
     from fabricsearch.importing.mapping import Counts
@@ -35,6 +38,7 @@ def import_file(
     if (switches is None) != (links is None):
         raise InputError("Give both --switches and --links, or neither.")
     upload, expect = upload_of(file), None if links is None else Counts(switches, links)
+    upload = replace(upload, offer=offer)
     draft = draft_of(upload, open_campaign(campaign)[0] if campaign else None, expect)
     path = next(iter(mappings_of(file)), file.with_name(f"{file.stem}.mapping.yaml"))
     if upload.mapping and upload.mapping != draft.mapping:

@@ -10,6 +10,7 @@ import typer
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import (
     NoPricesOption,
+    OfferOption,
     SourceArgument,
     StageName,
     StageOption,
@@ -188,6 +189,7 @@ def report(
     ] = "",
     stage: StageOption = "fine",
     no_prices: NoPricesOption = False,
+    offer: OfferOption = "",
 ) -> None:
     """Write the report: one HTML file that works offline."""
     from fabricsearch.cli.destination import check_report_destination
@@ -195,12 +197,14 @@ def report(
     from fabricsearch.service.pool.engine import prove
     from fabricsearch.service.system.resources import usable_cores
 
+    if offer and not no_prices:
+        raise InputError("--offer needs --no-prices. The whole report has every offer.")
     out = out or f"report{'-without-prices' * no_prices}.html"
     check_report_destination(path := file_to_write(out), source, is_whole=not no_prices)
     campaign = open_source(source)
     overview = campaign.whole_overview(stage)
     if no_prices:
-        write_unpriced_report(overview, path)
+        write_unpriced_report(overview, offer, path)
     else:
         prove()  # Or on a new machine each of the report's processes would compile for itself.
         write_report_file(overview, path, usable_cores())

@@ -60,7 +60,7 @@ class Evaluation(NamedTuple):
 def evaluate_design(campaign: Campaign, design: Design, stage: Stage) -> Evaluation:
     """Score a design on this machine. Raises Unbuildable, also if a draw has no route."""
     with on_cores(usable_cores(), campaign, design) as spread:
-        evaluator = Evaluator(campaign, spread)
+        evaluator = Evaluator(campaign.for_offer(design.offer), spread)
         candidate = evaluator.prepare(design)
         result = evaluator.score(candidate, stage)
         if result.reason:

@@ -26,9 +26,9 @@ def write_report_file(
         return write_report(overview, unfinished, cores, spread)
 
 
-def write_unpriced_report(overview: Overview, path: Path) -> None:
+def write_unpriced_report(overview: Overview, offer: str, path: Path) -> None:
     """The report for a vendor."""
-    html = unpriced_html(overview.campaign, wirings_to_quote(overview))
+    html = unpriced_html(overview.campaign, wirings_to_quote(overview, offer))
     with output_path(path) as unfinished:
         unfinished.write_text(html, encoding="utf-8")
 

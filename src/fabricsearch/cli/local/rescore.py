@@ -9,7 +9,7 @@ from functools import lru_cache, partial
 from msgspec.structs import asdict, replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.model import MAX_OFFERS, Campaign
 from fabricsearch.cli.client.audit import Audit
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.output import note
@@ -55,7 +55,8 @@ def _decisive(source: Source) -> list[Result]:
 
 
 def _difference(campaign_json: str, saved: Result) -> str | None:
-    evaluator, name = _evaluator(campaign_json), f"The {saved.stage} result {saved.key}"
+    evaluator = _evaluator(campaign_json, saved.design.offer)
+    name = f"The {saved.stage} result {saved.key}"
     try:
         fresh = evaluator.score(evaluator.prepare(saved.design), saved.stage)
     except Unbuildable as refusal:
@@ -79,6 +80,6 @@ def _claims(result: Result) -> dict[str, object]:
     return fields
 
 
-@lru_cache(maxsize=1)
-def _evaluator(campaign_json: str) -> Evaluator:
-    return Evaluator(Campaign.model_validate_json(campaign_json))
+@lru_cache(MAX_OFFERS)
+def _evaluator(campaign_json: str, offer: str) -> Evaluator:
+    return Evaluator(Campaign.model_validate_json(campaign_json).for_offer(offer))

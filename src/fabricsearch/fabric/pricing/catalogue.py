@@ -113,6 +113,7 @@ class Catalogue:
     def __init__(
         self, campaign: Campaign, hardware: Hardware | None = None, premiums: Premiums = NO_PREMIUMS
     ) -> None:
+        campaign = campaign.for_offer()
         hardware = hardware or campaign.hardware
         switches = hardware.switches
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)

@@ -63,6 +63,7 @@ def export(
 ) -> Export:
     """Raises Unbuildable if the campaign cannot build the design."""
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
+    campaign = campaign.for_offer(candidate.wiring.offer)
     plan = Plan(campaign, candidate, install(candidate, campaign), options)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}

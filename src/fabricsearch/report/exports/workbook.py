@@ -26,6 +26,7 @@ def workbook(plan: Plan) -> dict[str, bytes]:
             totals[title] = sheets.parts(title, own)
         owned = (line for line in parts if line.status == "owned")
         facts = [("Campaign", plan.campaign.name), ("Wiring", plan.candidate.wiring.key)]
+        facts += [("Offer", offer.name) for offer in plan.campaign.offers]
         facts += [("Already owned", f"{line.quantity} x {line.name}") for line in owned]
         sheets.summary(facts, totals, lines)
     return {"order.xlsx": file.getvalue()}

@@ -14,7 +14,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.importing.notes import checked_counts, inferred
-from fabricsearch.importing.resolve import design_from_json
+from fabricsearch.importing.resolve import design_from_json, offered
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Call, decode_body, is_small, reply
 from fabricsearch.service.api.fronts import FRONTS, reply_with
@@ -191,7 +191,8 @@ async def _saved_by_key(call: Call, design: Design, stage: Stage) -> bytes | Non
         if isinstance(design, CableList) and not design.csv:
             room = call.request.app[ANSWERS].hold(call.request, _CABLE_LIST_READER_BYTES)
             await stack.enter_async_context(room)
-            design = CableList(await call.campaigns.cable_list(call.team, call.id, design.sha256))
+            text = await call.campaigns.cable_list(call.team, call.id, design.sha256)
+            design = CableList(text, offer=design.offer)
         key = await call.backend.offload.run_for(
             call.grant.team, _key, design, await call.campaign()
         )
@@ -222,11 +223,12 @@ async def _note_unless_full(call: Call, saved: bytes, name: str, checked: bool |
 
 async def _wanted(call: Call) -> tuple[Design, Stage, str, list[str]]:
     """A plain genome, the common request, is too quick to be worth another process."""
+    campaign = await call.campaign()
     if is_small(call.request):
         wanted = await call.body(Evaluation)
         with contextlib.suppress(msgspec.ValidationError):
-            return msgspec.convert(wanted.design, Genome), wanted.stage, wanted.name, []
-    campaign = await call.campaign()
+            genome = offered(msgspec.convert(wanted.design, Genome), campaign)
+            return genome, wanted.stage, wanted.name, []
     async with call.upload(MAX_EVALUATION_BYTES) as body:
         # A large vendor's file takes longer to read than a caller waits without a sign of life.
         reading = call.in_child(_design, body, campaign)
@@ -247,7 +249,7 @@ def _check(design: Design, campaign: Campaign) -> None:
     """Refuse what a worker would, before it is stored for one to fetch."""
     from fabricsearch.simulate.evaluator import Evaluator
 
-    Evaluator(campaign).prepare(design)
+    Evaluator(campaign.for_offer(design.offer)).prepare(design)
 
 
 async def extend(call: Call) -> web.Response:

@@ -6,7 +6,7 @@ import os
 import select
 import signal
 import sys
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO, TypeVar, cast
 
 import msgspec
 import zstandard
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.offers import OfferSearch
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.system.frames import frame, read_frame
@@ -63,7 +64,8 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     step = _next_step(inward)
     try:
         campaign = Campaign.model_validate_json(start.campaign_json)
-        breeder = Breeder(start, Explorer(campaign, step.budget))
+        search = OfferSearch if campaign.offers else Explorer
+        breeder = Breeder(start, cast(Explorer, search(campaign, step.budget)))
         while True:
             signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
             outward.write(frame(_encoded(breeder.step(step))))

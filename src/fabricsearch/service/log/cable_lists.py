@@ -20,11 +20,11 @@ async def stored_form(store: Store, campaign: str, exists: Guard, design: Design
         await read_part(store, campaign, design.sha256, 0)  # That part is written last.
         return design
     if len(data) <= INLINE_BYTES:
-        return CableList(csv=design.csv)
+        return CableList(csv=design.csv, offer=design.offer)
     blob = await Blob.of(data)
     while not await _is_stored(store, campaign, exists, blob):
         pass
-    return CableList(sha256=blob.sha256)
+    return CableList(sha256=blob.sha256, offer=design.offer)
 
 
 async def _is_stored(store: Store, campaign: str, exists: Guard, blob: Blob) -> bool:

@@ -35,8 +35,8 @@ class ScoringEngine:
 
     def __init__(self, spread: Spread) -> None:
         self._spread = spread
-        self._evaluators: dict[bytes, Evaluator] = {}
-        """By their campaigns' JSON, the least recently used first."""
+        self._evaluators: dict[tuple[bytes, str], Evaluator] = {}
+        """By their campaigns' JSON and their offers, the least recently used first."""
 
     def cpu_limit_s(self, job: Job) -> float:
         """The same for every kind of step."""
@@ -52,7 +52,7 @@ class ScoringEngine:
 
     def reprice(self, job: Job, earlier: Earlier) -> Result:
         """That result in the job's campaign."""
-        return _requote(earlier.campaign_json, job.campaign_json).reprice(
+        return _requote(earlier.campaign_json, job.campaign_json, job.design.offer).reprice(
             earlier.result, job.design
         )
 
@@ -61,16 +61,17 @@ class ScoringEngine:
         return self._evaluator(job).site(candidate, kind)
 
     def _evaluator(self, job: Job) -> Evaluator:
-        kept = self._evaluators
-        evaluator = kept.pop(job.campaign_json, None)
+        kept, name = self._evaluators, (job.campaign_json, job.design.offer)
+        evaluator = kept.pop(name, None)
         if evaluator is None:
-            evaluator = Evaluator(Campaign.model_validate_json(job.campaign_json), self._spread)
+            campaign = Campaign.model_validate_json(job.campaign_json)
+            evaluator = Evaluator(campaign.for_offer(job.design.offer), self._spread)
             room = _CACHED_SIZE - _size(evaluator)
             while kept and (
                 len(kept) >= _CACHED_CAMPAIGNS or sum(map(_size, kept.values())) > room
             ):
                 del kept[next(iter(kept))]
-        kept[job.campaign_json] = evaluator
+        kept[name] = evaluator
         return evaluator
 
 
@@ -81,8 +82,9 @@ class UnprovedEngine(ScoringEngine):
 
 
 @lru_cache(_CACHED_QUOTES)
-def _requote(old_json: bytes, new_json: bytes) -> Requote:
-    return Requote(*map(Campaign.model_validate_json, (old_json, new_json)))
+def _requote(old_json: bytes, new_json: bytes, offer: str) -> Requote:
+    old, new = map(Campaign.model_validate_json, (old_json, new_json))
+    return Requote(old, new, offer)
 
 
 def _size(evaluator: Evaluator) -> int:

@@ -23,14 +23,27 @@ if TYPE_CHECKING:
 
 
 def changes_to_scores(old: Campaign, new: Campaign) -> list[str]:
-    """The fields that differ and that a workload's step times depend on."""
-    return [field for field, effect in differences(old, new).items() if effect is None]
+    """The changed fields that a workload's step times depend on. None if some offer's hold."""
+    return min(_changes_by_offer(old, new).values(), key=len, default=["offers"])
+
+
+def _changes_by_offer(old: Campaign, new: Campaign) -> dict[str, list[str]]:
+    olds = old.by_offer()
+    return {
+        offer: [field for field, effect in differences(olds[offer], own).items() if effect is None]
+        for offer, own in new.by_offer().items()
+        if offer in olds
+    }
 
 
 class Requote:
     """An earlier campaign, and a new one in which its workloads' step times still hold."""
 
-    def __init__(self, old: Campaign, new: Campaign) -> None:
+    def __init__(self, old: Campaign, new: Campaign, offer: str = "") -> None:
+        """For one offer's results. Raises Unbuildable if none of them holds."""
+        if _changes_by_offer(old, new).get(offer) != []:
+            raise Unbuildable("stale", "its offer is withdrawn, or has other routing")
+        old, new = old.for_offer(offer), new.for_offer(offer)
         self._old, self._new = old, new
         self._repricer, self._known = Repricer(old, new), KnownWirings(new)
         self._same_textbook = self._known.builds == KnownWirings(old).builds

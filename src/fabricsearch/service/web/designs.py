@@ -53,6 +53,7 @@ class ExportQuery(StageQuery, frozen=True):
 
 
 class UnpricedQuery(msgspec.Struct, frozen=True):
+    offer: str = ""
     stage: ScoredStage = "fine"
 
 
@@ -123,7 +124,7 @@ class Designs:
         await call.campaigns.header(call.team, call.id)
         query = call.query(UnpricedQuery)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
-        writing = self._offload.run_for(call.grant.team, _unpriced, sources)
+        writing = self._offload.run_for(call.grant.team, _unpriced, sources, query.offer)
         return download("report-without-prices.html", await while_wanted(call.request, writing))
 
     async def bill(self, call: Call) -> BillOfMaterials:
@@ -173,7 +174,7 @@ async def _result(call: Call, *stages: Stage) -> Result:
 async def _with_its_list(call: Call, result: Result) -> Result:
     if isinstance(result.design, CableList) and not result.design.csv:
         text = await call.campaigns.cable_list(call.team, call.id, result.design.sha256)
-        return replace(result, design=CableList(text))
+        return replace(result, design=CableList(text, offer=result.design.offer))
     return result
 
 
@@ -186,11 +187,11 @@ def _study(campaign: Campaign, result: Result) -> str:
     return pages.render("design.html", dossier=dossier, offline=False)
 
 
-def _unpriced(sources: Sources) -> bytes:
+def _unpriced(sources: Sources, offer: str) -> bytes:
     from fabricsearch.report.unpriced import unpriced_html, wirings_to_quote
 
     overview = sources.overview()
-    return unpriced_html(overview.campaign, wirings_to_quote(overview)).encode()
+    return unpriced_html(overview.campaign, wirings_to_quote(overview, offer)).encode()
 
 
 def _trials(sources: Sources, question: Question) -> list[Trial]:

@@ -32,6 +32,13 @@ function firmnessPanel(ui, signal, currentPage) {
   };
 }
 
+function showOffers(root, offers) {
+  for (const place of root.querySelectorAll(".offers")) {
+    place.hidden = offers.length < 2;
+    if (place.options?.length === 0) place.append(...offers.map((name) => new Option(name, name)));
+  }
+}
+
 /** One campaign, kept up to date, and what a team can do with it. */
 function campaignView(root, signal, id) {
   const [api, ui] = [`v1/campaigns/${id}`, `ui/campaigns/${id}`];
@@ -60,6 +67,7 @@ function campaignView(root, signal, id) {
     byId("extend").hidden = page.running || page.archived;
     byId("score").hidden = page.archived;
     byId("archived").hidden = !page.archived;
+    showOffers(root, page.offers);
     await explorer.update(page, signal);
     if (!signal.aborted) entitle(root);
   }
@@ -91,9 +99,10 @@ function campaignView(root, signal, id) {
   byId("front-csv").addEventListener("click", ({ target }) =>
     attempt(target, () => download(`${ui}/front.csv?stage=${stage.value}`)),
   );
-  byId("unpriced").addEventListener("click", ({ target }) =>
-    attempt(target, () => download(`${api}/unpriced-report?stage=${stage.value}`)),
-  );
+  byId("unpriced").addEventListener("click", ({ target }) => {
+    const options = new URLSearchParams({ stage: stage.value, offer: byId("unpriced-offer").value });
+    attempt(target, () => download(`${api}/unpriced-report?${options}`));
+  });
   onClick(root, "export", (format, button) => {
     const place = button.closest(".design");
     const given = [...new FormData(place.querySelector(".export-options"))].filter(([, v]) => v);

@@ -67,6 +67,7 @@ function proposalForm(api, score) {
     const given = draft ? answeredMapping(answers, draft.values.file) : fields.mapping.value;
     const mapping = withCounts(given, fields);
     const design = { kind: "cables", file: await base64Of(await readChosen(file)), mapping };
+    if (fields.offer.value) design.offer = fields.offer.value;
     const [{ name }] = file.files;
     const shownAs = title.value.trim() || [...name].slice(0, title.maxLength).join("");
     const result = await score(design, shownAs).catch((refusal) => ask(design, refusal));

@@ -1,0 +1,175 @@
+"""One search for each of a campaign's offers, within one budget.
+
+A loser's best wiring is on no common front, so each offer has a front, rivals and re-checks of its
+own. Its `Explorer` knows nothing of offers: designs lose their `offer` on the way in, and get it on
+the way out.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+from typing import Any, Literal, TypeVar
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.search.evidence import Beaten, Family, Trust, Unscored
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.handover import Handover
+from fabricsearch.search.task import Task
+from fabricsearch.simulate.result import Result
+
+T = TypeVar("T", Task, Result, Beaten, Unscored)
+
+_TURN = 64
+"""Tasks in a row from one offer, since those that are leased together share their rivals."""
+_VERDICTS = "settled", "moving", "too_short"
+
+
+class OfferSearch:
+    """It is asked and told as an `Explorer` is."""
+
+    proposer = None
+    """Workers do not breed for it."""
+
+    def __init__(self, campaign: Campaign, budget: int) -> None:
+        self.campaign, self.budget = campaign, budget
+        offers = campaign.by_offer()
+        self._builds = {
+            name: len({b.genome for b in textbook_builds(own) if own.search.start_from_known})
+            for name, own in offers.items()
+        }
+        shares = shares_of(budget, self._builds)
+        self._explorers = {name: Explorer(own, shares[name]) for name, own in offers.items()}
+        self._turns, self._left_of_turn = deque(offers), _TURN
+        self._dry: set[str] = set()
+        """The offers that have no use for more of the budget."""
+        self._is_catching_up = False
+
+    def ask(self, fine: bool = True) -> Task | None:
+        """The offers take turns."""
+        for _ in () if self._is_catching_up else range(len(self._turns) + 1):
+            offer = self._turns[0]
+            if self._left_of_turn and (task := self._explorers[offer].ask(fine)):
+                self._left_of_turn -= 1
+                return _under(offer, task)
+            self._turns.rotate()
+            self._left_of_turn = _TURN
+        return None
+
+    def tell(self, result: Result) -> None:
+        self._explorers[result.design.offer].tell(_under("", result))
+
+    def duplicate(self, task: Task, key: str) -> None:
+        self._explorers[task.design.offer].duplicate(_under("", task), key)
+
+    def unbuildable(self, task: Task, *why: Any) -> None:
+        self._explorers[task.design.offer].unbuildable(_under("", task), *why)
+
+    def lost(self, task: Task) -> None:
+        self._explorers[task.design.offer].lost(_under("", task))
+
+    def want(self, task: Task) -> None:
+        self._explorers[task.design.offer].want(_under("", task))
+
+    def recheck(self, key: str, is_own: bool = False) -> None:
+        """Only the explorer that has been told the key knows it."""
+        for explorer in self._explorers.values():
+            explorer.recheck(key, is_own)
+
+    def start_from(self, seeds: Iterable[Task]) -> None:
+        """One from a campaign with no offers is tried under each."""
+        seeds = list(seeds)
+        for offer, explorer in self._explorers.items():
+            explorer.start_from(_under("", s) for s in seeds if s.design.offer in ("", offer))
+
+    def hand_over(self) -> Handover:
+        return Handover.of([], [])
+
+    def start_early(self, handover: Handover, spent: int) -> None:
+        """Only the whole log tells what each offer has spent, so nothing starts early."""
+        self._is_catching_up = True
+
+    def caught_up(self) -> None:
+        self._is_catching_up = False
+        for explorer in self._explorers.values():
+            explorer.caught_up()
+        self.extend(self.budget)
+
+    def extend(self, budget: int) -> None:
+        """Set a new total budget, and share it out."""
+        self.budget, explorers = budget, self._explorers
+        left = budget - sum(explorers[offer].spent for offer in self._dry)
+        least = {
+            offer: max(explorer.spent, 0 if explorer.stopped_because else self._builds[offer])
+            for offer, explorer in explorers.items()
+            if offer not in self._dry
+        }
+        for offer, share in shares_of(left, least).items():
+            explorers[offer].extend(share)
+
+    @property
+    def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
+        """An offer that has run dry leaves the rest of its share to the others."""
+        reasons = {offer: each.stopped_because for offer, each in self._explorers.items()}
+        if dry := {o for o, why in reasons.items() if why not in (None, "budget")} - self._dry:
+            self._dry |= dry
+            self.extend(self.budget)
+            return self.stopped_because
+        if not all(reasons.values()):
+            return None
+        if self.spent >= self.budget:
+            return "budget"
+        return "stalled" if "stalled" in reasons.values() else "exhausted"
+
+    def trust(self) -> Trust:
+        """That of the least settled offer, with the counts and the lists of all."""
+        each = {offer: explorer.trust() for offer, explorer in self._explorers.items()}
+        tried, on_front = Counter[str](), Counter[str]()
+        for family in (family for trust in each.values() for family in trust.families):
+            tried[family.name] += family.tried
+            on_front[family.name] += family.on_front
+        counts = "evaluations", "front_size", "new_members", "too_slow"
+        return replace(
+            max(each.values(), key=lambda t: (_VERDICTS.index(t.verdict), -t.matched_share)),
+            **{name: sum(getattr(trust, name) for trust in each.values()) for name in counts},
+            open_families=[f"{name} ({o})" for o, t in each.items() for name in t.open_families],
+            families=[Family(name, tried[name], count) for name, count in on_front.most_common()],
+            beaten=[_under(offer, one) for offer, trust in each.items() for one in trust.beaten],
+            unscored=[_under(offer, one) for offer, t in each.items() for one in t.unscored],
+        )
+
+    @property
+    def spent(self) -> int:
+        return sum(each.spent for each in self._explorers.values())
+
+    @property
+    def duplicates(self) -> int:
+        return sum(each.duplicates for each in self._explorers.values())
+
+    @property
+    def rechecks_pending(self) -> int:
+        return sum(each.rechecks_pending for each in self._explorers.values())
+
+    @property
+    def abandoned(self) -> set[str]:
+        return {key for each in self._explorers.values() for key in each.abandoned}
+
+    @property
+    def message(self) -> str | None:
+        messages = ((offer, each.message) for offer, each in self._explorers.items())
+        return next((f"for offer {offer}, {text}" for offer, text in messages if text), None)
+
+
+def shares_of(budget: int, least: dict[str, int]) -> dict[str, int]:
+    """As equal as can be, if each gets its `least`. A budget too small for that goes pro rata."""
+    shares, wanted = {}, sum(least.values())
+    for place, offer in enumerate(sorted(least, key=least.__getitem__, reverse=True)):
+        owed = min(least[offer], budget * least[offer] // max(1, wanted))
+        shares[offer] = max(owed, budget // (len(least) - place))
+        budget, wanted = budget - shares[offer], wanted - least[offer]
+    return shares
+
+
+def _under(offer: str, record: T) -> T:
+    return replace(record, design=replace(record.design, offer=offer))

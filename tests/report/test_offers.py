@@ -1,0 +1,111 @@
+"""Offers in a campaign's file, and how they are compared."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.campaign.dump import campaign_json
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.feasibility import feasibility_problems
+from fabricsearch.report.filters import Filters
+from fabricsearch.report.offers import bid_notes, bids
+from fabricsearch.report.point import points
+from fabricsearch.report.ranking import Ranking
+from fabricsearch.report.shortlist import shortlist
+from fabricsearch.service.reuse.requote import changes_to_scores
+from tests.report import samples
+
+
+def offers():
+    """They share NICs and cables. One sprays, and asks ten times as much for its switches."""
+    file = json.loads(samples.campaign_text(evaluations=240, gpu_price=30_000))
+    switches, file["hardware"]["price_per_watt"] = file["hardware"].pop("switches"), 0
+
+    def offer(name, times, routing):
+        own = [s | {"name": f"{name}-{s['name']}", "price": s["price"] * times} for s in switches]
+        return {"name": name, "routing": routing, "hardware": {"switches": own}}
+
+    return file | {"offers": [offer("acme", 1, "ecmp"), offer("dear", 10, "spray")]}
+
+
+def parsed(change=lambda file: None):
+    change(file := offers())
+    return parse_campaign(json.dumps(file).encode(), check=feasibility_problems)
+
+
+def test_a_stored_campaign_reads_back_and_an_offers_own_is_whole():
+    campaign = parsed(lambda file: file["offers"][1].update(lossless_classes=0))
+    assert parse_campaign(campaign_json(campaign.model_dump(mode="json"))) == campaign
+    own = campaign.for_offer("dear")
+    assert (own.routing, own.limits.lossless_classes, len(own.hardware.nics)) == ("spray", 0, 2)
+    assert own.for_offer() == own.for_offer("dear") == own
+
+
+SLOW = {"name": "slow", "price": 1, "ports": {100: 8}}
+MANY = [{"sku": f"s{number}", "price": 1, "ports": {400: 64}} for number in range(60)]
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda f: f["offers"][1].update(name="acme"), r"offers\[1\].name: 'acme' is used twice"),
+        (lambda f: f["offers"][1].pop("hardware"), r"offers\[1\].hardware.switches: is"),
+        (
+            lambda f: f["offers"][1]["hardware"].update(switches=[SLOW]),
+            r"offers\[1\].hardware.switches: no switch has ports at a NIC's speed",
+        ),
+        (
+            lambda f: f["hardware"]["nics"][1].update(protocol="ib"),
+            r": hardware.nics\[1\].protocol: for offer dear, no switch has",
+        ),
+        (lambda f: f["offers"][0]["hardware"].update(price_per_watt=1), "same for every offer"),
+        (
+            lambda f: f.update(
+                offers=[{"name": n, "hardware": {"switches": MANY}} for n in "abcdefgh"]
+            ),
+            "with their defaults, the parts pass the limit",
+        ),
+    ],
+)
+def test_a_mistake_is_named_where_it_stands(change, message):
+    with pytest.raises(InputError, match=message):
+        parsed(change)
+
+
+def test_scores_hold_while_any_offer_keeps_its_name_and_its_routing():
+    def changes(*edits):
+        new = parsed(lambda f: [o.update(e) for o, e in zip(f["offers"], edits, strict=True)])
+        return changes_to_scores(parsed(), new)
+
+    assert changes({"name": "other"}, {}) == changes({"routing": "spray"}, {}) == []
+    assert changes({"name": "other"}, {"routing": "ecmp"}) == ["routing"]
+    assert changes({"name": "one"}, {"name": "two"}) == ["offers"]
+
+
+def ranking_of(*rows):
+    def change(file):
+        file["cluster"] |= {"gpu_price": 1152 * 50_000 / 64}
+        file["failures"] = {"restart_minutes": 0}
+
+    results = [samples.result(number, *row[1:], 0.9) for number, row in enumerate(rows)]
+    designs = (replace(r.design, offer=row[0]) for r, row in zip(results, rows, strict=True))
+    return Ranking(parsed(change), points(replace(r, design=next(designs)) for r in results))
+
+
+def test_a_beaten_offer_is_listed_with_the_price_at_which_it_would_win():
+    ranking = ranking_of(("acme", 5.107e6, 2.8317), ("dear", 6.12e6, 2.8434), ("dear", 7e6, 2.84))
+    winner, loser = bids(ranking)
+    assert (winner.offer, loser.best.cost) == ("acme", 6.12e6)
+    assert loser.wins_below == pytest.approx(4.85e6, abs=5e3)
+    assert "would win below 4.849M, a cut of 1.271M (20.8%)" in bid_notes(ranking)[1]
+    [listed] = (each for each in shortlist(ranking) if "best of dear" in each.roles)
+    assert (listed.result, listed.wins_below) == (loser.best, loser.wins_below)
+    assert len(ranking.contenders()) == 3
+
+
+def test_an_offer_may_be_too_slow_at_any_price_or_have_nothing_within_the_filters():
+    ranking = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 3))
+    assert "too slow to win at any price" in bid_notes(ranking)[1]
+    assert "dear has no wiring" in bid_notes(ranking, Filters(max_cost=5.5e6))[1]

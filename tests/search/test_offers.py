@@ -1,0 +1,60 @@
+"""Offers share one budget."""
+
+import json
+from collections import Counter
+from random import Random
+
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.search.offers import OfferSearch, shares_of
+from tests.search.world import World, small_campaign
+
+
+def with_offers(gpus, ports, **limits):
+    file = small_campaign(gpus, server=2, **limits).model_dump(mode="json")
+    [switch] = file["hardware"].pop("switches")
+    file["offers"] = [
+        {"name": name, "hardware": {"switches": [switch | {"ports": {400: radix}}]}}
+        for name, radix in ports.items()
+    ]
+    return parse_campaign(json.dumps(file).encode())
+
+
+def spent(world):
+    return Counter(result.design.offer for result in world.results("screen"))
+
+
+def test_shares_add_up_and_cover_what_is_owed():
+    random = Random(1)
+    for _ in range(2000):
+        least = {
+            str(n): random.choice([0, random.randrange(200)]) for n in range(random.randint(1, 8))
+        }
+        shares = shares_of(budget := random.randrange(1000), least)
+        assert sum(shares.values()) == budget
+        assert budget < sum(least.values()) or all(shares[n] >= least[n] for n in least)
+
+
+def test_a_successor_and_an_extension_keep_to_one_budget():
+    campaign = with_offers(32, {"a": 16, "b": 16, "c": 12})
+    world, first = World(campaign), OfferSearch(campaign, 150)
+    world.run(first, workers=8, until=lambda: first.spent > 70)
+    search = OfferSearch(campaign, 150)
+    search.start_early(first.hand_over(), first.spent)
+    for result in world.log:
+        assert search.ask() is None
+        search.tell(result)
+    search.caught_up()
+    for budget in 150, 210:
+        search.extend(budget)
+        world.run(search, workers=8)
+        assert search.stopped_because == "budget"
+        assert spent(world) == dict.fromkeys("abc", budget // 3)
+
+
+def test_an_offer_that_runs_dry_leaves_its_share_to_the_other():
+    campaign = with_offers(8, {"tiny": 3, "large": 16}, max_tiers=1)
+    world, search = World(campaign), OfferSearch(campaign, 120)
+    while not search.stopped_because:
+        world.run(search, workers=8)
+    assert search.stopped_because == "budget"
+    assert spent(world).total() == 120 and spent(world)["tiny"] < 60
