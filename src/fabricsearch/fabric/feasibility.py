@@ -76,7 +76,7 @@ def _missing_part(campaign: Campaign) -> str | None:
         if nic.gbps in switch.ports and nic.gbps in hardware.link_speeds:
             for links in range(1, prod(catalogue.cage_of(nic)) + 1):
                 link = End(nic.name, nic.gbps, links, True), End(switch.name, nic.gbps, 1), steps
-                if any(assemblies.cheapest(*link, each) for each in assemblies.policies(steps)):
+                if any(assemblies.cheapest(*link, steps)):
                     return None
                 lack = lack or assemblies.lack(*link)
     return lack

@@ -22,7 +22,6 @@ from fabricsearch.fabric.pricing.catalogue import (
     Kind,
     Part,
     Ports,
-    cages_of,
 )
 from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.pricing.mixing import Choice, Mix
@@ -135,8 +134,7 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
             *_device_items("nic", Counter(card for cards in nics for card in cards)),
             *_cable_items(runs, cables),
         ]
-        models_of = dict(catalogue.switches)
-        lanes = [cages_of(models_of[switch]).lanes for [switch] in switches]
+        lanes = [catalogue.cages[switch.name].lanes for [switch] in switches]
         ends = _cabled_ends([cable.name for cable in cables], runs, graph.gpus, lanes)
     links = _links(compact.gpus, leaf_order(compact, catalogue.pairs_by_position), runs, ends)
     return Installation(devices, links, _lines(items, catalogue), catalogue.protocol)
@@ -221,7 +219,7 @@ def _cabled_ends(cables: list[str], runs: _Runs, gpus: int, lanes: list[dict[int
 
 
 def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
-    assemblies, (assembly, host_cage) = outfit.cabling.assemblies, single_links(outfit)
+    assemblies, (assembly, host_cage) = outfit.cabling.assemblies, single_links(outfit, runs.trunk)
     device, peer = np.append(runs.a, runs.b), np.append(runs.b, runs.a)
     device[: len(host_cage)] = nodes + host_cage
     seats = [seat for each in assemblies for seat in seats_of(each)]

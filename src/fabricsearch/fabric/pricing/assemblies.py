@@ -7,9 +7,9 @@ from functools import lru_cache
 from itertools import product
 from typing import NamedTuple
 
-from fabricsearch.campaign.parts import Module, Nic, Switch
+from fabricsearch.campaign.parts import MAX_PARTS, Module
 from fabricsearch.fabric.floor import STEPS_PER_M
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of, ports_fit
+from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Part, Ports
 from fabricsearch.fabric.shape import ceil_div
 
 _KEPT_CHOICES = 2**15
@@ -113,6 +113,7 @@ class Assemblies:
         }
         optical = {Medium(gbps, m.medium, False) for _, m in catalogue.modules for gbps in m.ports}
         self.media = sorted({*self._cables, *optical})
+        self._names = [*dict.fromkeys("" if each.is_cable else each.name for each in self.media)]
         self._fibres: dict[tuple[object, ...], Ladder] = defaultdict(tuple)
         for part, fibre in sorted(catalogue.fibres, key=lambda pair: pair[0]):
             steps = int(fibre.metres * STEPS_PER_M)
@@ -127,16 +128,22 @@ class Assemblies:
         )
         kept = lru_cache(_KEPT_CHOICES)
         self.plug, self.assembly = kept(self._plug), kept(self._assembly)
-        self.cheapest, self.switches_for = kept(self._cheapest), kept(self._switches_for)
+        self.cheapest, self.switches_for = kept(self._by_policy), kept(self._switches_for)
+        self.policies = kept(self._policies)
         self._interned, self._module_weights = kept(Assembly), kept(self._weights_by_medium)
 
-    def policies(self, span: int, only: str | None = None) -> list[Policy]:
+    def _policies(self, span: int, only: str | None = None) -> list[Policy]:
         """Those that can give different assemblies."""
         straight = (False, True) if self._has_shared_connectors else (False,)
         return [Policy(span, *each, only) for each in product(straight, straight)]
 
+    def _by_policy(
+        self, low: End, high: End, steps: int, span: int, only: str | None = None
+    ) -> list[Weighed | None]:
+        """The cheapest under each of the `policies`. Where there is none, `lack` says why."""
+        return [self._cheapest(low, high, steps, each) for each in self.policies(span, only)]
+
     def _cheapest(self, low: End, high: End, steps: int, policy: Policy) -> Weighed | None:
-        """None if there is none, and `lack` then says why."""
         media = self._media_at(low.gbps)
         media = [each for each in media if each.name == policy.only] or media
         found = (self.assembly(low, high, medium, steps, policy) for medium in media)
@@ -170,7 +177,7 @@ class Assemblies:
         device = self._nics[end.model] if end.is_host else self._switches[end.model]
         modules = [pair for pair in self._catalogue.modules if pair[1].goes_in(device)]
         built_in = [pair for pair in modules if pair[1].built_in]
-        lanes = end.links if isinstance(device, Nic) else cages_of(device).lanes[end.gbps]
+        lanes = end.links if end.is_host else self._catalogue.cages[end.model].lanes[end.gbps]
         if medium.is_cable:
             return None if built_in else Plug(medium, (), lanes, 1, self._cables[medium][1])
         is_straight = policy.straight_hosts if end.is_host else policy.straight_switches
@@ -193,24 +200,24 @@ class Assemblies:
 
     def _switches_for(self, ports: Ports) -> list[list[Model]]:
         """The switches with these ports, best first: for cables, and for each optical medium."""
-        names = dict.fromkeys("" if each.is_cable else each.name for each in self.media)
-        ranked: dict[str, list[tuple[int, Model]]] = {name: [] for name in names}
-        for part, switch in self._catalogue.switches:
-            if not ports_fit(switch, ports):
-                continue
-            cages, ends = _ends_of(switch, ports)
+        ranked: list[list[tuple[int, Model]]] = [[] for _ in self._names]
+        for part in self._catalogue.switches_with(ports):
+            cages = self._catalogue.cages[part.name]
+            ends = _ends_of(part.name, cages, ports)
             speeds = [(self._module_weights(ends[gbps]), links) for gbps, links in ports]
-            for name, own in ranked.items():
+            for name, own in enumerate(ranked):
                 lacks, weight = 0, part.weight
                 for weights, links in speeds:
-                    lacks += name not in weights if weights else len(ports) + 1
-                    weight += links * weights.get(name, min(weights.values(), default=0))
-                own.append((lacks, Model(weight, part, cages, ends)))
-        return [[model for _, model in sorted(own)] for own in ranked.values()]
+                    lacks, weight = lacks + weights[name][0], weight + links * weights[name][1]
+                own.append((lacks, Model(weight, part, cages.number, ends)))
+        return [[model for _, model in sorted(own)] for own in ranked]
 
-    def _weights_by_medium(self, end: End) -> dict[str, int]:
+    def _weights_by_medium(self, end: End) -> list[tuple[int, int]]:
+        """For each name: how badly the end lacks that medium, and a link's weight in any case."""
         plugs = self._plugs(end, Policy(0)).items()
-        return {"" if medium.is_cable else medium.name: plug.weight(end) for medium, plug in plugs}
+        weights = {"" if each.is_cable else each.name: plug.weight(end) for each, plug in plugs}
+        other = (1, min(weights.values())) if weights else (MAX_PARTS, 0)
+        return [(0, weights[name]) if name in weights else other for name in self._names]
 
     def lack(self, low: End, high: End, steps: int) -> str:
         """The part that is missing for a link."""
@@ -240,12 +247,13 @@ class Assemblies:
         return [each for each in self.media if each.gbps == gbps]
 
 
-def _ends_of(switch: Switch, ports: Ports) -> tuple[int, dict[int, End]]:
-    """Its cages, and its ends if each speed has its share of them."""
-    cages, lanes = cages_of(switch)
-    least = {gbps: ceil_div(links, lanes[gbps]) for gbps, links in ports}
-    share = {gbps: cages * each // sum(least.values()) for gbps, each in least.items()}
-    return cages, {gbps: End(switch.name, gbps, ceil_div(n, share[gbps])) for gbps, n in ports}
+def _ends_of(model: str, cages: Cages, ports: Ports) -> dict[int, End]:
+    """Each speed has its share of the cages."""
+    least = [ceil_div(links, cages.lanes[gbps]) for gbps, links in ports]
+    return {
+        gbps: End(model, gbps, ceil_div(links, cages.number * own // sum(least)))
+        for (gbps, links), own in zip(ports, least, strict=True)
+    }
 
 
 def _uses(module: Module, medium: Medium) -> Iterator[tuple[int, int]]:

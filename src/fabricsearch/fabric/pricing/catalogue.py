@@ -120,6 +120,7 @@ class Catalogue:
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.products: dict[tuple[Kind, str], Product] = {}
         self.switches = [(self._part("switch", each, premiums.switch), each) for each in switches]
+        self.cages = {switch.name: cages_of(switch) for switch in switches}
         self.modules = [(self._part("module", m, premiums.cable), m) for m in hardware.modules]
         self.fibres = [(self._part("fibre", each), each) for each in hardware.fibres]
         self.extras = [(self._part("extra", each), each) for each in hardware.extras]
@@ -147,6 +148,7 @@ class Catalogue:
             "fabric": 1,
         }
         self._derived: dict[object, Any] = {}
+        self.switches_with = cache(self._switches_with)
         self.switch_for = cache(self._switch_for)
         self.cages_for = cache(self._cages_for)
         self.nics_for = cache(self._nics_for)
@@ -231,9 +233,12 @@ class Catalogue:
         cost = price + milliwatts * self.cost_per_milliwatt
         return Part(cost + milliwatts * premium, milliwatts, model.name, price, cost)
 
+    def _switches_with(self, ports: Ports) -> list[Part]:
+        return [part for part, switch in self.switches if ports_fit(switch, ports)]
+
     def _switch_for(self, ports: Ports) -> Part:
         """The cheapest switch with these ports."""
-        if fitting := [part for part, switch in self.switches if ports_fit(switch, ports)]:
+        if fitting := self.switches_with(ports):
             return min(fitting)
         raise Unbuildable(
             "switch_ports", f"no switch in hardware.switches has {describe_ports(ports)} ports"
@@ -241,7 +246,7 @@ class Catalogue:
 
     def _cages_for(self, ports: Ports) -> Cages:
         """Those of the cheapest switch with these ports."""
-        return cages_of(dict(self.switches)[self.switch_for(ports)])
+        return self.cages[self.switch_for(ports).name]
 
     def _nics_for(self, ports: Ports) -> tuple[Part, ...]:
         """The cheapest cards, within the limit on their number, that give one GPU these ports."""

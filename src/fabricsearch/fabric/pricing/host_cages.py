@@ -33,7 +33,10 @@ class CageTrunks(NamedTuple):
 
 
 class HostCages(NamedTuple):
-    """Node n is a cage like `ends[end[n]]`, in `copies[n]` servers from `server[n]` on."""
+    """Node n is a cage like `ends[end[n]]`, in `copies[n]` servers from `server[n]` on.
+
+    If all cages are alike and have one link, the nodes stay racks, with no `server` or `row`.
+    """
 
     trunks: CageTrunks
     ends: list[End]
@@ -59,20 +62,26 @@ class _Layouts(NamedTuple):
 def host_cages(compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue) -> HostCages:
     """Ports fill a card's cages in the order in which exports number them."""
     size, servers = compact.server_gpus, compact.servers
-    of, example, _ = kinds_of_rows(gpus.kind, size)
-    kinds = gpus.kind.reshape(-1, size)[example].tolist()
+    of, kinds = gpus.kind[: len(servers.size)], [[0] * size]
+    if len(gpus.ports) > 1:
+        of, example, _ = kinds_of_rows(gpus.kind, size)
+        kinds = gpus.kind.reshape(-1, size)[example].tolist()
     ports = tuple(tuple(gpus.ports[kind] for kind in server) for server in kinds)
     ends, columns, order_matters = _layouts(catalogue, ports)
+    given = CageTrunks(*plan.trunks[:4], plan.steps)
+    if len(ends) == ends[0].links == 1:
+        racks = np.zeros(catalogue.floor.racks, np.int32)
+        return HostCages(given, ends, racks, racks + 1, racks[:0], racks[:0])
     order = leaf_order(compact, catalogue.pairs_by_position) if order_matters else None
     rows, rack_size = sorted_port_rows(compact, order), catalogue.floor.gpus_per_rack // size
     first_server = _runs(servers.class_of, rack_size)
     room, between = (len(first_server) - 1) * len(rows) // len(of), len(compact.switches.peer) // 2
-    out, given = CageTrunks(*empty_columns(5, room + between)), (*plan.trunks[:4], plan.steps)
+    out = CageTrunks(*empty_columns(5, room + between))
     end, copies, server, row = empty_columns(4, room)
     nodes, at = _from_hosts(
         out,
         _Hosts(end, copies, server, row),
-        CageTrunks(*given),
+        given,
         _Layouts(of, *columns),
         _Servers(first_server, servers.class_of, rows, servers.leaf),
         rack_size,

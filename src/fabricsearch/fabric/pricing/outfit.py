@@ -4,8 +4,9 @@ Links with like ends, speed and length form a *cell*. A wiring has a few dozen, 
 choose switches and modules are compared on those, and only the cheapest is counted link by link.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import product
+from operator import mul
 from typing import NamedTuple
 
 import numpy as np
@@ -65,7 +66,7 @@ class _Way(NamedTuple):
     weight: int
     models: list[Model]
     policy: Policy
-    usual: list[Assembly]
+    usual: Sequence[Assembly]
 
 
 def outfit(
@@ -157,18 +158,19 @@ class _Fitting:
     def _ways(self, media: list[None] | list[str]) -> Iterator[_Way]:
         """Each choice of models and policy that has an assembly for every cell."""
         span, cheapest = max(cell.steps for cell in self._cells), self._assemblies.cheapest
+        counts = [cell.links for cell in self._cells]
         for models in self._models():
-            cells = [(*self._ends(cell, models), cell.steps, cell.links) for cell in self._cells]
-            for policy in (p for only in media for p in self._assemblies.policies(span, only)):
-                pairs, usual = zip(models, self._groups, strict=True), []
-                weight = sum(model.part.weight * group.size for model, group in pairs)
-                for low, high, steps, links in cells:
-                    if not (own := cheapest(low, high, steps, policy)):
-                        break
-                    weight += own.weight * links
-                    usual.append(own.assembly)
-                else:
-                    yield _Way(weight, models, policy, usual)
+            pairs = zip(models, self._groups, strict=True)
+            switches = sum([model.part.weight * group.size for model, group in pairs])
+            links = [(*self._ends(cell, models), cell.steps, span) for cell in self._cells]
+            for only in media:
+                by_cell = [cheapest(*link, only) for link in links]
+                for policy, *own in zip(
+                    self._assemblies.policies(span, only), *by_cell, strict=True
+                ):
+                    if all(own):
+                        weights, usual = zip(*own, strict=True)
+                        yield _Way(switches + sum(map(mul, weights, counts)), models, policy, usual)
 
     def _models(self) -> list[list[Model]]:
         """The leaves' are the best for one medium, and the other switches' for one."""
@@ -197,13 +199,15 @@ class _Fitting:
         # A cage with one link constrains nothing, so like servers may differ in that link.
         copies = np.where(np.array(is_shared).take(hosts.end), hosts.copies, np.int32(1))
         nodes = Nodes(self._end_of, np.array(cages, np.int32), copies)
-        cabling: Cabling | None = Cabling(way.usual, self._cell_of, none, none, none)
+        usual = Cabling(way.usual, self._cell_of, none, none, none)
+        if parts := whole_parts(hosts.trunks, nodes, usual):
+            return usual, parts
         in_order = sorted(zip(self._cells, way.usual, strict=True), key=lambda p: p[0].longest)
         reach = {own.low.medium: cell.longest for cell, own in in_order}
-        if len({medium.gbps for medium in reach}) < len(reach):
-            cabling = self._upgraded(way, nodes, sorted(reach, key=lambda m: (m.gbps, reach[m], m)))
-        parts = cabling and whole_parts(hosts.trunks, nodes, cabling)
-        return (cabling, parts) if cabling and parts else None
+        cabling = self._upgraded(way, nodes, sorted(reach, key=lambda m: (m.gbps, reach[m], m)))
+        if cabling and (parts := whole_parts(hosts.trunks, nodes, cabling)):
+            return cabling, parts
+        return None
 
     def _upgraded(self, way: _Way, nodes: Nodes, media: list[Medium]) -> Cabling | None:
         """Links take later `media` until their cages suffice. None if one has no such assembly."""
@@ -252,11 +256,10 @@ class _Fitting:
         return tuple(bands)
 
     def _refusal(self) -> Unbuildable:
-        models, policy = self._models()[0], Policy(max(cell.steps for cell in self._cells))
+        models, span = self._models()[0], max(cell.steps for cell in self._cells)
         for cell in sorted(self._cells, key=lambda cell: -cell.longest):
-            if not self._assemblies.cheapest(
-                *(ends := self._ends(cell, models)), cell.steps, policy
-            ):
+            ends = self._ends(cell, models)
+            if not self._assemblies.cheapest(*ends, cell.steps, span)[0]:
                 return Unbuildable("cable_reach", self._assemblies.lack(*ends, cell.longest))
         return Unbuildable("switch_ports", "a switch has too few cages for the modules that fit it")
 

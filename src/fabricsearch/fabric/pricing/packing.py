@@ -4,7 +4,7 @@ Each is filled with the longest links first, and is bought for the longest that 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -26,7 +26,7 @@ class Cabling(NamedTuple):
     """A trunk's links are `assemblies[of_trunk[t]]`, but link `link[i]` of `trunk[i]` is upgraded
     to `assemblies[upgrade[i]]`."""
 
-    assemblies: list[Assembly]
+    assemblies: Sequence[Assembly]
     of_trunk: Int32s
     trunk: Int32s
     link: Int32s
@@ -174,7 +174,7 @@ def _pack(
 
     A run of nodes with the same links is packed once.
     """
-    width, alike, fits = len(slot_of), 0, True
+    width, alike = len(slot_of), 0
     connectors, cages = zeros(width), zeros(len(slots.size))
     own, in_slots = zeros(width), zeros(len(cages))
     for node in range(len(nodes.end)):
@@ -194,11 +194,12 @@ def _pack(
         for seat in range(width):
             connectors[seat] += own[seat] * alike
             in_slots[slot_of[seat]] += own[seat]
-        fits &= _fill(in_slots, slots) <= nodes.cages[nodes.end[node]]
+        if _fill(in_slots, slots) > nodes.cages[nodes.end[node]]:
+            return connectors, cages, False
         for slot in range(len(cages)):
             cages[slot], in_slots[slot] = cages[slot] + in_slots[slot] * alike, 0
         alike = 0
-    return connectors, cages, fits
+    return connectors, cages, True
 
 
 @inner

@@ -19,13 +19,19 @@ class Seating(NamedTuple):
     reach: Integers
 
 
-def single_links(outfit: Outfit) -> tuple[Integers, Integers]:
-    """Each link's assembly, in the order of the graph's rows, and for a GPU's its host's cage."""
+def single_links(outfit: Outfit, by_rack: Integers) -> tuple[Integers, Integers]:
+    """Each link's assembly, in the order of the graph's rows, and for a GPU's its host's cage.
+
+    `by_rack` has each one's trunk in the plan.
+    """
     hosts, cabling = outfit.hosts, outfit.cabling
     links, of_hosts = hosts.trunks.links, len(hosts.row)
     first = np.cumsum(links) - links
     assembly = np.repeat(cabling.of_trunk, links)
     assembly[first[cabling.trunk] + cabling.link] = cabling.upgrade
+    if not of_hosts:
+        assembly[np.argsort(by_rack, kind="stable")] = assembly.copy()
+        return assembly, np.arange(links[hosts.trunks.low < len(hosts.end)].sum())
     trunk = np.repeat(np.arange(of_hosts), links[:of_hosts])
     node, copy = hosts.trunks.low[trunk], np.arange(len(trunk)) - first[trunk]
     order = np.lexsort((hosts.row[trunk], hosts.server[node] + copy))
