@@ -1,5 +1,9 @@
 """A `Spread` that runs each part as another machine would: from bytes, on a site of its own."""
 
+from itertools import starmap
+
+from fabricsearch.service.pieces.ledger import Ledger
+from fabricsearch.service.pool.turns import cut
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import as_divisible, in_turn, pack
 
@@ -14,9 +18,9 @@ class Elsewhere:
     def __call__(self, work, parts, each_s=0, /, *given):
         if not (method := as_divisible(work)):
             return in_turn(work, parts, each_s, *given)
-        given = [method.given(place, pack(value)) for place, value in enumerate(given)]
-        outcomes = []
-        for part in reversed(method.parts(pack(list(parts)))):
+        ledger, outcomes = Ledger(cut(method.name, parts, 1, given)), []
+        for piece in map(ledger.piece, reversed(ledger.waiting)):
+            [part], given = method.parts(piece.parts), starmap(method.given, enumerate(piece.given))
             self.parts += 1
             place = method.site, self.parts % 3
             if place not in self._sites:

@@ -17,7 +17,7 @@ import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.kernels.portable import Int64s
-from fabricsearch.simulate.pieces import Spread, divisible, in_turn
+from fabricsearch.simulate.pieces import PerPart, Spread, divisible, in_turn
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.failures.crossing import MOST_KEPT_BYTES
@@ -146,8 +146,7 @@ class Screen:
         done_s = 0.0
         if sum(each.work_s for each in table.routed) > LONG_ROW_S:
             # One failure can take as long as routing, so even the first goes a few loads at a time.
-            for batches in table.batches(table.rows_asked()[:1], BATCH_S):
-                deque(self._settle_round(table, batches), maxlen=0)
+            deque(self._settle_round(table, table.batches(table.rows_asked()[:1], BATCH_S)), 0)
             done_s = float(table.work_s.sum())
         left = table.rows_asked()
         for most_s in FIRST_S, _MORE * FIRST_S:
@@ -156,11 +155,10 @@ class Screen:
                 done_s += (work_s := float(table.work_s.sum()))
                 yield done_s, work_s * len(left) / (rows - len(left))
         while len(left):
-            rounds = table.batches(left, BATCH_S)
-            yield done_s, (left_s := sum(work_s for batches in rounds for _, _, work_s in batches))
-            for batches in rounds:
-                for work_s in self._settle_round(table, batches):
-                    yield (done_s := done_s + work_s), round(left_s := left_s - work_s, 9)
+            batches = table.batches(left, BATCH_S)
+            yield done_s, (left_s := sum(batch.work_s for batch in batches))
+            for work_s in self._settle_round(table, batches):
+                yield (done_s := done_s + work_s), round(left_s := left_s - work_s, 9)
             left = table.rows_asked()
 
     def growth(self, switches: Indices, load: Load | None = None) -> Floats:
@@ -254,14 +252,14 @@ class Screen:
     def _settle_round(
         self, table: FailureTable, batches: Sequence[tuple[Indices, list[int], float]]
     ) -> Iterator[float]:
-        parts, given = [], {}
+        parts, given = [], PerPart[bytes, Healthy](lambda batch: batch.loads)
         for rows, columns, _ in batches:
             keys = [table.loads[column].key for column in columns]
             parts.append(Batch(keys, table.nodes[rows], table.asked[rows][:, columns]))
             for key, routed in zip(keys, map(table.routed.__getitem__, columns), strict=True):
                 if routed.whole:
                     given[key] = Healthy(routed.whole, [*routed.listings])
-        each_s = max(work_s for _, _, work_s in batches)
+        each_s = sum(work_s for _, _, work_s in batches) / max(1, len(batches))
         outcomes = self._spread(self._fail, parts, each_s, table.router.apart, given)
         for (rows, columns, work_s), settled in zip(batches, outcomes, strict=True):
             table.fill(rows, columns, *settled)

@@ -96,20 +96,20 @@ class FailureTable:
         self._settled[columns] += settled.sum(axis=0)
         self._work_ns[columns] += (work_s * 1e9).astype(np.int64)
 
-    def batches(self, rows: Indices, batch_s: float) -> list[list[Block]]:
-        """Rounds of blocks that cover all that is asked of some rows.
+    def batches(self, rows: Indices, batch_s: float) -> list[Block]:
+        """Blocks that cover all that is asked of some rows.
 
         Another machine must first route a block's loads, so it has only a few. It is given those
-        that are too dear for that, so each of them has a round to itself.
+        that are too dear for that, so each of them has blocks to itself.
         """
         tried = self._settled > 0
         each_s = self.work_s / np.maximum(self._settled, 1)
         each_s = np.where(tried, each_s, each_s.max())
-        open_cells, rounds = self.asked[rows] > PUT_OFF, []
+        open_cells, dear = self.asked[rows] > PUT_OFF, []
         light: list[list[int]] = [[]]
         for column in np.flatnonzero(open_cells.any(axis=0)).tolist():
             if self.routed[column].whole:
-                rounds.append([[column]])
+                dear.append([column])
             elif sum(self.routed[each].work_s for each in light[-1]) < batch_s:
                 light[-1].append(column)
             else:
@@ -122,11 +122,7 @@ class FailureTable:
             parts = np.array_split(rows[own], count) if count else []
             return [Block(part, columns, float(work_s.sum()) / count) for part in parts]
 
-        found = (
-            [block for columns in bundles for block in blocks(columns)]
-            for bundles in (light, *rounds)
-        )
-        return [each for each in found if each]
+        return [block for columns in light + dear for block in blocks(columns)]
 
     def has_pace(self, row: int, column: int) -> bool:
         """False if it is still to come, or was never asked for."""
